@@ -1,0 +1,1 @@
+//! Launches many node processes and emulates the links between them.

@@ -1,0 +1,3 @@
+//! The Harrowgate data set, benchmarks and fault runs.
+
+fn main() {}

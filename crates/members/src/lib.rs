@@ -1,0 +1,1 @@
+//! Who belongs to the fleet: nodes, invites and rights.

@@ -1,0 +1,1 @@
+//! Binding, planning and executing queries and writes.

@@ -1,0 +1,3 @@
+//! The node's binary: command line, configuration and wiring.
+
+fn main() {}

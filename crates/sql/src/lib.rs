@@ -1,0 +1,1 @@
+//! Sessions, DDL, procedural code and the system catalogs.

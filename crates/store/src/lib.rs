@@ -1,0 +1,1 @@
+//! Documents, the merge rule, snapshots, range summaries and atomic publishing.

@@ -1,0 +1,1 @@
+//! Reconciliation and the transfer format, without sockets or clocks.

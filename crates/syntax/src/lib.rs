@@ -1,0 +1,1 @@
+//! SQL text to a syntax tree, by PostgreSQL's own grammar.

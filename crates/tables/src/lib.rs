@@ -1,0 +1,1 @@
+//! Schema, transactions, indexes, constraints, conflicts and sequences.

@@ -1,0 +1,1 @@
+//! The PostgreSQL protocol, logins and TLS.
