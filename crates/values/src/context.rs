@@ -1,0 +1,125 @@
+//! What an expression can ask of the world around it.
+//!
+//! Every method has a default, which is how things behave with no session: in UTC, and with no catalog. That is
+//! [`NoSession`], under which merges evaluate index expressions and constraints.
+
+use std::any::Any;
+
+pub use jiff::tz::TimeZone;
+
+use crate::{Call, Error, Result, Type, Value, timestamp_now};
+
+/// The settings that change how values are read and written.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub time_zone: TimeZone,
+    pub date_order: DateOrder,
+    pub interval_style: IntervalStyle,
+    /// Above zero, floats are written in their shortest exact form.
+    pub extra_float_digits: i8,
+    /// `bytea_output = escape`.
+    pub escape_bytea: bool,
+}
+
+/// The second half of `DateStyle`: how `01/02/03` is read. Dates are always written in ISO style.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    MonthDayYear,
+    DayMonthYear,
+    YearMonthDay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IntervalStyle {
+    Postgres,
+    PostgresVerbose,
+    SqlStandard,
+    Iso8601,
+}
+
+static DEFAULT_SETTINGS: Settings = Settings {
+    time_zone: TimeZone::UTC,
+    date_order: DateOrder::MonthDayYear,
+    interval_style: IntervalStyle::Postgres,
+    extra_float_digits: 1,
+    escape_bytea: false,
+};
+
+impl Default for Settings {
+    fn default() -> Self {
+        DEFAULT_SETTINGS.clone()
+    }
+}
+
+/// The surroundings of binding and evaluation.
+pub trait Context {
+    fn settings(&self) -> &Settings {
+        &DEFAULT_SETTINGS
+    }
+
+    /// `now()`, as in [`Value::TimestampTz`].
+    fn transaction_time(&self) -> i64 {
+        timestamp_now()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.transaction_time()
+    }
+
+    /// Fails if the statement was cancelled or timed out. Functions that can run for long call it.
+    fn check_interrupt(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// The value of [`ExprKind::Parameter`](crate::ExprKind::Parameter).
+    fn parameter(&self, index: usize) -> Result<Value> {
+        Err(crate::error!(UNDEFINED_PARAMETER, "there is no parameter ${}", index + 1))
+    }
+
+    /// Told while binding, when a parameter of type `unknown` is coerced to `ty`.
+    fn infer_parameter(&self, _index: usize, _ty: &Type) -> Result<()> {
+        Ok(())
+    }
+
+    /// The value of [`ExprKind::Outer`](crate::ExprKind::Outer).
+    fn outer(&self, _depth: usize, _column: usize) -> Result<Value> {
+        Err(Error::internal("an outer reference has no outer query"))
+    }
+
+    /// The value of [`ExprKind::Subquery`](crate::ExprKind::Subquery), given its arguments and the current row.
+    fn subquery(&self, _id: usize, _arguments: &[Value], _row: &[Value]) -> Result<Value> {
+        Err(Error::unsupported("a subquery here"))
+    }
+
+    /// Runs a function whose body is [`Body::Host`](crate::Body::Host). One that returns a set gives it as a
+    /// [`Value::Array`].
+    fn call_host(&self, call: &Call) -> Result<Value> {
+        Err(Error::unsupported(format_args!("calling {} outside a session", call.function.name)))
+    }
+
+    /// The session, for functions that a higher layer declares. See [`Call::host`].
+    fn host(&self) -> Option<&dyn Any> {
+        None
+    }
+
+    /// Reads a name as a value of `ty`, which is `regclass` or one of its kin.
+    fn object_oid(&self, ty: &Type, _name: &str) -> Result<u32> {
+        Err(Error::unsupported(format_args!("reading a {ty} outside a session")))
+    }
+
+    /// The text of a value of `regclass` or one of its kin, or `None` if there is no such object.
+    fn object_name(&self, ty: &Type, oid: u32) -> Option<String> {
+        Type::from_oid(oid).filter(|_| ty.is(&Type::REGTYPE)).map(|ty| ty.to_string())
+    }
+}
+
+/// The context in which a result depends on the row alone.
+pub struct NoSession;
+
+impl Context for NoSession {}
+
+impl Context for Settings {
+    fn settings(&self) -> &Settings {
+        self
+    }
+}

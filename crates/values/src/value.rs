@@ -1,0 +1,193 @@
+//! Values: 24 bytes each, cheap to clone, and ordered as PostgreSQL's B-trees order them.
+//!
+//! A value knows its representation but not its exact type. All integers and OIDs are [`Value::Int`], and most
+//! strings are [`Value::Text`], so that the casts between such types cost nothing. The type travels beside the
+//! value, in the plan.
+
+mod order;
+
+use std::sync::Arc;
+
+use smol_str::SmolStr;
+
+use crate::{Array, Bits, EnumLabel, Field, Inet, Interval, Json, Numeric, TimeTz, Type};
+
+/// A string that is stored inline up to 23 bytes, and shared beyond that.
+pub type Text = SmolStr;
+
+/// A value of any type. `Ord`, `Eq` and `Hash` are those of sorting and grouping: NULL equals NULL and comes last,
+/// NaN equals NaN, and `1.0` equals `1.00`.
+#[derive(Clone, Debug, Default)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// `smallint`, `integer`, `bigint`, `oid`, `xid`, and `regclass` with its kin.
+    Int(i64),
+    Float4(f32),
+    Float8(f64),
+    Numeric(Numeric),
+    /// `text`, `varchar`, `name`, `"char"`, `json`, `unknown`, `pg_node_tree`, `aclitem` and `void`.
+    Text(Text),
+    /// `character(n)`, whose trailing spaces do not count in comparisons.
+    Padded(Padded),
+    /// `bytea` and `macaddr`.
+    Bytes(Arc<[u8]>),
+    Uuid([u8; 16]),
+    /// Days since 2000-01-01. The least and greatest integers are the infinities.
+    Date(i32),
+    /// Microseconds since midnight.
+    Time(i64),
+    TimeTz(TimeTz),
+    /// Microseconds since 2000-01-01 00:00. The least and greatest integers are the infinities.
+    Timestamp(i64),
+    /// As [`Value::Timestamp`], in UTC.
+    TimestampTz(i64),
+    Interval(Interval),
+    Jsonb(Arc<Json>),
+    /// Arrays, `int2vector` and `oidvector`.
+    Array(Arc<Array>),
+    Record(Arc<Record>),
+    Enum(Arc<EnumLabel>),
+    /// `inet` and `cidr`.
+    Inet(Inet),
+    Bits(Arc<Bits>),
+}
+
+/// The text of a `character(n)`. Only one variant of [`Value`] can be as large as [`Text`].
+pub type Padded = Arc<str>;
+
+const _: () = assert!(size_of::<Value>() == 24);
+
+/// A row as a value. It carries its type, because `record` does not say what the fields are.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub ty: Type,
+    pub values: Vec<Value>,
+}
+
+impl Record {
+    pub fn fields(&self) -> &[Field] {
+        self.ty.fields().unwrap_or_default()
+    }
+}
+
+impl Value {
+    pub fn text(text: impl AsRef<str>) -> Self {
+        Self::Text(Text::new(text))
+    }
+
+    /// A one-dimensional array that starts at 1.
+    pub fn array<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Self {
+        Array::new(elements.into_iter().map(Into::into).collect()).into()
+    }
+
+    /// An `int2vector` or `oidvector`: an array that starts at 0.
+    pub fn vector<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Self {
+        Array::vector(elements.into_iter().map(Into::into).collect()).into()
+    }
+
+    /// A row of `ty`, which must have one field for each value.
+    pub fn record(ty: Type, values: Vec<Value>) -> Self {
+        debug_assert_eq!(ty.fields().map(<[Field]>::len), Some(values.len()));
+        Self::Record(Arc::new(Record { ty, values }))
+    }
+
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    /// Whether this is `true`, and so neither `false` nor NULL.
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::Bool(true))
+    }
+
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Self::Bool(value) = self { Some(*value) } else { None }
+    }
+
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(value) = self { Some(*value) } else { None }
+    }
+
+    pub fn as_float(&self) -> Option<f64> {
+        match self {
+            Self::Float4(value) => Some(f64::from(*value)),
+            Self::Float8(value) => Some(*value),
+            _ => None,
+        }
+    }
+
+    pub fn as_str(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            Self::Padded(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    pub fn as_array(&self) -> Option<&Array> {
+        if let Self::Array(array) = self { Some(array) } else { None }
+    }
+
+    pub fn as_record(&self) -> Option<&Record> {
+        if let Self::Record(record) = self { Some(record) } else { None }
+    }
+
+    /// About how many bytes this takes, counting what it points to. For memory budgets.
+    pub fn memory_size(&self) -> usize {
+        let all = |values: &[Value]| 64 + values.iter().map(Self::memory_size).sum::<usize>();
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
+                Self::Padded(text) => 16 + text.len(),
+                Self::Bytes(bytes) => 16 + bytes.len(),
+                Self::Numeric(number) => number.heap_size(),
+                Self::Jsonb(json) => json.memory_size(),
+                Self::Array(array) => all(array.elements()),
+                Self::Record(record) => all(&record.values),
+                Self::Bits(bits) => 48 + bits.bytes().len(),
+                _ => 0,
+            }
+    }
+}
+
+macro_rules! conversions {
+    ($($source:ty => |$value:ident| $conversion:expr,)*) => {
+        $(impl From<$source> for Value {
+            fn from($value: $source) -> Self {
+                $conversion
+            }
+        })*
+    };
+}
+
+conversions! {
+    bool => |value| Self::Bool(value),
+    i16 => |value| Self::Int(value.into()),
+    i32 => |value| Self::Int(value.into()),
+    u32 => |value| Self::Int(value.into()),
+    i64 => |value| Self::Int(value),
+    usize => |value| Self::Int(value as i64),
+    f32 => |value| Self::Float4(value),
+    f64 => |value| Self::Float8(value),
+    Numeric => |value| Self::Numeric(value),
+    char => |value| Self::text(value.encode_utf8(&mut [0; 4])),
+    &str => |value| Self::text(value),
+    &String => |value| Self::text(value),
+    String => |value| Self::text(value),
+    &[u8] => |value| Self::Bytes(value.into()),
+    Vec<u8> => |value| Self::Bytes(value.into()),
+    Interval => |value| Self::Interval(value),
+    TimeTz => |value| Self::TimeTz(value),
+    Inet => |value| Self::Inet(value),
+    Bits => |value| Self::Bits(Arc::new(value)),
+    Json => |value| Self::Jsonb(Arc::new(value)),
+    Array => |value| Self::Array(Arc::new(value)),
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
+    }
+}

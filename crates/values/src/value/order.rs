@@ -1,0 +1,134 @@
+//! The order, equality and hash of values. The three agree with each other and with index keys.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+
+use crate::Value;
+
+/// Orders floats as PostgreSQL does: the zeros are equal, and NaN is above everything else.
+pub(crate) fn compare_floats(left: f64, right: f64) -> Ordering {
+    left.partial_cmp(&right).unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
+}
+
+impl Value {
+    /// Whether the two cannot be told apart. Unlike `==`, this separates `1.0` from `1.00` and `0` from `-0`.
+    pub fn is_identical(&self, other: &Value) -> bool {
+        let all = |left: &[Value], right: &[Value]| {
+            left.len() == right.len() && left.iter().zip(right).all(|(left, right)| left.is_identical(right))
+        };
+        match (self, other) {
+            (Self::Float4(left), Self::Float4(right)) => left.to_bits() == right.to_bits(),
+            (Self::Float8(left), Self::Float8(right)) => left.to_bits() == right.to_bits(),
+            (Self::Numeric(left), Self::Numeric(right)) => left == right && left.scale() == right.scale(),
+            (Self::Padded(left), Self::Padded(right)) => left == right,
+            (Self::Interval(left), Self::Interval(right)) => {
+                (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
+            }
+            (Self::Jsonb(left), Self::Jsonb(right)) => left == right && left.to_string() == right.to_string(),
+            (Self::Array(left), Self::Array(right)) => {
+                left.dimensions() == right.dimensions() && all(left.elements(), right.elements())
+            }
+            (Self::Record(left), Self::Record(right)) => all(&left.values, &right.values),
+            _ => self == other,
+        }
+    }
+
+    /// Keeps the order total between representations that a typed plan never compares, and puts NULL last.
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Float4(_) | Self::Float8(_) => 2,
+            Self::Numeric(_) => 3,
+            Self::Text(_) => 4,
+            Self::Padded(_) => 5,
+            Self::Bytes(_) => 6,
+            Self::Uuid(_) => 7,
+            Self::Date(_) => 8,
+            Self::Time(_) => 9,
+            Self::TimeTz(_) => 10,
+            Self::Timestamp(_) => 11,
+            Self::TimestampTz(_) => 12,
+            Self::Interval(_) => 13,
+            Self::Jsonb(_) => 14,
+            Self::Array(_) => 15,
+            Self::Record(_) => 16,
+            Self::Enum(_) => 17,
+            Self::Inet(_) => 18,
+            Self::Bits(_) => 19,
+            Self::Null => u8::MAX,
+        }
+    }
+
+    fn compare_uncommon(&self, other: &Self) -> Ordering {
+        use Value::*;
+        match (self, other) {
+            (Bool(left), Bool(right)) => left.cmp(right),
+            (Time(left), Time(right)) | (Timestamp(left), Timestamp(right)) => left.cmp(right),
+            (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
+            (Numeric(left), Numeric(right)) => left.cmp(right),
+            (Padded(left), Padded(right)) => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
+            (Bytes(left), Bytes(right)) => left.cmp(right),
+            (Uuid(left), Uuid(right)) => left.cmp(right),
+            (Date(left), Date(right)) => left.cmp(right),
+            (TimeTz(left), TimeTz(right)) => left.cmp(right),
+            (Interval(left), Interval(right)) => left.cmp(right),
+            (Jsonb(left), Jsonb(right)) => left.compare_documents(right),
+            (Array(left), Array(right)) => left.cmp(right),
+            (Record(left), Record(right)) => left.values.cmp(&right.values),
+            (Enum(left), Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
+            (Inet(left), Inet(right)) => left.cmp(right),
+            (Bits(left), Bits(right)) => left.cmp(right),
+            _ => match (self.as_float(), other.as_float()) {
+                (Some(left), Some(right)) => compare_floats(left, right),
+                _ => self.rank().cmp(&other.rank()),
+            },
+        }
+    }
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(left), Self::Int(right)) => left.cmp(right),
+            (Self::Text(left), Self::Text(right)) => left.as_str().cmp(right.as_str()),
+            _ => self.compare_uncommon(other),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Null => state.write_u8(0),
+            Self::Int(number) | Self::Timestamp(number) | Self::TimestampTz(number) => state.write_i64(*number),
+            Self::Date(days) => state.write_i32(*days),
+            Self::Text(text) => text.as_str().hash(state),
+            Self::Bool(value) => value.hash(state),
+            Self::Uuid(bytes) => state.write(bytes),
+            // Equal values have equal keys, so the rules of equality are written only once more, not twice.
+            _ => {
+                let mut key = Vec::with_capacity(32);
+                crate::key::encode(self, crate::key::Order::ASCENDING, &mut key);
+                state.write(&key);
+            }
+        }
+    }
+}
