@@ -1,1 +1,34 @@
-//! Launches many node processes and emulates the links between them.
+//! Runs Siding the way it runs in the field, on one machine: real processes, real sockets, real disks.
+//!
+//! A [`Fleet`] is a folder in which [`Node`]s keep their data and logs. A [`Link`] stands between a node and its
+//! peer, and is as slow and lossy as its [`Profile`] says. [`Postgres`] is a throw-away PostgreSQL to compare with.
+//!
+//! ```no_run
+//! use siding_fleet::{Fleet, Link, Profile};
+//!
+//! # fn main() -> anyhow::Result<()> {
+//! let fleet = Fleet::temporary("target/release/siding")?;
+//! let depot = fleet.node("depot").start()?;
+//! let link = Link::start(depot.sync_address(), Profile::POOR, 1)?;
+//! let tablet = fleet.node("tablet").join(depot.invite(&["3"])?).peer(link.address()).start()?;
+//! link.cut();
+//! tablet.connect()?.batch_execute("INSERT INTO defects (region_id) VALUES (3)")?;
+//! link.heal();
+//! tablet.wait_for_sync()?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! This crate knows nodes only from the outside, through their command line and SQL. It needs Linux.
+
+mod link;
+mod node;
+mod port;
+mod postgresql;
+mod process;
+
+pub use link::{Direction, Link, Profile, Traffic};
+pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
+pub use port::Port;
+pub use postgresql::Postgres;
+pub use process::{Usage, raise_open_file_limit, wait_until};

@@ -1,0 +1,157 @@
+//! What a link does to each packet, with no sockets and no clock: time is given, as the time since the link started.
+//!
+//! Each direction is a drop-tail queue in front of a wire. A packet waits for those before it, occupies the wire for
+//! its size over the rate, and arrives half a round trip later. A lost packet has still occupied the wire.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::Profile;
+
+/// The largest UDP payload of a 1500-byte Ethernet frame. Loopback would pass far larger ones.
+const LARGEST_PACKET: usize = 1472;
+
+/// One of a link's two ways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From the node that dials the link to the node behind it.
+    Up,
+    /// Back to the node that dials.
+    Down,
+}
+
+/// What went one way, in UDP payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes that occupied the link, whether or not they were then lost.
+    pub bytes: u64,
+    /// The packets that those bytes were in.
+    pub packets: u64,
+    /// Bytes that were refused by a full queue, a cut link or the limit on packet size.
+    pub refused_bytes: u64,
+}
+
+struct Lane {
+    cut: bool,
+    busy_until: Duration,
+    losses: StdRng,
+    traffic: Traffic,
+}
+
+pub(super) struct Model {
+    profile: Profile,
+    lanes: [Lane; 2],
+    /// The present or next outage of a flapping link.
+    outage: Range<Duration>,
+    outages: StdRng,
+}
+
+impl Model {
+    pub(super) fn new(profile: Profile, seed: u64) -> Self {
+        let mut seeds = StdRng::seed_from_u64(seed);
+        let lanes = [(); 2].map(|()| Lane {
+            cut: false,
+            busy_until: Duration::ZERO,
+            losses: StdRng::from_rng(&mut seeds),
+            traffic: Traffic::default(),
+        });
+        let mut model = Self { profile, lanes, outage: Range::default(), outages: seeds };
+        model.plan_outage(Duration::ZERO);
+        model
+    }
+
+    pub(super) fn set_profile(&mut self, now: Duration, profile: Profile) {
+        self.profile = profile;
+        self.plan_outage(now);
+    }
+
+    pub(super) fn cut(&mut self, direction: Direction) {
+        self.lanes[direction as usize].cut = true;
+    }
+
+    /// A flapping link starts with a whole spell of being up, so that the time of healing is the time of link-up.
+    pub(super) fn heal(&mut self, now: Duration) {
+        self.lanes.iter_mut().for_each(|lane| lane.cut = false);
+        self.plan_outage(now);
+    }
+
+    pub(super) fn traffic(&self, direction: Direction) -> Traffic {
+        self.lanes[direction as usize].traffic
+    }
+
+    pub(super) fn reset_traffic(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| lane.traffic = Traffic::default());
+    }
+
+    pub(super) fn is_up(&mut self, now: Duration, direction: Direction) -> bool {
+        while self.profile.flaps && now >= self.outage.end {
+            self.plan_outage(self.outage.end);
+        }
+        !(self.lanes[direction as usize].cut || self.profile.flaps && self.outage.contains(&now))
+    }
+
+    /// Takes a packet, and says when it arrives, if ever.
+    pub(super) fn send(&mut self, now: Duration, direction: Direction, size: usize) -> Option<Duration> {
+        let up = self.is_up(now, direction);
+        let lane = &mut self.lanes[direction as usize];
+        let start = lane.busy_until.max(now);
+        let queue_is_full = self.profile.bits_per_second.is_some() && start - now > self.profile.round_trip;
+        if !up || queue_is_full || size > LARGEST_PACKET {
+            lane.traffic.refused_bytes += size as u64;
+            return None;
+        }
+        lane.traffic.bytes += size as u64;
+        lane.traffic.packets += 1;
+        lane.busy_until = start + self.profile.time_to_send(size as u64);
+        (!lane.losses.random_bool(self.profile.loss)).then(|| lane.busy_until + self.profile.round_trip / 2)
+    }
+
+    fn plan_outage(&mut self, up_since: Duration) {
+        let start = up_since + Duration::from_millis(self.outages.random_range(2000..=5000));
+        self.outage = start..start + Duration::from_millis(self.outages.random_range(1000..=2000));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers 10 Mbit/s for 100 s, and returns each packet's delay.
+    fn flood(model: &mut Model) -> Vec<Option<Duration>> {
+        let times = (0..100_000).map(Duration::from_millis);
+        times.map(|now| model.send(now, Direction::Up, 1250).map(|arrival| arrival - now)).collect()
+    }
+
+    #[test]
+    fn a_flooded_link_keeps_to_its_rate_loss_and_queue() {
+        let mut model = Model::new(Profile::POOR, 7);
+        let delays: Vec<_> = flood(&mut model).into_iter().flatten().collect();
+        let traffic = model.traffic(Direction::Up);
+        assert!((50_000..50_110).contains(&traffic.packets), "{traffic:?}");
+        assert!((400..600).contains(&(traffic.packets - delays.len() as u64)));
+        assert_eq!(delays.iter().min(), Some(&Duration::from_millis(102)));
+        assert_eq!(delays.iter().max(), Some(&Duration::from_millis(302)));
+        assert_eq!(model.traffic(Direction::Down), Traffic::default());
+    }
+
+    #[test]
+    fn a_seed_fixes_losses_and_outages() {
+        let run = |seed| flood(&mut Model::new(Profile::FLAPPING, seed));
+        assert_eq!(run(1), run(1));
+        assert_ne!(run(1), run(2));
+    }
+
+    #[test]
+    fn a_flapping_link_keeps_to_its_spells() {
+        let mut model = Model::new(Profile::FLAPPING, 3);
+        let states: Vec<_> = (0..60_000).map(|ms| model.is_up(Duration::from_millis(ms), Direction::Down)).collect();
+        let spells: Vec<_> = states.chunk_by(|a, b| a == b).collect();
+        assert!(spells.len() > 16);
+        for spell in &spells[..spells.len() - 1] {
+            assert!(if spell[0] { 2000..=5000 } else { 1000..=2000 }.contains(&spell.len()));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Ports that stay free while their node is down.
+//!
+//! A port that the kernel picked may be given to any outgoing connection as soon as its node stops, and the restart
+//! would fail. So ports come from below the kernel's range, and a name in the abstract socket namespace claims each
+//! one against other processes of this kind. The kernel drops the claim when its holder ends.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
+
+const PORTS: Range<u16> = 12_000..32_000;
+const ATTEMPTS: usize = 1000;
+
+/// A loopback port that is free for both TCP and UDP, claimed until this is dropped.
+pub struct Port {
+    address: SocketAddr,
+    _claim: UnixDatagram,
+}
+
+impl Port {
+    /// Claims any free port.
+    pub fn claim() -> io::Result<Self> {
+        let claimed = (0..ATTEMPTS).find_map(|_| Self::claim_number(rand::random_range(PORTS)).ok());
+        claimed.map_or_else(|| Self::claim_number(PORTS.start), Ok)
+    }
+
+    /// The port on 127.0.0.1.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn claim_number(number: u16) -> io::Result<Self> {
+        let claim = UnixDatagram::bind_addr(&net::SocketAddr::from_abstract_name(format!("siding-port-{number}"))?)?;
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
+        let in_use = |error: io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        if TcpListener::bind(address).is_err_and(in_use) || UdpSocket::bind(address).is_err_and(in_use) {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
+        // A child that another thread is forking holds a copy of those probes until it executes its program.
+        crate::process::wait_for_forks();
+        Ok(Self { address, _claim: claim })
+    }
+}

@@ -1,0 +1,131 @@
+//! Child processes that never outlive their launcher, and what they cost.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{LazyLock, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// The kernel signals a child when the *thread* that started it ends, so all are started by one that never does.
+static LAUNCHER: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    std::thread::spawn(move || jobs.into_iter().for_each(|job| job()));
+    sender
+});
+
+fn on_launcher_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    let (sender, result) = mpsc::channel();
+    LAUNCHER.send(Box::new(move || drop(sender.send(job())))).expect("the launcher thread never ends");
+    result.recv().expect("the launcher thread never ends")
+}
+
+/// Returns once every start that was under way has executed its program.
+pub(crate) fn wait_for_forks() {
+    on_launcher_thread(|| ());
+}
+
+/// A command to which the program and its arguments are still to be added. The program gets `signal` if the
+/// launcher dies, even by SIGKILL.
+pub(crate) fn tethered(signal: &str) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", signal]);
+    command
+}
+
+/// A running child. It is killed when dropped.
+pub(crate) struct Process(Child);
+
+impl Process {
+    /// Starts `command`, with all of its output appended to `log`.
+    pub(crate) fn start(mut command: Command, log: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(Self(on_launcher_thread(move || command.spawn()).context("could not run setpriv, from util-linux")?))
+    }
+
+    pub(crate) fn id(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub(crate) fn signal(&mut self, signal: Signal) -> Result<()> {
+        // The id of a child that has been waited for may be someone else's by now.
+        if self.exit_status()?.is_none() {
+            rustix::process::kill_process(Pid::from_child(&self.0), signal)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
+        self.0.try_wait()
+    }
+
+    pub(crate) fn wait(&mut self, patience: Duration) -> Result<ExitStatus> {
+        wait_until("the process ends", patience, || Ok(self.exit_status()?.is_some()))?;
+        Ok(self.0.wait()?)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// What a process has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system time since it started.
+    pub cpu: Duration,
+    /// Resident memory now, in bytes.
+    pub resident: u64,
+    /// The most that was resident since it started, in bytes.
+    pub peak_resident: u64,
+    /// Resident memory that no file backs, and so no other process shares, in bytes.
+    pub private: u64,
+}
+
+impl Usage {
+    pub(crate) fn of(process: u32) -> Result<Self> {
+        let status = fs::read_to_string(format!("/proc/{process}/status"))?;
+        let bytes = |key: &str| -> Result<u64> {
+            let line = status.lines().find_map(|line| line.strip_prefix(key)).context("the process has ended")?;
+            Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024)
+        };
+        // User and system time are the 12th and 13th fields after the command's name, which may itself hold spaces.
+        let stat = fs::read_to_string(format!("/proc/{process}/stat"))?;
+        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        let ticks = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+        Ok(Self {
+            cpu: Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64),
+            resident: bytes("VmRSS:")?,
+            peak_resident: bytes("VmHWM:")?,
+            private: bytes("RssAnon:")?,
+        })
+    }
+}
+
+/// Lets this process and its children open as many files as the system allows. A large fleet takes several sockets
+/// for each node.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    Ok(rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// Asks `condition` until it holds or fails. `what` completes the sentence "waited until ...".
+pub fn wait_until(what: &str, patience: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !condition()? {
+        if start.elapsed() > patience {
+            bail!("waited {patience:?} in vain until {what}");
+        }
+        std::thread::sleep((start.elapsed() / 10).clamp(Duration::from_millis(2), Duration::from_millis(50)));
+    }
+    Ok(())
+}
