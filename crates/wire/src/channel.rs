@@ -1,0 +1,142 @@
+//! Cuts a socket's bytes into messages, and gathers replies so that a batch of them takes one write.
+
+use bytes::{Buf, Bytes, BytesMut};
+use siding_sql::{Client, Reply};
+use siding_values::{Error, Result, bail, error};
+
+use crate::reply::Output;
+use crate::request::{self, Request};
+use crate::socket::{Interruption, Socket, Wait};
+
+/// The most that one read takes.
+const READ_SIZE: usize = 32 << 10;
+/// A long answer is sent whenever this much has gathered.
+const WRITE_SIZE: usize = 64 << 10;
+/// The most that a client may send in one message before it has logged in, as in PostgreSQL.
+const HANDSHAKE_MESSAGE_SIZE: usize = 10_000;
+
+/// Why no message came.
+#[derive(Debug)]
+pub(crate) enum Silence {
+    Interrupted(Interruption),
+    /// Where the next message starts is unknown, so the connection cannot go on.
+    Garbled(Error),
+}
+
+pub(crate) struct Channel {
+    pub(crate) socket: Socket,
+    pub(crate) output: Output,
+    input: BytesMut,
+    read_buffer: Box<[u8]>,
+    /// The largest message allowed, once the client has logged in.
+    message_size: Option<usize>,
+    /// Whether a statement met something that ends the connection.
+    broken: bool,
+}
+
+impl Channel {
+    pub(crate) fn new(socket: Socket) -> Self {
+        let read_buffer = vec![0; READ_SIZE].into();
+        Self { socket, output: Output::default(), input: BytesMut::new(), read_buffer, message_size: None, broken: false }
+    }
+
+    /// From now on, expects the messages of a client that has logged in.
+    pub(crate) fn admit(&mut self, message_size: usize) {
+        self.message_size = Some(message_size);
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.broken
+    }
+
+    pub(crate) fn has_unread_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
+    /// The body of a packet with no tag, which is how a connection starts.
+    pub(crate) fn receive_opening(&mut self, wait: Wait) -> Result<Bytes, Silence> {
+        self.receive_body(0, wait)
+    }
+
+    /// The next message's tag and body. After an interruption, a later call goes on where this one stopped.
+    pub(crate) fn receive(&mut self, wait: Wait) -> Result<(u8, Bytes), Silence> {
+        self.fill(1, wait)?;
+        let tag = self.input[0];
+        if self.message_size.is_some() && !Request::TAGS.contains(&tag) {
+            return Err(Silence::Garbled(request::unknown_tag(tag)));
+        }
+        Ok((tag, self.receive_body(1, wait)?))
+    }
+
+    pub(crate) fn flush(&mut self) -> Result<()> {
+        let sent = self.output.bytes.chunks(2 * WRITE_SIZE).try_for_each(|chunk| self.socket.write_all(chunk));
+        self.output.bytes.clear();
+        self.output.bytes.shrink_to(2 * WRITE_SIZE);
+        sent.map_err(|cause| self.break_with(error!(CONNECTION_FAILURE, "could not send data to client: {cause}")))
+    }
+
+    pub(crate) fn flush_if_full(&mut self) -> Result<()> {
+        if self.output.bytes.len() >= WRITE_SIZE { self.flush() } else { Ok(()) }
+    }
+
+    fn receive_body(&mut self, tag_size: usize, wait: Wait) -> Result<Bytes, Silence> {
+        self.fill(tag_size + 4, wait)?;
+        let length = (&self.input[tag_size..]).get_u32() as usize;
+        let limit = self.message_size.unwrap_or(HANDSHAKE_MESSAGE_SIZE);
+        if !(4..=limit).contains(&length) {
+            let detail = format!("It is {length} bytes, and must be from 4 to {limit}.");
+            return Err(Silence::Garbled(error!(PROTOCOL_VIOLATION, "invalid message length").with_detail(detail)));
+        }
+        self.fill(tag_size + length, wait)?;
+        self.input.advance(tag_size + 4);
+        let body = self.input.split_to(length - 4).freeze();
+        if length > WRITE_SIZE {
+            // Otherwise an idle connection would keep the memory of its largest message.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(body)
+    }
+
+    /// Memory is taken as bytes arrive, never on the word of a length.
+    fn fill(&mut self, size: usize, wait: Wait) -> Result<(), Silence> {
+        while self.input.len() < size {
+            let count = self.socket.read(&mut self.read_buffer, wait).map_err(Silence::Interrupted)?;
+            self.input.extend_from_slice(&self.read_buffer[..count]);
+        }
+        Ok(())
+    }
+
+    fn break_with(&mut self, error: Error) -> Error {
+        self.broken = true;
+        error
+    }
+}
+
+impl Client for Channel {
+    fn send(&mut self, reply: Reply<'_>) -> Result<()> {
+        // A notice may be the progress of long work, and a client sends no COPY data until it is asked.
+        let urgent = matches!(reply, Reply::Notice(_) | Reply::CopyIn { .. });
+        self.output.reply(reply);
+        if urgent { self.flush() } else { self.flush_if_full() }
+    }
+
+    fn receive_copy_data(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            let (tag, body) = self.receive(Wait::default()).map_err(|silence| match silence {
+                Silence::Garbled(error) => self.break_with(error),
+                Silence::Interrupted(_) => self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY")),
+            })?;
+            match Request::read(tag, &body)? {
+                Request::CopyData => return Ok(Some(body)),
+                Request::CopyDone => return Ok(None),
+                Request::CopyFail(reason) => bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}"),
+                // Drivers send these after Execute, before they know that the statement is a COPY.
+                Request::Flush | Request::Sync => {}
+                _ => {
+                    let error = error!(PROTOCOL_VIOLATION, "unexpected message type {tag:#04X} during COPY from stdin");
+                    return Err(self.break_with(error));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Accepts connections, gives each a thread, and keeps their number within bounds.
+//!
+//! Connections that have not logged in are counted apart from those that have. When there are too many of them the
+//! oldest is closed, so a stranger who opens sockets and says nothing cannot keep real clients out.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use siding_sql::{Engine, Startup};
+use siding_values::{Result, SqlState, error};
+
+use crate::channel::Channel;
+use crate::conversation::converse;
+use crate::handshake::{Handshake, Visitor};
+use crate::socket::Socket;
+use crate::tls::Tls;
+
+/// Deeply nested SQL is handled by recursion. Only the pages that are touched take memory.
+const STACK_SIZE: usize = 64 << 20;
+/// How long sessions get at shutdown to tell their clients, and then again to notice that their sockets are closed.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
+
+/// What keeps clients from exhausting a node.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most sessions at once. As many again may be logging in.
+    pub connections: usize,
+    /// The largest message, in bytes.
+    pub message_size: usize,
+    /// The time from connecting to being logged in.
+    pub handshake_time: Duration,
+}
+
+/// Counts of connections.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Statistics {
+    /// Sessions that are open now.
+    pub sessions: usize,
+    /// Connections accepted since the start.
+    pub accepted: u64,
+    /// Those of them that were refused a session.
+    pub refused: u64,
+}
+
+/// A node's PostgreSQL port.
+pub struct Server {
+    listener: TcpListener,
+    engine: Arc<Engine>,
+    tls: Option<Tls>,
+    limits: Limits,
+    connections: Mutex<Connections>,
+    connection_ended: Condvar,
+}
+
+/// Sockets, by the order in which they were accepted.
+#[derive(Default)]
+struct Connections {
+    logging_in: BTreeMap<u64, Arc<TcpStream>>,
+    sessions: BTreeMap<u64, Arc<TcpStream>>,
+    accepted: u64,
+    refused: u64,
+    closed: bool,
+}
+
+impl Server {
+    /// Serves `engine` to the clients of `listener`, until [`Server::shut_down`].
+    pub fn start(listener: TcpListener, engine: Arc<Engine>, tls: Option<Tls>, limits: Limits) -> io::Result<Arc<Self>> {
+        let (connections, connection_ended) = Default::default();
+        let server = Arc::new(Self { listener, engine, tls, limits, connections, connection_ended });
+        let accepting = server.clone();
+        thread::Builder::new().name("sql-listener".into()).spawn(move || accepting.accept())?;
+        Ok(server)
+    }
+
+    /// How many connections there are and have been.
+    pub fn statistics(&self) -> Statistics {
+        let connections = self.connections.lock();
+        Statistics { sessions: connections.sessions.len(), accepted: connections.accepted, refused: connections.refused }
+    }
+
+    /// Stops accepting, and ends every session. Their open transactions roll back.
+    pub fn shut_down(&self) {
+        self.connections.lock().closed = true;
+        // This makes the blocked `accept` return.
+        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+        self.engine.shut_down();
+        let mut connections = self.connections.lock();
+        connections.logging_in.values().for_each(close);
+        for _ in 0..2 {
+            self.connection_ended.wait_while_for(&mut connections, |open| !open.sessions.is_empty(), SHUTDOWN_GRACE);
+            connections.sessions.values().for_each(close);
+        }
+    }
+
+    fn accept(self: Arc<Self>) {
+        while !self.connections.lock().closed {
+            let accepted = self.listener.accept().and_then(|(stream, address)| self.spawn(Arc::new(stream), address));
+            if let Err(error) = accepted
+                && !self.connections.lock().closed
+            {
+                tracing::warn!(%error, "could not accept a SQL connection");
+                // Most likely no file descriptor is left, and trying again at once would only spin.
+                thread::sleep(Duration::from_millis(100));
+            }
+        }
+    }
+
+    fn spawn(self: &Arc<Self>, stream: Arc<TcpStream>, address: SocketAddr) -> io::Result<()> {
+        let mut channel = Channel::new(Socket::new(stream.clone())?);
+        let connection = Connection::register(self, stream, address);
+        thread::Builder::new().name("session".into()).stack_size(STACK_SIZE).spawn(move || {
+            if let Err(error) = connection.serve(&mut channel) {
+                connection.log(&error);
+                channel.output.fatal(&error);
+                let _ = channel.flush();
+            }
+        })?;
+        Ok(())
+    }
+}
+
+/// A connection's place in the server's counts, given up when its thread ends, even by a panic.
+struct Connection {
+    server: Arc<Server>,
+    number: u64,
+    address: SocketAddr,
+}
+
+impl Connection {
+    fn register(server: &Arc<Server>, stream: Arc<TcpStream>, address: SocketAddr) -> Self {
+        let mut connections = server.connections.lock();
+        connections.accepted += 1;
+        let number = connections.accepted;
+        connections.logging_in.insert(number, stream);
+        if connections.logging_in.len() > server.limits.connections {
+            connections.logging_in.pop_first().inspect(|(_, oldest)| close(oldest));
+        }
+        Self { server: server.clone(), number, address }
+    }
+
+    fn serve(&self, channel: &mut Channel) -> Result<()> {
+        let Server { engine, tls, limits, .. } = &*self.server;
+        let deadline = Instant::now() + limits.handshake_time;
+        let handshake = Handshake { channel, engine, tls: tls.as_ref(), deadline };
+        let visitor = handshake.run().inspect_err(|_| self.server.connections.lock().refused += 1)?;
+        let Some(Visitor { login, database, parameters }) = visitor else { return Ok(()) };
+        self.admit()?;
+        channel.admit(limits.message_size);
+        let waker = channel.socket.waker();
+        let wake = Box::new(move || waker.wake());
+        converse(channel, engine.connect(Startup { login, database, parameters, address: Some(self.address), wake })?)
+    }
+
+    fn admit(&self) -> Result<()> {
+        let mut connections = self.server.connections.lock();
+        if connections.sessions.len() < self.server.limits.connections
+            && let Some(stream) = connections.logging_in.remove(&self.number)
+        {
+            connections.sessions.insert(self.number, stream);
+            return Ok(());
+        }
+        connections.refused += 1;
+        Err(error!(TOO_MANY_CONNECTIONS, "sorry, too many clients already")
+            .with_hint("Close some connections, or start the node with a higher --max-connections."))
+    }
+
+    fn log(&self, error: &siding_values::Error) {
+        // These are everyday events: a client that waits for the node, asks its user for a password, or just leaves.
+        if [SqlState::CANNOT_CONNECT_NOW, SqlState::CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN].contains(&error.state) {
+            tracing::debug!(client = %self.address, ?error, "closed a SQL connection");
+        } else {
+            tracing::warn!(client = %self.address, error = ?error.message, code = %error.state, "closed a SQL connection");
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let mut connections = self.server.connections.lock();
+        connections.logging_in.remove(&self.number);
+        connections.sessions.remove(&self.number);
+        self.server.connection_ended.notify_all();
+    }
+}
+
+fn close(stream: &Arc<TcpStream>) {
+    let _ = stream.shutdown(Shutdown::Both);
+}

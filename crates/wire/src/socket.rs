@@ -1,0 +1,155 @@
+//! A blocking TCP connection, with or without TLS, whose wait for input can end at a deadline or a wake-up.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Instant;
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use rustls::{ServerConfig, ServerConnection};
+
+/// Lets any thread interrupt a connection's wait. A wake-up that comes while it is busy ends its next wait.
+pub(crate) struct Waker(OwnedFd);
+
+impl Waker {
+    pub(crate) fn wake(&self) {
+        // This fails only when so many wake-ups are pending that one more makes no difference.
+        let _ = rustix::io::write(&self.0, &1_u64.to_ne_bytes());
+    }
+
+    fn reset(&self) {
+        let _ = rustix::io::read(&self.0, &mut [0; 8]);
+    }
+}
+
+/// What may end a wait, besides input.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wait {
+    pub(crate) deadline: Option<Instant>,
+    pub(crate) wakeable: bool,
+}
+
+/// Why a wait ended with no input.
+#[derive(Debug)]
+pub(crate) enum Interruption {
+    Woken,
+    TimedOut,
+    Closed,
+}
+
+impl From<io::Error> for Interruption {
+    fn from(error: io::Error) -> Self {
+        tracing::debug!(%error, "lost a client");
+        Self::Closed
+    }
+}
+
+pub(crate) struct Socket {
+    /// Shared with the server, which may shut it down.
+    stream: Arc<TcpStream>,
+    tls: Option<Box<ServerConnection>>,
+    waker: Arc<Waker>,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: Arc<TcpStream>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        // A client whose machine vanished must not hold its row locks for ever.
+        rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        let waker = Waker(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        Ok(Self { stream, tls: None, waker: Arc::new(waker) })
+    }
+
+    pub(crate) fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    /// The TLS handshake takes place during the next read.
+    pub(crate) fn start_tls(&mut self, config: Arc<ServerConfig>) -> Result<(), rustls::Error> {
+        let mut tls = ServerConnection::new(config)?;
+        tls.set_buffer_limit(None);
+        self.tls = Some(Box::new(tls));
+        Ok(())
+    }
+
+    pub(crate) fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    /// Reads at least one byte.
+    pub(crate) fn read(&mut self, buffer: &mut [u8], wait: Wait) -> Result<usize, Interruption> {
+        loop {
+            let read = match &mut self.tls {
+                Some(tls) => tls.reader().read(buffer),
+                None => {
+                    self.wait_for_input(wait)?;
+                    self.stream.as_ref().read(buffer)
+                }
+            };
+            match read {
+                Ok(0) => return Err(Interruption::Closed),
+                Ok(count) => return Ok(count),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.wait_for_input(wait)?;
+                    self.receive_tls_records()?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    pub(crate) fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match &mut self.tls {
+            Some(tls) => tls.writer().write_all(bytes).and_then(|()| send_tls_records(tls, &self.stream)),
+            None => self.stream.as_ref().write_all(bytes),
+        }
+    }
+
+    fn receive_tls_records(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return Ok(()) };
+        tls.read_tls(&mut self.stream.as_ref())?;
+        let processed = tls.process_new_packets();
+        // Even after a failure, which the client is told of by an alert.
+        send_tls_records(tls, &self.stream)?;
+        processed.map(drop).map_err(io::Error::other)
+    }
+
+    fn wait_for_input(&self, wait: Wait) -> Result<(), Interruption> {
+        loop {
+            let left = wait.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            let timeout = left.and_then(|left| Timespec::try_from(left).ok());
+            let mut watched = [PollFd::new(&self.stream, PollFlags::IN), PollFd::new(&self.waker.0, PollFlags::IN)];
+            match rustix::event::poll(&mut watched[..if wait.wakeable { 2 } else { 1 }], timeout.as_ref()) {
+                Ok(0) => return Err(Interruption::TimedOut),
+                Ok(_) if watched[1].revents().is_empty() => return Ok(()),
+                Ok(_) => {
+                    self.waker.reset();
+                    return Err(Interruption::Woken);
+                }
+                Err(rustix::io::Errno::INTR) => {}
+                Err(error) => return Err(io::Error::from(error).into()),
+            }
+        }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            let _ = self.stream.set_nonblocking(true).and_then(|()| send_tls_records(tls, &self.stream));
+        }
+    }
+}
+
+fn send_tls_records(tls: &mut ServerConnection, mut stream: &TcpStream) -> io::Result<()> {
+    while tls.wants_write() {
+        match tls.write_tls(&mut stream) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
