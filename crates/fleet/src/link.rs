@@ -136,7 +136,8 @@ impl Lane {
         if let Some(arrival) = model.send(self.shared.started.elapsed(), self.direction, payload.len()) {
             let arrival = self.shared.started + arrival;
             // This fails only while the link is closing.
-            let _ = self.under_way.send(Packet { arrival, socket: socket.clone(), destination, payload: payload.into() });
+            let _ =
+                self.under_way.send(Packet { arrival, socket: socket.clone(), destination, payload: payload.into() });
         }
     }
 }

@@ -32,6 +32,11 @@ impl Engine {
         todo!()
     }
 
+    /// Fails with 57P03 while the node is catching up.
+    pub fn readiness(&self) -> Result<()> {
+        todo!()
+    }
+
     /// Opens a session. Fails with 57P03 while the node is catching up, and with 3D000 for another database's name.
     pub fn connect(self: &Arc<Self>, _startup: Startup) -> Result<Session> {
         todo!()

@@ -37,7 +37,14 @@ pub(crate) struct Channel {
 impl Channel {
     pub(crate) fn new(socket: Socket) -> Self {
         let read_buffer = vec![0; READ_SIZE].into();
-        Self { socket, output: Output::default(), input: BytesMut::new(), read_buffer, message_size: None, broken: false }
+        Self {
+            socket,
+            output: Output::default(),
+            input: BytesMut::new(),
+            read_buffer,
+            message_size: None,
+            broken: false,
+        }
     }
 
     /// From now on, expects the messages of a client that has logged in.

@@ -42,7 +42,9 @@ impl Conversation<'_> {
                 Ok((b'X', _)) | Err(Silence::Interrupted(Interruption::Closed)) => return Ok(None),
                 Ok(message) => return Ok(Some(message)),
                 Err(Silence::Garbled(error)) => return Err(error),
-                Err(Silence::Interrupted(Interruption::TimedOut)) => return limit.map_or(Ok(None), |limit| Err(limit.1)),
+                Err(Silence::Interrupted(Interruption::TimedOut)) => {
+                    return limit.map_or(Ok(None), |limit| Err(limit.1));
+                }
                 Err(Silence::Interrupted(Interruption::Woken)) => {
                     self.session.poll(self.channel)?;
                     self.channel.flush()?;

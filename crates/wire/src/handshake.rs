@@ -121,7 +121,9 @@ fn take(parameters: &mut Parameters, name: &str) -> Option<String> {
 fn failure(silence: Silence) -> Error {
     match silence {
         Silence::Garbled(error) => error,
-        Silence::Interrupted(Interruption::TimedOut) => error!(QUERY_CANCELED, "canceling authentication due to timeout"),
+        Silence::Interrupted(Interruption::TimedOut) => {
+            error!(QUERY_CANCELED, "canceling authentication due to timeout")
+        }
         Silence::Interrupted(_) => error!(CONNECTION_FAILURE, "the client left before it logged in"),
     }
 }

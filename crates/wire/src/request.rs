@@ -38,7 +38,10 @@ impl Opening {
             }
             version => {
                 let (major, minor) = (version >> 16, version as u16);
-                bail!(FEATURE_NOT_SUPPORTED, "unsupported frontend protocol {major}.{minor}: server supports 3.0 to 3.0")
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "unsupported frontend protocol {major}.{minor}: server supports 3.0 to 3.0"
+                )
             }
         };
         fields.end(opening)
@@ -87,7 +90,9 @@ impl<'a> Request<'a> {
         let mut fields = Fields::new(body);
         let request = match tag {
             b'Q' => Self::Query(fields.text()?),
-            b'P' => Self::Parse { name: fields.text()?, sql: fields.text()?, parameter_types: fields.list(Fields::u32)? },
+            b'P' => {
+                Self::Parse { name: fields.text()?, sql: fields.text()?, parameter_types: fields.list(Fields::u32)? }
+            }
             b'B' => Self::Bind(Bind {
                 portal: fields.text()?,
                 statement: fields.text()?,

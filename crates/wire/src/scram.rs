@@ -56,7 +56,9 @@ impl Challenge {
             (PLUS, "p=tls-server-end-point", Some(hash)) => hash,
             (PLAIN, "n", _) | (PLAIN, "y", None) => &[],
             // "y" says that the client saw no PLUS on offer. Since there was one, someone removed it.
-            (PLAIN, "y", Some(_)) => bail!(INVALID_AUTHORIZATION_SPECIFICATION, "SCRAM channel binding negotiation error"),
+            (PLAIN, "y", Some(_)) => {
+                bail!(INVALID_AUTHORIZATION_SPECIFICATION, "SCRAM channel binding negotiation error")
+            }
             (PLAIN | PLUS, ..) => return Err(malformed()),
             _ => bail!(PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism"),
         };

@@ -69,7 +69,12 @@ struct Connections {
 
 impl Server {
     /// Serves `engine` to the clients of `listener`, until [`Server::shut_down`].
-    pub fn start(listener: TcpListener, engine: Arc<Engine>, tls: Option<Tls>, limits: Limits) -> io::Result<Arc<Self>> {
+    pub fn start(
+        listener: TcpListener,
+        engine: Arc<Engine>,
+        tls: Option<Tls>,
+        limits: Limits,
+    ) -> io::Result<Arc<Self>> {
         let (connections, connection_ended) = Default::default();
         let server = Arc::new(Self { listener, engine, tls, limits, connections, connection_ended });
         let accepting = server.clone();
@@ -80,7 +85,11 @@ impl Server {
     /// How many connections there are and have been.
     pub fn statistics(&self) -> Statistics {
         let connections = self.connections.lock();
-        Statistics { sessions: connections.sessions.len(), accepted: connections.accepted, refused: connections.refused }
+        Statistics {
+            sessions: connections.sessions.len(),
+            accepted: connections.accepted,
+            refused: connections.refused,
+        }
     }
 
     /// Stops accepting, and ends every session. Their open transactions roll back.
@@ -171,7 +180,8 @@ impl Connection {
 
     fn log(&self, error: &siding_values::Error) {
         // These are everyday events: a client that waits for the node, asks its user for a password, or just leaves.
-        if [SqlState::CANNOT_CONNECT_NOW, SqlState::CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN].contains(&error.state) {
+        if [SqlState::CANNOT_CONNECT_NOW, SqlState::CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN].contains(&error.state)
+        {
             tracing::debug!(client = %self.address, ?error, "closed a SQL connection");
         } else {
             tracing::warn!(client = %self.address, error = ?error.message, code = %error.state, "closed a SQL connection");

@@ -85,7 +85,7 @@ fn binding_hash(certificate: &[u8]) -> Option<Vec<u8>> {
 /// The contents of the first DER element, and what follows it.
 fn split_element(der: &[u8]) -> Option<(&[u8], &[u8])> {
     match *der {
-        [_, length @ ..0x80, ref rest @ ..] | [_, 0x81, length, ref rest @ ..] => rest.split_at_checked(length.into()),
+        [_, length @ ..=0x7f, ref rest @ ..] | [_, 0x81, length, ref rest @ ..] => rest.split_at_checked(length.into()),
         [_, 0x82, high, low, ref rest @ ..] => rest.split_at_checked(u16::from_be_bytes([high, low]).into()),
         _ => None,
     }
