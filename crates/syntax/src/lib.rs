@@ -1,8 +1,18 @@
 //! SQL text to a syntax tree, by PostgreSQL's own grammar.
+//!
+//! `pg_raw_parse` runs the grammar and leaves a tree of C structs. [`convert`] copies that into the [`ast`], which is
+//! plain Rust, and refuses whatever Siding does not support. [`print`] is the way back to text.
 
 pub mod ast;
+mod convert;
+mod grammar;
 
-use siding_values::Result;
+use std::ops::Range;
+
+use pg_raw_parse::Node;
+use siding_values::{Error, Result, bail};
+
+use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
 
 /// How deeply expressions and queries may nest. Chains of AND, OR and UNION are flat, so they do not count.
 pub const DEPTH_LIMIT: usize = 1000;
@@ -11,27 +21,64 @@ pub const DEPTH_LIMIT: usize = 1000;
 #[derive(Clone, Debug)]
 pub struct Parsed {
     /// An error here (0A000, say) is due when the statement's turn comes: those before it still run.
-    pub statement: Result<ast::Statement>,
+    pub statement: Result<Statement>,
     /// The bytes of the text that it came from.
-    pub span: std::ops::Range<usize>,
+    pub span: Range<usize>,
 }
 
 /// Parses statements separated by semicolons. A syntax error anywhere fails them all.
-pub fn parse(_text: &str) -> Result<Vec<Parsed>> {
-    todo!()
+pub fn parse(text: &str) -> Result<Vec<Parsed>> {
+    let tree = grammar::parse(text)?;
+    let statements = tree.iter().map(|raw| {
+        let start = usize::try_from(raw.stmt_location).unwrap_or(0);
+        let end = if raw.stmt_len > 0 { start + raw.stmt_len as usize } else { text.len() };
+        let statement = convert::statement(raw.stmt()).map_err(|error| count_characters(error, text));
+        Parsed { statement, span: start..end }
+    });
+    Ok(statements.collect())
 }
 
 /// Parses a text that must hold exactly one statement.
-pub fn parse_statement(_text: &str) -> Result<ast::Statement> {
-    todo!()
+pub fn parse_statement(text: &str) -> Result<Statement> {
+    match <[Parsed; 1]>::try_from(parse(text)?) {
+        Ok([parsed]) => parsed.statement,
+        Err(_) => bail!(SYNTAX_ERROR, "expected exactly one statement"),
+    }
 }
 
-/// Parses a lone expression.
-pub fn parse_expression(_text: &str) -> Result<ast::Expr> {
-    todo!()
+/// Parses a lone expression. Positions in it, and in an error, mean nothing.
+pub fn parse_expression(text: &str) -> Result<Expr> {
+    let statement = parse_statement(&format!("SELECT {text}")).map_err(without_position)?;
+    if let Statement::Data(DataStatement::Query(mut query)) = statement
+        && let QueryBody::Select(select) = &mut query.body
+        && let Some(Target { expr, alias: None }) = select.targets.pop()
+        && *query == Query::from(QueryBody::Select(Box::<Select>::default()))
+    {
+        return Ok(expr);
+    }
+    bail!(SYNTAX_ERROR, "\"{text}\" is not an expression")
 }
 
 /// Parses a type name, such as `timestamp(3) with time zone[]`.
-pub fn parse_type_name(_text: &str) -> Result<ast::TypeName> {
-    todo!()
+pub fn parse_type_name(text: &str) -> Result<TypeName> {
+    // After COMMENT ON TYPE the grammar takes a type name and nothing else.
+    let tree = grammar::parse(&format!("COMMENT ON TYPE {text}\nIS NULL")).map_err(without_position)?;
+    if let [Node::CommentStmt(comment)] = tree.stmts().collect::<Vec<_>>()[..]
+        && let Node::TypeName(name) = comment.object()
+    {
+        return convert::type_name(Some(name)).map_err(without_position);
+    }
+    bail!(SYNTAX_ERROR, "invalid type name \"{text}\"")
+}
+
+/// Conversion does not see the text, so it leaves byte offsets in its errors.
+fn count_characters(mut error: Error, text: &str) -> Error {
+    let offset = Position(error.position.and_then(|offset| u32::try_from(offset).ok()));
+    error.position = offset.in_characters(text).map(|position| position as usize);
+    error
+}
+
+fn without_position(mut error: Error) -> Error {
+    error.position = None;
+    error
 }

@@ -1,0 +1,157 @@
+//! Converts the definitions of functions, procedures and triggers.
+
+use pg_raw_parse::nodes::{FunctionParameterMode, ObjectType};
+use pg_raw_parse::{Node, nodes};
+use siding_values::{Error, Result, bail};
+
+use super::statement::set_variable;
+use super::{
+    Depth, each, element_type_name, expect_node, expression, flag, list, name, option_name, optional_expression,
+    optional_text, refuse_if, relation, required, set_once, simple_value, text, type_name, typed_words, words,
+};
+use crate::ast::*;
+
+/// The bits of a trigger's `timing` and `events`.
+mod trigger {
+    pub const BEFORE: i16 = 1 << 1;
+    pub const INSERT: i16 = 1 << 2;
+    pub const DELETE: i16 = 1 << 3;
+    pub const UPDATE: i16 = 1 << 4;
+    pub const TRUNCATE: i16 = 1 << 5;
+    pub const INSTEAD: i16 = 1 << 6;
+}
+
+pub(super) fn create_function(create: &nodes::CreateFunctionStmt) -> Result<CreateFunction> {
+    let (mut language, mut source, mut options) = (None, None, FunctionOptions::default());
+    for option in create.options() {
+        match option_name(option) {
+            "language" => set_once(&mut language, simple_value(option.arg())?, option)?,
+            "as" => set_once(&mut source, words(list(option.arg())?)?, option)?,
+            _ => add_option(&mut options, option)?,
+        }
+    }
+    Ok(CreateFunction {
+        name: name(create.funcname())?,
+        procedure: create.is_procedure,
+        or_replace: create.replace,
+        parameters: each(create.parameters(), parameter)?,
+        returns: create.return_type().map(element_type_name).transpose()?,
+        returns_set: create.return_type().is_some_and(|name| name.setof),
+        language,
+        body: body(source, create.sql_body())?,
+        options,
+    })
+}
+
+fn body(source: Option<Vec<String>>, inline: Node) -> Result<FunctionBody> {
+    match (source, inline) {
+        (None, Node::None) => bail!(INVALID_FUNCTION_DEFINITION, "no function body specified"),
+        (Some(mut source), Node::None) => {
+            refuse_if(source.len() > 1, "a function in a shared library")?;
+            Ok(FunctionBody::Text(required(source.pop())?))
+        }
+        (Some(_), _) => bail!(INVALID_FUNCTION_DEFINITION, "duplicate function body specified"),
+        (None, Node::ReturnStmt(result)) => Ok(FunctionBody::Return(Box::new(expression(result.returnval())?))),
+        (None, block) => Ok(FunctionBody::Atomic(each(list(required(list(block)?.first())?)?, atomic_statement)?)),
+    }
+}
+
+fn atomic_statement(node: Node) -> Result<Statement> {
+    let Node::ReturnStmt(result) = node else { return Depth::TOP.data_statement(node).map(Statement::Data) };
+    let targets = vec![Target { expr: expression(result.returnval())?, alias: None }];
+    let query = Query::from(QueryBody::Select(Box::new(Select { targets, ..Select::default() })));
+    Ok(Statement::Data(DataStatement::Query(Box::new(query))))
+}
+
+fn parameter(parameter: &nodes::FunctionParameter) -> Result<FunctionParameter> {
+    let mode = match parameter.mode {
+        FunctionParameterMode::FUNC_PARAM_OUT => ParameterMode::Out,
+        FunctionParameterMode::FUNC_PARAM_INOUT => ParameterMode::InOut,
+        FunctionParameterMode::FUNC_PARAM_VARIADIC => ParameterMode::Variadic,
+        FunctionParameterMode::FUNC_PARAM_TABLE => ParameterMode::Table,
+        _ => ParameterMode::In,
+    };
+    Ok(FunctionParameter {
+        name: optional_text(parameter.name()),
+        mode,
+        type_name: type_name(parameter.arg_type())?,
+        default: optional_expression(parameter.defexpr())?,
+    })
+}
+
+fn add_option(options: &mut FunctionOptions, option: &nodes::DefElem) -> Result<()> {
+    let value = option.arg();
+    let positive_number = || match simple_value(value)?.parse::<f32>() {
+        Ok(number) if number > 0.0 => Ok(number),
+        _ => bail!(INVALID_PARAMETER_VALUE, "{} must be positive", option_name(option).to_uppercase()),
+    };
+    match option_name(option) {
+        "volatility" => {
+            let volatility = match simple_value(value)?.as_str() {
+                "immutable" => Volatility::Immutable,
+                "stable" => Volatility::Stable,
+                _ => Volatility::Volatile,
+            };
+            set_once(&mut options.volatility, volatility, option)
+        }
+        "strict" => set_once(&mut options.strict, flag(value)?, option),
+        "security" => set_once(&mut options.security_definer, flag(value)?, option),
+        "leakproof" => set_once(&mut options.leakproof, flag(value)?, option),
+        "parallel" => set_once(&mut options.parallel, simple_value(value)?, option),
+        "cost" => positive_number().and_then(|cost: f32| set_once(&mut options.cost, cost, option)),
+        "rows" => positive_number().and_then(|rows: f32| set_once(&mut options.rows, rows, option)),
+        "set" => {
+            options.settings.push(match set_variable(expect_node!(VariableSetStmt, value))? {
+                Statement::Set { name, value, .. } => (name, value),
+                Statement::Reset(Some(name)) => (name, SetValue::Default),
+                _ => return Err(Error::unsupported("this form of SET or RESET on a function")),
+            });
+            Ok(())
+        }
+        other => Err(Error::unsupported(format_args!("the function option \"{other}\""))),
+    }
+}
+
+pub(super) fn alter_function(alter: &nodes::AlterFunctionStmt) -> Result<Definition> {
+    let mut options = FunctionOptions::default();
+    alter.actions().iter().try_for_each(|option| add_option(&mut options, option))?;
+    Ok(Definition::AlterFunction { function: signature(alter.objtype, required(alter.func())?)?, options })
+}
+
+pub(super) fn signature(kind: ObjectType::Type, function: &nodes::ObjectWithArgs) -> Result<Signature> {
+    let kind = match kind {
+        ObjectType::OBJECT_FUNCTION => RoutineKind::Function,
+        ObjectType::OBJECT_PROCEDURE => RoutineKind::Procedure,
+        _ => RoutineKind::Routine,
+    };
+    let arguments = each(function.objargs(), |argument| type_name(Some(expect_node!(TypeName, argument))))?;
+    Ok(Signature {
+        kind,
+        name: name(function.objname())?,
+        arguments: (!function.args_unspecified).then_some(arguments),
+    })
+}
+
+pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTrigger> {
+    refuse_if(create.isconstraint, "CREATE CONSTRAINT TRIGGER")?;
+    refuse_if(!create.transition_rels().is_empty(), "a trigger with transition tables")?;
+    Ok(CreateTrigger {
+        name: text(create.trigname()),
+        table: relation(create.relation())?,
+        or_replace: create.replace,
+        timing: match create.timing {
+            trigger::BEFORE => TriggerTiming::Before,
+            trigger::INSTEAD => TriggerTiming::InsteadOf,
+            _ => TriggerTiming::After,
+        },
+        on_insert: create.events & trigger::INSERT != 0,
+        on_update: create.events & trigger::UPDATE != 0,
+        on_delete: create.events & trigger::DELETE != 0,
+        on_truncate: create.events & trigger::TRUNCATE != 0,
+        update_columns: words(create.columns())?,
+        for_each_row: create.row,
+        condition: optional_expression(create.when_clause())?,
+        function: name(create.funcname())?,
+        arguments: typed_words(create.args()),
+    })
+}
