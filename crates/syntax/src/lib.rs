@@ -1,16 +1,20 @@
 //! SQL text to a syntax tree, by PostgreSQL's own grammar.
 //!
-//! `pg_raw_parse` runs the grammar and leaves a tree of C structs. [`convert`] copies that into the [`ast`], which is
-//! plain Rust, and refuses whatever Siding does not support. [`print`] is the way back to text.
+//! `pg_raw_parse` runs the grammar and leaves a tree of C structs. `convert` copies that into the [`ast`], which is
+//! plain Rust, and refuses whatever Siding does not support. `print` is the way back to text.
 
 pub mod ast;
 mod convert;
 mod grammar;
+mod print;
+pub mod visit;
 
 use std::ops::Range;
 
 use pg_raw_parse::Node;
 use siding_values::{Error, Result, bail};
+
+pub use print::Brackets;
 
 use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
 
