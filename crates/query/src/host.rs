@@ -1,0 +1,118 @@
+//! What this crate asks of the session that it runs in.
+//!
+//! A query knows nothing of search paths, system catalogs or procedural languages. The [`Host`] gives names their
+//! meaning while a statement is bound, and runs whatever is not a table or a built-in function while it executes.
+
+use std::sync::Arc;
+
+use siding_syntax::ast;
+use siding_tables::catalog::{Trigger, View};
+use siding_tables::{Oid, Snapshot, Table, Transaction};
+use siding_values::{Context, Field, Function, Result, Type, Value};
+
+/// The session. Its methods may run further statements, so none of them may hold a lock or a borrow for long.
+pub trait Host: Context {
+    fn transaction(&self) -> &Transaction;
+
+    /// The relation with this name in the search path, or 42P01.
+    fn relation(&self, name: &ast::Name) -> Result<Relation>;
+
+    /// The type with this name and modifier, or 42704.
+    fn data_type(&self, name: &ast::TypeName) -> Result<Type>;
+
+    /// Every function with this name, built-in ones included, in the order of the search path.
+    fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>>;
+
+    /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
+    fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
+
+    /// Fires a trigger if its `WHEN` condition holds, or queues it if it is deferred.
+    ///
+    /// Only for a row trigger that is BEFORE or INSTEAD OF does the result matter: it is the row to go on with (the
+    /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
+    fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
+
+    /// How many bytes one statement's sorts, hash tables and buffers may take together.
+    fn memory_limit(&self) -> usize {
+        1 << 30
+    }
+}
+
+/// Something that FROM can name.
+#[derive(Clone, Debug)]
+pub enum Relation {
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Virtual(Arc<VirtualRelation>),
+}
+
+/// A relation whose rows the host computes: a system catalog, a sequence, or one of the `siding` schema's.
+#[derive(Clone, Debug)]
+pub struct VirtualRelation {
+    pub oid: Oid,
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<Field>,
+}
+
+/// One firing of a trigger.
+#[derive(Clone, Copy)]
+pub struct Firing<'a> {
+    /// It is enabled, and its events and `UPDATE OF` columns match.
+    pub trigger: &'a Arc<Trigger>,
+    pub event: Event,
+    /// The row type of the table or view, which carries its schema and name.
+    pub row_type: &'a Type,
+    pub old: Option<&'a [Value]>,
+    pub new: Option<&'a [Value]>,
+    /// All that the statement wrote, for an AFTER trigger that has a `REFERENCING` clause.
+    pub old_table: &'a [Vec<Value>],
+    pub new_table: &'a [Vec<Value>],
+}
+
+/// The three things that can happen to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// Implements the session's part of [`Context`] for a type whose `host` field is a `&dyn Host`.
+macro_rules! forward_to_host {
+    () => {
+        fn settings(&self) -> &siding_values::Settings {
+            self.host.settings()
+        }
+
+        fn transaction_time(&self) -> i64 {
+            self.host.transaction_time()
+        }
+
+        fn statement_time(&self) -> i64 {
+            self.host.statement_time()
+        }
+
+        fn check_interrupt(&self) -> Result<()> {
+            self.host.check_interrupt()
+        }
+
+        fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {
+            self.host.call_host(call)
+        }
+
+        fn host(&self) -> Option<&dyn std::any::Any> {
+            self.host.host()
+        }
+
+        fn object_oid(&self, ty: &siding_values::Type, name: &str) -> Result<u32> {
+            self.host.object_oid(ty, name)
+        }
+
+        fn object_name(&self, ty: &siding_values::Type, oid: u32) -> Option<String> {
+            self.host.object_name(ty, oid)
+        }
+    };
+}
+
+pub(crate) use forward_to_host;
