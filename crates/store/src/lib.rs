@@ -1,1 +1,70 @@
-//! Documents, the merge rule, snapshots, range summaries and atomic publishing.
+//! Documents on disk: the merge rule, snapshots, range fingerprints, and atomic changes of any size.
+//!
+//! The store knows nothing of SQL or of peers. A row is a [`Document`] of opaque values, and whatever is derived from it
+//! comes from a [`Schema`]. There are two ways to write, a [`Draft`] for this node's transactions and a [`Batch`] for other
+//! nodes', and one way to read, a [`Snapshot`].
+//!
+//! Every write is atomic, is on disk before anybody can see it, and leaves rows, index entries, items and summaries in
+//! agreement. To read the crate, start with `document.rs`, `head.rs` and `keys.rs`, then `store.rs` and `publish.rs`.
+
+// What is stored.
+mod bytes;
+mod document;
+mod error;
+mod head;
+mod ids;
+mod keys;
+mod location;
+mod record;
+mod schema;
+mod seal;
+mod stamp;
+mod summary;
+
+// Opening and reading.
+mod engine;
+mod folder;
+mod options;
+mod ranges;
+mod recent;
+mod snapshot;
+mod start;
+mod store;
+
+// Writing.
+mod batch;
+mod changes;
+mod check;
+mod draft;
+mod forget;
+mod gate;
+mod group;
+mod parallel;
+mod placer;
+mod publish;
+mod rewrite;
+mod round;
+mod run;
+mod sorter;
+mod staged;
+
+pub use batch::{Batch, Publication};
+pub use check::Disagreement;
+pub use document::{Cell, CellValue, Document, Item};
+pub use draft::{Draft, ROW_BYTES_MAX};
+pub use error::{Error, Result};
+pub use folder::FORMAT;
+pub use gate::{Admission, Gate, Proposal, Receipt};
+pub use head::{Head, Heads, Need};
+pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};
+pub use keys::prefix_end;
+pub use location::Location;
+pub use options::Options;
+pub use ranges::Items;
+pub use record::Record;
+pub use schema::{Derived, Schema, Unindexed};
+pub use seal::{NodeKey, Origin, Seal, Signature};
+pub use snapshot::{Cursor, Direction, NotePage, Rows, Snapshot};
+pub use stamp::{Place, Position, Time, Version, system_clock};
+pub use store::Store;
+pub use summary::{BUCKET_POSITIONS, Summary};

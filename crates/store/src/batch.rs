@@ -1,0 +1,74 @@
+//! A peer's changes, on their way to [`Store::publish`](crate::Store::publish).
+
+use std::collections::BTreeSet;
+
+use crate::changes::Changes;
+use crate::draft::LocalWrites;
+use crate::{ColumnId, Document, Error, Heads, Holdings, Item, Location, Result, ScopeId, keys};
+
+/// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
+pub struct Batch {
+    pub(crate) changes: Changes,
+    pub(crate) scopes: BTreeSet<ScopeId>,
+}
+
+impl Batch {
+    /// Items may come in any order and more than once. Whether the sender had the right is for the caller to check.
+    pub fn add(&mut self, item: Item) -> Result<()> {
+        let Item { key, scope, place, mut cells } = item;
+        if place.position == 0 {
+            return Err(Error::Malformed("an item has no position"));
+        }
+        if key.table.is_catalog() && scope != ScopeId::GLOBAL {
+            return Err(Error::Malformed("a catalog row is in a scope"));
+        }
+        for cell in &mut cells {
+            (cell.scope, cell.place) = (scope, place);
+            if cell.version.time.micros == 0 {
+                return Err(Error::Malformed("a cell has no time"));
+            }
+            if cell.column == ColumnId::LOCATION && Location::decode(&cell.value).is_none() {
+                return Err(Error::Malformed("a row has no readable location"));
+            }
+        }
+        self.scopes.insert(scope);
+        self.changes.add(key, Document::from_cells(cells))
+    }
+
+    /// The number of items added.
+    pub fn len(&self) -> usize {
+        self.changes.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// All that becomes visible in one step.
+///
+/// The store does not judge whether that is safe. The caller answers for it that the batches are whole, that the heads
+/// claim no more than the batches bring, and that the heads' needs are met. Publishing only ever adds, so what was safe
+/// stays safe while other publications run, except that one which gains scopes must be the only one.
+#[derive(Default)]
+pub struct Publication {
+    pub batches: Vec<Batch>,
+    pub heads: Heads,
+    /// Scopes that the node holds from now on, besides those that it has.
+    pub gained: Option<Holdings>,
+    pub(crate) local: LocalWrites,
+}
+
+impl Publication {
+    pub fn new(batches: Vec<Batch>, heads: Heads) -> Self {
+        Self { batches, heads, ..Self::default() }
+    }
+
+    pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+    }
+
+    pub fn delete_local(&mut self, key: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), None);
+    }
+}

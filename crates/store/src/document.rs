@@ -1,0 +1,241 @@
+//! A row as a CRDT document, and the merge rule.
+//!
+//! A document is a set of cells, at most one for each scope and column. Merging keeps the greater cell of each pair, so
+//! it is commutative, associative and idempotent, and cannot fail. A change is just a document with fewer cells.
+//!
+//! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
+//! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
+//! of each column over all fragments; `location.rs` carries those cells to the fragment where the row lives now.
+//!
+//! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
+//! erased is therefore an update that the deleter never saw.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::{ColumnId, Location, Place, RowKey, ScopeId, Seal, Version};
+
+/// A cell's value. The store never looks inside those of users' columns.
+pub type CellValue = SmallVec<[u8; 32]>;
+
+/// One last-writer-wins register.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cell {
+    pub scope: ScopeId,
+    pub column: ColumnId,
+    pub version: Version,
+    pub place: Place,
+    /// Whether a delete saw this write. The value is then empty, unless the column is part of the row's key.
+    pub erased: bool,
+    pub value: CellValue,
+    /// The signature of whoever wrote or erased the cell, in catalog tables only.
+    pub seal: Option<Arc<Seal>>,
+}
+
+impl Cell {
+    /// The merge rule. Equal versions are one write, so the value only breaks ties between forms of a [`Location`].
+    pub(crate) fn compare_writes(&self, other: &Self) -> Ordering {
+        (self.version, self.erased, &self.value).cmp(&(other.version, other.erased, &other.value))
+    }
+
+    /// Two nodes may announce the same write; the place settles whose announcement everybody keeps.
+    fn beats(&self, other: &Self) -> bool {
+        self.compare_writes(other).then(self.place.cmp(&other.place)).is_gt()
+    }
+
+    fn slot(&self) -> (ScopeId, ColumnId) {
+        (self.scope, self.column)
+    }
+}
+
+/// The unit of reconciliation: the cells of one row that are still at one place. It vanishes with its last cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub key: RowKey,
+    pub scope: ScopeId,
+    pub place: Place,
+    /// In column order. Each has this item's scope and place.
+    pub cells: Vec<Cell>,
+}
+
+/// All that a node knows of one row. The empty document is a row that it has never heard of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Document {
+    /// Strictly ordered by scope, then column.
+    cells: Vec<Cell>,
+}
+
+impl Document {
+    pub const EMPTY: &'static Self = &Self { cells: Vec::new() };
+
+    /// The join of `cells`, in whatever order they come.
+    pub fn from_cells(mut cells: Vec<Cell>) -> Self {
+        if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
+            cells.sort_by_key(Cell::slot);
+            cells.dedup_by(|later, kept| {
+                let same = later.slot() == kept.slot();
+                if same && later.beats(kept) {
+                    std::mem::swap(later, kept);
+                }
+                same
+            });
+        }
+        Self { cells }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty()
+    }
+
+    /// Every cell of every fragment.
+    pub fn cells(&self) -> &[Cell] {
+        &self.cells
+    }
+
+    pub fn into_cells(self) -> Vec<Cell> {
+        self.cells
+    }
+
+    /// Merges `other` in, and tells whether that changed anything.
+    pub fn join(&mut self, other: Self) -> bool {
+        if self.is_empty() {
+            *self = other;
+            return !self.is_empty();
+        }
+        other.cells.into_iter().fold(false, |changed, cell| self.join_cell(cell) | changed)
+    }
+
+    pub(crate) fn join_cell(&mut self, cell: Cell) -> bool {
+        match self.cells.binary_search_by_key(&cell.slot(), Cell::slot) {
+            Ok(index) if cell.beats(&self.cells[index]) => self.cells[index] = cell,
+            Ok(_) => return false,
+            Err(index) => self.cells.insert(index, cell),
+        }
+        true
+    }
+
+    /// The cell that queries see for `column`.
+    pub fn cell(&self, column: ColumnId) -> Option<&Cell> {
+        if !self.has_fragments() {
+            return find(&self.cells, column);
+        }
+        let candidates = self.fragments().filter_map(|fragment| find(fragment, column));
+        candidates.reduce(|best, cell| if cell.beats(best) { cell } else { best })
+    }
+
+    /// The value that queries see for `column`, if it was ever written.
+    pub fn value(&self, column: ColumnId) -> Option<&[u8]> {
+        self.cell(column).map(|cell| &cell.value[..])
+    }
+
+    /// The cells that queries see, one for each of the users' columns. In a deleted row, those that are not erased
+    /// are the updates that lost to the delete.
+    pub fn columns(&self) -> impl Iterator<Item = &Cell> {
+        let single = !self.has_fragments();
+        let wins = move |cell: &Cell| single || self.cell(cell.column).is_some_and(|best| std::ptr::eq(best, cell));
+        self.cells.iter().filter(move |cell| cell.column >= ColumnId::FIRST_USER && wins(cell))
+    }
+
+    /// Where the row lives, which may be a scope that this node does not hold.
+    pub fn location(&self) -> Option<Location> {
+        Location::decode(self.value(ColumnId::LOCATION)?)
+    }
+
+    /// Whether the row lives, or was deleted, in a scope that this node holds.
+    pub fn is_here(&self) -> bool {
+        self.location().is_some_and(|location| self.cell_in(location.scope, ColumnId::LOCATION).is_some())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.cell(ColumnId::DELETED).is_some()
+    }
+
+    /// Whether queries on this node return the row.
+    pub fn is_visible(&self) -> bool {
+        !self.is_deleted() && self.is_here()
+    }
+
+    /// Whether the row has cells in more than one scope.
+    pub(crate) fn has_fragments(&self) -> bool {
+        self.cells.first().map(|cell| cell.scope) != self.cells.last().map(|cell| cell.scope)
+    }
+
+    /// The cells of each scope. No fragment is empty.
+    pub(crate) fn fragments(&self) -> impl Iterator<Item = &[Cell]> {
+        self.cells.chunk_by(|left, right| left.scope == right.scope)
+    }
+
+    pub(crate) fn cell_in(&self, scope: ScopeId, column: ColumnId) -> Option<&Cell> {
+        self.cells.binary_search_by_key(&(scope, column), Cell::slot).ok().map(|index| &self.cells[index])
+    }
+
+    /// The scope and place of each of this row's items.
+    pub(crate) fn places(&self) -> SmallVec<[(ScopeId, Place); 4]> {
+        let mut places = SmallVec::new();
+        for cell in &self.cells {
+            if !places.contains(&(cell.scope, cell.place)) {
+                places.push((cell.scope, cell.place));
+            }
+        }
+        places
+    }
+
+    pub(crate) fn cells_at(&self, scope: ScopeId, place: Place) -> impl Iterator<Item = &Cell> + Clone {
+        self.cells.iter().filter(move |cell| cell.scope == scope && cell.place == place)
+    }
+
+    /// For stamping. Callers leave scopes and columns alone, since the order depends on them.
+    pub(crate) fn cells_mut(&mut self) -> &mut [Cell] {
+        &mut self.cells
+    }
+
+    pub(crate) fn retain(&mut self, keep: impl FnMut(&Cell) -> bool) {
+        self.cells.retain(keep);
+    }
+}
+
+fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
+    fragment.binary_search_by_key(&column, |cell| cell.column).ok().map(|index| &fragment[index])
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Time, WriterId};
+
+    /// Documents drawn from few enough values that cells often collide.
+    pub(crate) fn documents() -> impl Strategy<Value = Document> {
+        let version = (0..2u32, 0..3u64, 1..3u64)
+            .prop_map(|(era, micros, author)| Version { time: Time { era, micros }, author: WriterId(author) });
+        let place = (1..3u64, 1..3u64).prop_map(|(writer, position)| Place::new(WriterId(writer), position));
+        let value = prop::collection::vec(0..2u8, 0..3);
+        let cell = (0..2u64, 15..19u32, version, place, any::<bool>(), value).prop_map(
+            |(scope, column, version, place, erased, value)| {
+                let (scope, column) = (ScopeId(scope), ColumnId(column));
+                Cell { scope, column, version, place, erased, value: value.into(), seal: None }
+            },
+        );
+        prop::collection::vec(cell, 0..10).prop_map(Document::from_cells)
+    }
+
+    fn joined(left: &Document, right: &Document) -> Document {
+        let mut result = left.clone();
+        let changed = result.join(right.clone());
+        assert_eq!(changed, result != *left);
+        result
+    }
+
+    proptest! {
+        #[test]
+        fn the_order_of_merges_does_not_matter(a in documents(), b in documents(), c in documents()) {
+            prop_assert_eq!(joined(&a, &b), joined(&b, &a));
+            prop_assert_eq!(joined(&joined(&a, &b), &c), joined(&a, &joined(&b, &c)));
+            prop_assert_eq!(&joined(&a, &a), &a);
+            prop_assert_eq!(joined(&a, &b), Document::from_cells([a.cells(), b.cells()].concat()));
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! A local transaction's writes, on their way to [`Store::commit`](crate::Store::commit).
+//!
+//! Each write is turned into cells against the document that the transaction saw, and from there on is merged like a
+//! peer's change. So a merge that landed since the transaction read the row is neither lost nor specially handled.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::changes::{Changes, value_bytes};
+use crate::keys::{self, Sink};
+use crate::snapshot::row_key;
+use crate::store::Shared;
+use crate::{Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot, Time, Version};
+
+/// The most that one write may put into a row, so that every item fits in a frame.
+pub const ROW_BYTES_MAX: usize = 64 << 20;
+
+/// Writes that are not replicated: local keys, and the clearing of notes.
+#[derive(Default)]
+pub(crate) struct LocalWrites(Vec<(Vec<u8>, Option<Vec<u8>>)>);
+
+impl LocalWrites {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.0.push((key, value));
+    }
+
+    pub(crate) fn write(&self, sink: &mut impl Sink) {
+        for (key, value) in &self.0 {
+            match value {
+                Some(value) => sink.put(key, value),
+                None => sink.delete(key),
+            }
+        }
+    }
+}
+
+/// Takes at most one write for each row. However many there are, it uses bounded memory.
+pub struct Draft {
+    shared: Arc<Shared>,
+    pub(crate) changes: Changes,
+    pub(crate) local: LocalWrites,
+    /// Changes to catalog rows wait here, because they are signed once they have a version.
+    pub(crate) unsigned: Vec<(RowKey, Document)>,
+    pub(crate) scopes: BTreeSet<ScopeId>,
+    /// The newest value that the transaction replaces.
+    pub(crate) replaces: Time,
+    /// The children that will follow the rows that move, counted until there are too many for a group commit.
+    pub(crate) followers: usize,
+    /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
+    pub(crate) checked_at: Option<u64>,
+    pub(crate) is_gated: bool,
+}
+
+impl Draft {
+    pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
+        let (local, unsigned, scopes, replaces) = Default::default();
+        let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
+        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true }
+    }
+
+    /// Adds a row. A column that is not given has no cell, which is not the same as a NULL.
+    pub fn insert<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V)>,
+    ) -> Result<()> {
+        self.update(key, Document::EMPTY, location, values)
+    }
+
+    /// Writes `values` to the row that the transaction saw as `seen`, and moves it if `location` differs from its own.
+    /// Its children move with it. With an empty `seen` this is an insert.
+    pub fn update<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V)>,
+    ) -> Result<()> {
+        let (values, previous) = (values.into_iter(), seen.location());
+        let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
+        if previous != Some(location) {
+            cells.push(self.cell(seen, location.scope, ColumnId::LOCATION, location.encode()));
+        }
+        for (column, value) in values {
+            assert!(column >= ColumnId::FIRST_USER, "the lowest columns are the store's own");
+            cells.push(self.cell(seen, location.scope, column, CellValue::from_slice(value.as_ref())));
+        }
+        if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
+            self.scopes.insert(previous.scope);
+            self.count_followers(&self.shared.snapshot(), key)?;
+        }
+        self.add(key, Document::from_cells(cells))
+    }
+
+    /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
+    /// with the row's key. On a row that is deleted already, this erases the late updates.
+    pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
+        let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
+        let mut cells = Vec::new();
+        if !seen.is_deleted() {
+            cells.push(self.cell(seen, scope, ColumnId::DELETED, CellValue::new()));
+        }
+        for cell in seen.columns().filter(|cell| !cell.erased) {
+            let value = if keep.contains(&cell.column) { cell.value.clone() } else { CellValue::new() };
+            cells.push(Cell { scope, place: Place::PENDING, erased: true, value, seal: None, ..*cell });
+        }
+        self.add(key, Document::from_cells(cells))
+    }
+
+    /// Announces cells that already have their versions, such as a row of another node's [`Proposal`](crate::Proposal).
+    /// If their author announces them too, they are merged as one write.
+    pub fn adopt(&mut self, key: RowKey, mut change: Document) -> Result<()> {
+        change.cells_mut().iter_mut().for_each(|cell| cell.place = Place::PENDING);
+        self.keep_notes();
+        self.add(key, change)
+    }
+
+    pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+    }
+
+    pub fn delete_local(&mut self, key: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), None);
+    }
+
+    /// Removes the [`NotePage`](crate::NotePage) with this number.
+    pub fn clear_notes(&mut self, number: u64) {
+        self.local.set(keys::note(number).to_vec(), None);
+    }
+
+    /// Keeps the notes that the schema makes of these writes even if no merge raced with them.
+    pub fn keep_notes(&mut self) {
+        self.checked_at = None;
+    }
+
+    /// Commits without asking the [`Gate`](crate::Gate). For the node's own housekeeping, never for a client's write.
+    pub fn skip_gate(&mut self) {
+        self.is_gated = false;
+    }
+
+    fn cell(&mut self, seen: &Document, scope: ScopeId, column: ColumnId, value: CellValue) -> Cell {
+        if let Some(replaced) = seen.cell(column) {
+            self.replaces = self.replaces.max(replaced.version.time);
+        }
+        Cell { scope, column, version: Version::PENDING, place: Place::PENDING, erased: false, value, seal: None }
+    }
+
+    fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
+        if change.is_empty() {
+            return Ok(());
+        }
+        if value_bytes(&change) > ROW_BYTES_MAX {
+            return Err(Error::RowTooBig);
+        }
+        self.scopes.extend(change.fragments().map(|fragment| fragment[0].scope));
+        if key.table.is_catalog() {
+            self.unsigned.push((key, change));
+            return Ok(());
+        }
+        self.changes.add(key, change)
+    }
+
+    fn count_followers(&mut self, snapshot: &Snapshot, moved: RowKey) -> Result<()> {
+        let (mut parents, enough) = (vec![moved], self.shared.options.small_rows + 1);
+        while let Some(parent) = parents.pop().filter(|_| self.followers < enough) {
+            let children = snapshot.scan_prefix(&keys::row(keys::CHILD, parent), 0).decoded(|key, _| row_key(key));
+            for child in children.take(enough - self.followers) {
+                self.followers += 1;
+                parents.push(child?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! RocksDB, and how it is set up. Only this file and `snapshot.rs` call it.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
+use rocksdb::{MergeOperands, SstFileWriter, WriteBatch, WriteOptions};
+use tempfile::TempPath;
+
+use crate::folder::Folder;
+use crate::keys::{self, Sink};
+use crate::{Options, Result, Summary};
+
+/// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
+const LEVEL_0_FILES_MAX: u64 = 40;
+const THROTTLE_MAX: Duration = Duration::from_secs(30);
+
+pub(crate) struct Engine {
+    pub(crate) db: DB,
+    options: rocksdb::Options,
+    /// Last, so that the folder stays locked until RocksDB has closed.
+    pub(crate) folder: Folder,
+}
+
+impl Engine {
+    pub(crate) fn open(folder: Folder, settings: &Options) -> Result<Self> {
+        let options = engine_options(settings)?;
+        // Naming the one column family gives us the handle that batched reads need.
+        let families = [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let db = DB::open_cf_with_opts(&options, folder.rows(), families)?;
+        folder.sync()?;
+        Ok(Self { db, options, folder })
+    }
+
+    /// Applies `writes` atomically. They are on disk before any reader can see them.
+    pub(crate) fn write(&self, writes: Writes) -> Result<()> {
+        let mut options = WriteOptions::default();
+        options.set_sync(true);
+        Ok(self.db.write_opt(writes.0, &options)?)
+    }
+
+    /// Applies `files` atomically and durably. Where they overlap, later files win.
+    pub(crate) fn ingest(&self, files: &[TempPath]) -> Result<()> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        Ok(self.db.ingest_external_file_opts(&options, files.iter().map(|file| file.to_path_buf()).collect())?)
+    }
+
+    /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
+    pub(crate) fn flush(&self) -> Result<()> {
+        Ok(self.db.flush()?)
+    }
+
+    /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
+    pub(crate) fn throttle(&self) -> Result<()> {
+        let start = Instant::now();
+        while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(LEVEL_0_FILES_MAX) {
+            if start.elapsed() > THROTTLE_MAX {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn scratch(&self) -> PathBuf {
+        self.folder.scratch()
+    }
+
+    pub(crate) fn sorted_file(&self) -> Result<SortedFile<'_>> {
+        let path = tempfile::Builder::new().suffix(".sst").tempfile_in(self.scratch())?.into_temp_path();
+        let writer = SstFileWriter::create(&self.options);
+        writer.open(&path)?;
+        Ok(SortedFile { writer, path })
+    }
+}
+
+/// Changes for [`Engine::write`].
+#[derive(Default)]
+pub(crate) struct Writes(WriteBatch);
+
+impl Sink for Writes {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        if keys::is_additive(key) { self.0.merge(key, value) } else { self.0.put(key, value) }
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.0.delete(key);
+    }
+}
+
+/// A file for [`Engine::ingest`]. It is deleted when its path is dropped.
+pub(crate) struct SortedFile<'a> {
+    writer: SstFileWriter<'a>,
+    path: TempPath,
+}
+
+impl SortedFile<'_> {
+    /// Keys must ascend strictly. No value deletes the key.
+    pub(crate) fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        Ok(match value {
+            Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
+            Some(value) => self.writer.put(key, value),
+            None => self.writer.delete(key),
+        }?)
+    }
+
+    pub(crate) fn finish(mut self) -> Result<TempPath> {
+        self.writer.finish()?;
+        Ok(self.path)
+    }
+}
+
+fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
+    // Half of the memory caches blocks and a quarter buffers writes. The rest is left to the sorting in a publish.
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(&Cache::new_hyper_clock_cache(settings.cache_bytes / 2, 0));
+    blocks.set_bloom_filter(10.0, false);
+    // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_cache_index_and_filter_blocks_with_high_priority(true);
+    blocks.set_pin_top_level_index_and_filter(true);
+
+    // Preallocation would cost each empty node 76 MB of disk.
+    let mut options = rocksdb::Options::default().get_options_from_string("allow_fallocate=false")?;
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::Snappy);
+    options.set_write_buffer_size((settings.cache_bytes / 8).clamp(1 << 20, 64 << 20));
+    options.set_max_write_buffer_number(3);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_max_background_jobs(settings.threads.clamp(2, 8) as i32);
+    options.set_max_file_opening_threads(settings.threads.min(4) as i32);
+    options.set_bytes_per_sync(1 << 20);
+
+    options.set_level_zero_slowdown_writes_trigger(1 << 20);
+    options.set_level_zero_stop_writes_trigger(1 << 20);
+    options.set_soft_pending_compaction_bytes_limit(0);
+    options.set_hard_pending_compaction_bytes_limit(0);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
+
+    options.set_merge_operator_associative("siding.summary", add_summaries);
+    // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
+    options.set_max_successive_merges(32);
+
+    options.set_log_level(rocksdb::LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options)
+}
+
+fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
+    let total: Result<Summary> = stored.into_iter().chain(operands).map(Summary::decode).sum();
+    total.ok().map(|total| total.encode().to_vec())
+}

@@ -1,0 +1,79 @@
+//! What can go wrong below the tables.
+
+use std::io;
+use std::path::PathBuf;
+
+use crate::ScopeId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Cloneable, because one failed write fails every transaction of its group.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the folder {0} is in use by another node; stop that node or choose another folder")]
+    InUse(PathBuf),
+    #[error("the folder has format {found} and this version of Siding reads format {supported}; upgrade Siding")]
+    Format { found: String, supported: u32 },
+    #[error("the folder already holds another fleet's data; use an empty folder")]
+    OtherFleet,
+    #[error("the disk is full; free some space and try again")]
+    DiskFull,
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    #[error("could not read or write the disk: {0}")]
+    Io(String),
+    #[error("a peer sent a change that is not well formed: {0}")]
+    Malformed(&'static str),
+    #[error("this node may not write to the row's scope")]
+    OutOfScope(ScopeId),
+    #[error("the row is too big: it may have at most {} MB", crate::ROW_BYTES_MAX >> 20)]
+    RowTooBig,
+    #[error("the scope was written while it was being dropped; try again")]
+    ScopeChanged,
+    /// The [`Gate`](crate::Gate) refused the commit, which is visible nowhere.
+    #[error("{0}")]
+    Refused(String),
+    /// The transaction is committed here, but the [`Gate`](crate::Gate) could not confirm it elsewhere.
+    #[error("{0}")]
+    Unconfirmed(String),
+}
+
+impl Error {
+    /// PostgreSQL's code for this error.
+    pub fn sqlstate(&self) -> &'static str {
+        match self {
+            Self::InUse(_) | Self::ScopeChanged => "55006",
+            Self::Format { .. } | Self::OtherFleet => "55000",
+            Self::DiskFull => "53100",
+            Self::RowTooBig => "54000",
+            Self::Damaged(_) | Self::Malformed(_) => "XX001",
+            Self::Io(_) => "58030",
+            Self::OutOfScope(_) => "42501",
+            Self::Refused(_) => "58000",
+            Self::Unconfirmed(_) => "08007",
+        }
+    }
+
+    pub(crate) fn damaged(what: &str) -> Self {
+        Self::Damaged(format!("{what} cannot be read"))
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            rocksdb::ErrorKind::Corruption => Self::Damaged(error.into_string()),
+            _ if error.as_ref().contains("No space left") => Self::DiskFull,
+            _ => Self::Io(error.into_string()),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The two ways in which a node comes to hold less: giving scopes up, and losing rows on purpose to test repair.
+
+use std::collections::BTreeSet;
+
+use crate::changes::Changes;
+use crate::publish::Publisher;
+use crate::store::Terms;
+use crate::{Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, Version, WriterId};
+
+impl Store {
+    /// Gives up every scope outside `keep`, with its rows and heads, in one step.
+    ///
+    /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
+    /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
+    pub fn drop_scopes(&self, keep: &Holdings, delivered: &Snapshot) -> Result<()> {
+        let mut publisher = Publisher::begin(&self.shared);
+        let basis = publisher.staged.basis.clone();
+        let mut changes = Changes::new(&self.shared);
+        for scope in basis.scopes()?.into_iter().filter(|scope| !keep.contains(*scope)) {
+            for item in basis.item_keys(scope, Place::MIN..=Place::MAX) {
+                changes.add(item?.1, Document::default())?;
+            }
+        }
+        publisher.staged.plan.holdings = basis.holdings().intersection(keep);
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |now, out| {
+            let writers = WriterId::MIN..=WriterId::MAX;
+            for scope in now.scopes()?.into_iter().filter(|scope| !keep.contains(*scope)) {
+                let summary = |snapshot: &Snapshot| snapshot.head_summary(scope, writers.clone());
+                if summary(now)? != summary(delivered)? || summary(now)? != summary(&basis)? {
+                    return Err(Error::ScopeChanged);
+                }
+                for head in now.heads(scope, writers.clone()) {
+                    let (writer, head) = head?;
+                    out.head((scope, writer), Some(&head), None, 0);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Removes `rows` and leaves the heads as they are, as a bug or a damaged disk might. Only repair brings them back.
+    pub fn lose_rows(&self, rows: BTreeSet<RowKey>) -> Result<()> {
+        let mut changes = Changes::new(&self.shared);
+        rows.iter().try_for_each(|key| changes.add(*key, Document::default()))?;
+        let mut publisher = Publisher::begin(&self.shared);
+        publisher.staged.plan.lost = rows;
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+}

@@ -1,0 +1,122 @@
+//! Group commit: small changes, local or from peers, share one write and one fsync.
+//!
+//! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
+//! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
+
+use std::collections::{HashMap, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::changes::ChangeList;
+use crate::engine::Writes;
+use crate::placer::Placer;
+use crate::rewrite::Rewriter;
+use crate::round::Round;
+use crate::store::{Shared, Terms};
+use crate::{Error, Receipt, Result};
+
+/// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
+const GROUP_ROWS_MAX: usize = 1000;
+
+struct Request {
+    ticket: u64,
+    changes: ChangeList,
+    terms: Terms,
+}
+
+#[derive(Default)]
+struct Waiting {
+    requests: VecDeque<Request>,
+    outcomes: HashMap<u64, Result<Receipt>>,
+    tickets: u64,
+    has_leader: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    waiting: Mutex<Waiting>,
+    group_done: Condvar,
+}
+
+impl Queue {
+    /// Returns once the changes are durable and visible.
+    pub(crate) fn submit(&self, shared: &Shared, changes: ChangeList, terms: Terms) -> Result<Receipt> {
+        let mut waiting = self.waiting.lock();
+        waiting.tickets += 1;
+        let ticket = waiting.tickets;
+        waiting.requests.push_back(Request { ticket, changes, terms });
+        loop {
+            if let Some(outcome) = waiting.outcomes.remove(&ticket) {
+                return outcome;
+            }
+            if waiting.has_leader {
+                self.group_done.wait(&mut waiting);
+            } else {
+                self.lead(shared, &mut waiting);
+            }
+        }
+    }
+
+    fn lead(&self, shared: &Shared, waiting: &mut MutexGuard<'_, Waiting>) {
+        let (mut group, mut rows) = (Vec::new(), 0);
+        while rows < GROUP_ROWS_MAX
+            && let Some(request) = waiting.requests.pop_front()
+        {
+            rows += request.changes.len();
+            group.push(request);
+        }
+        let tickets: Vec<u64> = group.iter().map(|request| request.ticket).collect();
+        waiting.has_leader = true;
+        // A bug that panics must cost this group, and not leave every later commit waiting for a leader that is gone.
+        let written = MutexGuard::unlocked(waiting, || catch_unwind(AssertUnwindSafe(|| write_group(shared, group))));
+        waiting.has_leader = false;
+        match written.unwrap_or_else(|_| Err(Error::Io("the commit failed on an internal error; see the log".into()))) {
+            Ok(outcomes) => waiting.outcomes.extend(tickets.into_iter().zip(outcomes)),
+            Err(error) => waiting.outcomes.extend(tickets.into_iter().map(|ticket| (ticket, Err(error.clone())))),
+        }
+        self.group_done.notify_all();
+        MutexGuard::unlocked(waiting, || shared.announce());
+    }
+}
+
+/// One outcome for each request.
+fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receipt>>> {
+    let mut lock = shared.commit_lock.lock();
+    let now = shared.snapshot();
+    let mut facts = now.facts().clone();
+    facts.sequence += 1;
+
+    let (mut placer, mut round) = (Placer::new(shared.committer, now.clone()), Round::new(&now, None));
+    let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
+    for Request { changes, mut terms, .. } in group {
+        if let Err(refusal) = terms.check(&lock, now.holdings()) {
+            outcomes.push(Err(refusal));
+            continue;
+        }
+        if terms.is_merge() && !changes.is_empty() {
+            facts.last_merge = facts.sequence;
+        }
+        wants_notes |= terms.wants_notes(facts.last_merge);
+        terms.begin(&mut placer);
+        for (key, change) in changes {
+            round.merge(key, change, &mut placer)?;
+        }
+        round.follow(&mut placer, usize::MAX)?;
+        outcomes.push(Ok(Receipt { reach: placer.end_transaction(&now, now.holdings())?, sequence: facts.sequence }));
+        terms.local.write(&mut writes);
+    }
+
+    let mut rewriter = Rewriter::new(writes, now.fleet(), wants_notes.then_some(&shared.note_numbers));
+    let rows = round.write(&mut rewriter);
+    let heads = placer.write(&now, &mut rewriter)?;
+    let (mut writes, totals) = rewriter.finish();
+    totals.write(&mut writes);
+    totals.apply(&mut facts);
+    shared.engine.write(writes)?;
+    if let Some(written) = &mut lock.written {
+        written.extend(rows);
+    }
+    shared.install(&lock, facts, heads);
+    Ok(outcomes)
+}

@@ -1,0 +1,76 @@
+//! Heads: how much of each writer's work a node's state covers.
+//!
+//! There is no log, so "covers position 90" does not mean that 90 items are stored. It means that every cell that the
+//! writer placed in the scope up to there is either here or overwritten by a cell that is. A peer therefore needs to send
+//! only its items past that position.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::digest;
+use crate::{FleetId, NodeKey, Origin, Position, ScopeId, Signature, WriterId};
+
+/// Heads by scope and writer.
+pub type Heads = BTreeMap<(ScopeId, WriterId), Head>;
+
+/// A condition on a head: a node that holds `scope` must cover `writer` up to `position` there before it shows the head's
+/// items, or it would show part of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Need {
+    pub scope: ScopeId,
+    pub writer: WriterId,
+    pub position: Position,
+}
+
+/// The newest position of one writer in one scope that a state covers. It is always the end of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub position: Position,
+    /// For all transactions up to `position`. Ordered, with one entry for each scope and writer.
+    pub needs: Vec<Need>,
+    /// The writer's tombstones up to here may have been collected. Whoever collects moves it, so it is not signed.
+    pub horizon: Position,
+    pub origin: Origin,
+    /// By the origin's node. That node signs when it offers the head, so its own stored heads have none.
+    pub signature: Option<Signature>,
+}
+
+impl Head {
+    pub(crate) fn new(origin: Origin) -> Self {
+        Self { position: 0, needs: Vec::new(), horizon: 0, origin, signature: None }
+    }
+
+    /// Merges another head of the same scope and writer in, and tells whether that changed anything.
+    pub fn join(&mut self, other: &Self) -> bool {
+        let horizon = self.horizon.max(other.horizon);
+        let changed = other.position > self.position || horizon > self.horizon;
+        if other.position > self.position {
+            self.clone_from(other);
+        }
+        self.horizon = horizon;
+        changed
+    }
+
+    /// Whether this is a head of `writer` in `scope` that the writer's own node signed.
+    pub fn is_authentic(&self, fleet: FleetId, scope: ScopeId, writer: WriterId) -> bool {
+        let is_signed = |signature: Signature| signature.is_by(self.origin.node, &self.signed_message(fleet, scope));
+        self.origin.writer() == writer && self.signature.is_some_and(is_signed)
+    }
+
+    pub fn sign(&mut self, fleet: FleetId, scope: ScopeId, key: &NodeKey) {
+        self.signature = Some(key.sign(&self.signed_message(fleet, scope)));
+    }
+
+    pub(crate) fn require(&mut self, need: Need) {
+        match self.needs.binary_search_by_key(&(need.scope, need.writer), |known| (known.scope, known.writer)) {
+            Ok(index) => self.needs[index] = need.max(self.needs[index]),
+            Err(index) => self.needs.insert(index, need),
+        }
+    }
+
+    fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
+        let content = postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs));
+        digest("head", &[&fleet.0, &content.expect("heads serialise")])
+    }
+}

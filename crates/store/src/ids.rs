@@ -1,0 +1,205 @@
+//! The names of things. Every id is made without asking another node, and means the same on all of them.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A table. The lowest ids are reserved, and the store treats them specially:
+///
+/// | ids | holds | signed | changes the [`Schema`](crate::Schema) |
+/// | --- | --- | --- | --- |
+/// | 0..8 | the schema | yes | yes |
+/// | 8..16 | the membership | yes | no |
+/// | 16..64 | other system data | no | no |
+/// | 64.. | users' rows | no | no |
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+impl TableId {
+    pub const FIRST_MEMBERSHIP: Self = Self(8);
+    pub const FIRST_SYSTEM: Self = Self(16);
+    pub const FIRST_USER: Self = Self(64);
+
+    /// Whether this table's documents describe the schema.
+    pub fn is_schema(self) -> bool {
+        self < Self::FIRST_MEMBERSHIP
+    }
+
+    /// Whether this table holds schema or membership, whose cells carry their author's signature.
+    pub fn is_catalog(self) -> bool {
+        self < Self::FIRST_SYSTEM
+    }
+}
+
+/// A row's hidden identity. The primary key is only an index: two inserts of one key are two rows.
+///
+/// ```text
+/// | start of the run, in seconds: 32 bits | writer: 64 bits | counter: 32 bits |
+/// ```
+///
+/// The start comes first so that a lone node's rows sort as they were inserted. Catalog rows use hashes instead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowId(pub u128);
+
+impl RowId {
+    pub fn new(epoch: u32, writer: WriterId, counter: u32) -> Self {
+        Self(u128::from(epoch) << 96 | u128::from(writer.0) << 32 | u128::from(counter))
+    }
+
+    /// An id that depends only on `parts`, so that two nodes that create the same thing create one row.
+    pub fn named(parts: &[&[u8]]) -> Self {
+        Self(u128::from_be_bytes(digest("row", parts)))
+    }
+
+    /// The upper 96 bits, which all rows inserted by one run share.
+    pub fn series(self) -> u128 {
+        self.0 >> 32
+    }
+
+    /// The lower 32 bits, nearly dense among one table's rows of one series.
+    pub fn counter(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+impl fmt::Debug for RowId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+/// Where a document is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowKey {
+    pub table: TableId,
+    pub row: RowId,
+}
+
+impl RowKey {
+    pub const LEN: usize = 20;
+
+    pub fn new(table: TableId, row: RowId) -> Self {
+        Self { table, row }
+    }
+
+    /// Bytes that sort as the keys do.
+    pub fn to_bytes(self) -> [u8; Self::LEN] {
+        let mut bytes = [0; Self::LEN];
+        bytes[..4].copy_from_slice(&self.table.0.to_be_bytes());
+        bytes[4..].copy_from_slice(&self.row.0.to_be_bytes());
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (table, row) = bytes.split_first_chunk()?;
+        Some(Self::new(TableId(u32::from_be_bytes(*table)), RowId(u128::from_be_bytes(row.try_into().ok()?))))
+    }
+}
+
+/// A column of a document. Ids below [`ColumnId::FIRST_USER`] are the store's own registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnId(pub u32);
+
+impl ColumnId {
+    /// Where the row lives; its value is a [`Location`](crate::Location).
+    pub const LOCATION: Self = Self(0);
+    /// Present, and empty, once the row is deleted. Nothing undoes it.
+    pub const DELETED: Self = Self(1);
+    pub const FIRST_USER: Self = Self(16);
+}
+
+/// A part of the data that a node holds either entirely or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ScopeId(pub u64);
+
+impl ScopeId {
+    /// Unscoped tables, the schema and the membership. Every node holds it.
+    pub const GLOBAL: Self = Self(0);
+
+    /// The scope of the rows whose scope column reads `name`.
+    pub fn named(name: &str) -> Self {
+        Self(u64::from_be_bytes(digest("scope", &[name.as_bytes()])).max(1))
+    }
+}
+
+/// The scopes that a node holds. [`ScopeId::GLOBAL`] is always among them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holdings {
+    Everything,
+    Only(BTreeSet<ScopeId>),
+}
+
+impl Holdings {
+    pub fn only(scopes: impl IntoIterator<Item = ScopeId>) -> Self {
+        Self::Only(scopes.into_iter().filter(|scope| *scope != ScopeId::GLOBAL).collect())
+    }
+
+    pub fn contains(&self, scope: ScopeId) -> bool {
+        match self {
+            Self::Everything => true,
+            Self::Only(scopes) => scope == ScopeId::GLOBAL || scopes.contains(&scope),
+        }
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.union(theirs).copied()),
+            _ => Self::Everything,
+        }
+    }
+
+    pub fn intersection(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.intersection(theirs).copied()),
+            (Self::Everything, rest) | (rest, Self::Everything) => rest.clone(),
+        }
+    }
+}
+
+/// One sequence of writes. A node makes new ones at every start, so an old or cloned folder never reuses a stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+impl WriterId {
+    pub const MIN: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
+}
+
+/// A node: its Ed25519 public key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub [u8; 32]);
+
+impl fmt::Display for NodeId {
+    /// Enough of the key to tell nodes apart in a message.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[..8].iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A fleet. It keys the fingerprints and is part of all that is signed, so nothing carries over to another fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FleetId(pub [u8; 32]);
+
+impl FleetId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+/// A hash of `parts` in which neither the purposes nor the parts' boundaries can be confused.
+pub(crate) fn digest<const N: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; N] {
+    let mut hasher = blake3::Hasher::new();
+    for part in std::iter::once(&purpose.as_bytes()).chain(parts) {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    let mut bytes = [0; N];
+    hasher.finalize_xof().fill(&mut bytes);
+    bytes
+}

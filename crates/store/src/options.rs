@@ -1,0 +1,38 @@
+//! The store's settings.
+
+use std::sync::Arc;
+
+use crate::system_clock;
+
+#[derive(Clone)]
+pub struct Options {
+    /// The memory for caches, write buffers and sorting.
+    pub cache_bytes: usize,
+    /// How many threads a large publish may use.
+    pub threads: usize,
+    /// A change of up to this many rows joins a group commit. A larger one is prepared to the side.
+    pub small_rows: usize,
+    /// The wall clock, in microseconds since 1970.
+    pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    /// For simulations: makes keys and writers from this rather than at random. It must differ at every opening.
+    pub seed: Option<u64>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(2, usize::from).min(16);
+        Self { cache_bytes: 256 << 20, threads, small_rows: 512, clock: Arc::new(system_clock), seed: None }
+    }
+}
+
+impl Options {
+    /// What one thread may hold in memory while it sorts.
+    pub(crate) fn sort_bytes(&self) -> usize {
+        (self.cache_bytes / 4 / self.threads).clamp(64 << 10, 128 << 20)
+    }
+
+    /// How many threads it is worth starting for this many bytes of rows.
+    pub(crate) fn threads_for(&self, bytes: usize) -> usize {
+        (bytes >> 18).clamp(1, self.threads)
+    }
+}

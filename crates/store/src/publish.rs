@@ -1,0 +1,301 @@
+//! Making a change of any size visible in one step, while commits go on.
+//!
+//! A write batch of 300,000 rows would stop all commits for most of a second. So a large change is prepared to the side,
+//! as sorted files, and RocksDB takes those in at once:
+//!
+//! ```text
+//! no lock       merge the rows against a snapshot, on several threads; write the files
+//! no lock       merge again the rows that were committed meanwhile, into further files; repeat while there are many
+//! commit lock   the same for the last few; add the heads; ingest all of the files in one call
+//! ```
+//!
+//! The second and third steps are what keeps this from losing data: the files overwrite whatever they land on, so every
+//! row that was written since its file was prepared must be in a later file. Large changes take turns, which means that
+//! only group commits can interfere, and those never change the schema or the scopes.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use parking_lot::{Mutex, MutexGuard};
+use tempfile::TempPath;
+
+use crate::changes::{ChangeList, Chunk, stamp};
+use crate::engine::Writes;
+use crate::keys::{self, Sink};
+use crate::location::{Sources, forward};
+use crate::parallel::share_out;
+use crate::placer::Placer;
+use crate::rewrite::{Rewriter, Totals};
+use crate::round::{Follow, Round};
+use crate::run::{Merge, Run};
+use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
+use crate::store::{CommitLock, Shared, Terms};
+use crate::{ColumnId, Document, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
+
+/// The last round, under the commit lock, waits until no more rows than this were written during the one before.
+const LAST_ROUND_ROWS: usize = 64;
+/// Unless commits come faster than rounds can take them in.
+const ROUNDS_MAX: usize = 6;
+/// Bounds the memory of moving very many children.
+const FOLLOW_ROWS_MAX: usize = 10_000;
+/// What a row of a small change comes to in keys and values. Up to that size, a write batch is quicker than files.
+const BYTES_FOR_EACH_ROW: usize = 1024;
+
+/// The turn to publish. While it lasts, group commits list the rows that they write.
+pub(crate) struct Publisher<'a> {
+    shared: &'a Shared,
+    _turn: MutexGuard<'a, ()>,
+    pub(crate) staged: Staged,
+    placer: Option<Placer>,
+    to_follow: Vec<Follow>,
+    started: Instant,
+}
+
+impl Drop for Publisher<'_> {
+    fn drop(&mut self) {
+        self.shared.commit_lock.lock().written = None;
+    }
+}
+
+impl<'a> Publisher<'a> {
+    pub(crate) fn begin(shared: &'a Shared) -> Self {
+        let turn = shared.publish_turn.lock();
+        let (basis, _) = take_written(shared, &mut shared.commit_lock.lock());
+        let placer = Some(Placer::new(shared.publisher, basis.clone()));
+        let staged = Staged::new(Plan::keeping(&basis), basis);
+        Self { shared, _turn: turn, staged, placer, to_follow: Vec::new(), started: Instant::now() }
+    }
+
+    /// Merges the rows of `runs` into the basis. Cells without a version are given `version`.
+    pub(crate) fn merge(&mut self, runs: &[Run], version: Version) -> Result<()> {
+        self.evolve_schema(runs, version)?;
+        let (shared, staged, placer) = (self.shared, &self.staged, Mutex::new(self.placer.as_mut().expect(UNFINISHED)));
+        let threads = shared.options.threads_for(runs.iter().map(|run| run.bytes).sum());
+        let results = share_out(threads, Chunk::cut(Merge::new(runs, &[], None)?), |chunks| {
+            let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Vec::new());
+            for chunk in chunks {
+                let mut changes = chunk.decode()?;
+                changes.iter_mut().for_each(|(_, change)| stamp(change, version));
+                merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
+            }
+            Ok((spooled(out)?, to_follow))
+        })?;
+        for ((runs, totals), to_follow) in results {
+            self.staged.add(runs, totals);
+            self.to_follow.extend(to_follow);
+        }
+        Ok(())
+    }
+
+    /// If the changes bring a new schema, stages the entries that it gives to the rows that are already here.
+    fn evolve_schema(&mut self, runs: &[Run], version: Version) -> Result<()> {
+        let (shared, basis) = (self.shared, &self.staged.basis);
+        let (end, mut changed) = (RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes(), ChangeList::new());
+        for chunk in Chunk::cut(Merge::new(runs, &[], Some(&end))?) {
+            for (key, mut change) in chunk?.decode()? {
+                stamp(&mut change, version);
+                let mut document = basis.document(key)?;
+                if document.join(change) {
+                    changed.push((key, document));
+                }
+            }
+        }
+        let earlier = &**basis.schema();
+        let Some(schema) = (!changed.is_empty()).then(|| earlier.evolve(&changed)).flatten() else { return Ok(()) };
+        let tables = schema.stale_tables(earlier);
+        let rows: u64 = tables.iter().map(|table| basis.row_count(*table)).sum();
+        let prefixes = tables.iter().flat_map(|table| [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table)));
+        let chunks = Chunk::scan(prefixes.map(|prefix| basis.scan_prefix(&prefix, 0)).collect());
+        let results = share_out(shared.options.threads_for(rows as usize * 256), chunks, |chunks| {
+            let mut out = rewriter(shared, basis);
+            for chunk in chunks {
+                for (key, document) in chunk.decode()? {
+                    out.derive(|out| schema.rederive(earlier, key, &document, out));
+                }
+            }
+            spooled(out)
+        })?;
+        results.into_iter().for_each(|(runs, totals)| self.staged.add(runs, totals));
+        (self.staged.plan.schema, self.staged.plan.stale) = (schema, Stale::Tables(tables));
+        Ok(())
+    }
+
+    /// Catches up with the commits since the basis, and makes everything visible. `last_word` runs under the commit lock,
+    /// and may add writes or call the whole thing off.
+    pub(crate) fn finish(
+        mut self,
+        mut terms: Terms,
+        last_word: impl FnOnce(&Snapshot, &mut Rewriter<'_, Spool>) -> Result<()>,
+    ) -> Result<Receipt> {
+        let shared = self.shared;
+        self.catch_up(self.staged.basis.clone(), BTreeSet::new())?;
+        let (merged_in, bytes) = (self.started.elapsed(), self.staged.bytes());
+        let mut output = Output::for_size(shared, bytes);
+        output.prepare(&mut self, &terms)?;
+        let prepared_in = self.started.elapsed();
+
+        let mut lock = shared.commit_lock.lock();
+        let locked_at = Instant::now();
+        terms.check(&lock, &self.staged.plan.holdings)?;
+        let (now, written) = take_written(shared, &mut lock);
+        self.catch_up(now.clone(), written)?;
+
+        let (mut placer, mut out) = (self.placer.take().expect(UNFINISHED), rewriter(shared, &now));
+        terms.begin(&mut placer);
+        let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
+        let heads = placer.write(&now, &mut out)?;
+        terms.local.write(&mut out.sink);
+        last_word(&now, &mut out)?;
+        if self.staged.plan.holdings != *now.holdings() {
+            out.sink.put(keys::HOLDINGS, &postcard::to_stdvec(&self.staged.plan.holdings).expect("scopes serialise"));
+        }
+        let (runs, totals) = spooled(out)?;
+        self.staged.add(runs, totals);
+        output.add(&mut self, &terms)?;
+        output.apply(shared)?;
+
+        let mut facts = now.facts().clone();
+        facts.sequence += 1;
+        if terms.is_merge() || self.changes_schema() {
+            facts.last_merge = facts.sequence;
+        }
+        (facts.schema, facts.holdings) = (self.staged.plan.schema.clone(), self.staged.plan.holdings.clone().into());
+        self.staged.totals.apply(&mut facts);
+        let receipt = Receipt { reach, sequence: facts.sequence };
+        shared.install(&lock, facts, heads);
+        drop(lock);
+        tracing::debug!(bytes, ?merged_in, ?prepared_in, locked_for = ?locked_at.elapsed(), "published");
+        shared.announce();
+        Ok(receipt)
+    }
+
+    /// Makes `now` the basis, given the rows that were `written` since the last one, and moves children as need be.
+    fn catch_up(&mut self, now: Snapshot, mut written: BTreeSet<RowKey>) -> Result<()> {
+        while !written.is_empty() || !self.to_follow.is_empty() {
+            let (mut round, placer) = (Round::new(&now, Some(&self.staged)), self.placer.as_mut().expect(UNFINISHED));
+            round.to_follow = std::mem::take(&mut self.to_follow);
+            std::mem::take(&mut written).into_iter().try_for_each(|key| round.catch_up(key, placer))?;
+            round.follow(placer, FOLLOW_ROWS_MAX)?;
+            self.to_follow = std::mem::take(&mut round.to_follow);
+            let mut out = rewriter(self.shared, &now);
+            round.write(&mut out);
+            let (runs, totals) = spooled(out)?;
+            self.staged.add(runs, totals);
+            self.staged.basis = now.clone();
+        }
+        self.staged.basis = now;
+        Ok(())
+    }
+
+    fn changes_schema(&self) -> bool {
+        !std::sync::Arc::ptr_eq(&self.staged.plan.schema, self.staged.basis.schema())
+    }
+}
+
+const UNFINISHED: &str = "the placer is there until the publish finishes";
+
+/// How the staged runs reach RocksDB.
+enum Output {
+    Batch(Writes),
+    Files(Vec<TempPath>),
+}
+
+impl Output {
+    fn for_size(shared: &Shared, bytes: usize) -> Self {
+        let is_small = bytes <= shared.options.small_rows * BYTES_FOR_EACH_ROW;
+        if is_small { Self::Batch(Writes::default()) } else { Self::Files(Vec::new()) }
+    }
+
+    /// Does all that can be done without the commit lock.
+    fn prepare(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
+        let shared = publisher.shared;
+        self.add(publisher, terms)?;
+        if let Self::Files(_) = self {
+            shared.engine.throttle()?;
+            shared.engine.flush()?;
+        }
+        for _ in 0..ROUNDS_MAX {
+            let mut lock = shared.commit_lock.lock();
+            if lock.written.as_ref().is_some_and(|written| written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows)) {
+                break;
+            }
+            let (now, written) = take_written(shared, &mut lock);
+            drop(lock);
+            publisher.catch_up(now, written)?;
+            self.add(publisher, terms)?;
+        }
+        Ok(())
+    }
+
+    /// Takes what has been staged since the last call.
+    fn add(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
+        let shared = publisher.shared;
+        let with_notes = publisher.changes_schema() || terms.wants_notes(shared.snapshot().facts().last_merge);
+        let runs = publisher.staged.take_unwritten(shared, with_notes)?;
+        match self {
+            Self::Batch(writes) => write_batch(runs, writes),
+            Self::Files(files) => write_files(runs, &shared.engine, shared.options.threads).map(|more| files.extend(more)),
+        }
+    }
+
+    fn apply(self, shared: &Shared) -> Result<()> {
+        match self {
+            Self::Batch(writes) => shared.engine.write(writes),
+            Self::Files(files) => shared.engine.ingest(&files),
+        }
+    }
+}
+
+/// The current snapshot, and the rows that were written between the last call and it.
+fn take_written(shared: &Shared, lock: &mut CommitLock) -> (Snapshot, BTreeSet<RowKey>) {
+    (shared.snapshot(), lock.written.replace(BTreeSet::new()).unwrap_or_default())
+}
+
+fn rewriter<'a>(shared: &'a Shared, snapshot: &Snapshot) -> Rewriter<'a, Spool> {
+    Rewriter::new(Spool::new(shared), snapshot.fleet(), Some(&shared.note_numbers))
+}
+
+pub(crate) fn spooled(out: Rewriter<'_, Spool>) -> Result<(Spooled, Totals)> {
+    let (spool, totals) = out.finish();
+    Ok((spool.finish()?, totals))
+}
+
+fn merge_chunk(
+    Staged { plan, basis, .. }: &Staged,
+    changes: ChangeList,
+    placer: &Mutex<&mut Placer>,
+    out: &mut Rewriter<'_, Spool>,
+    to_follow: &mut Vec<Follow>,
+) -> Result<()> {
+    let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
+    let mut merged: Vec<(RowKey, Document, Document, Sources)> = Vec::with_capacity(changes.len());
+    for ((key, change), old) in changes.into_iter().zip(stored) {
+        let mut new = old.clone();
+        if new.join(change) | plan.strip(key, &mut new) {
+            let sources = forward(&mut new, &plan.holdings);
+            merged.push((key, old, new, sources));
+        }
+    }
+    // One turn at the placer for the whole chunk gives neighbouring rows neighbouring positions, which are cheap to send.
+    let mut placer = placer.lock();
+    merged.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
+    drop(placer);
+
+    for (key, old, new, _) in &merged {
+        out.row(&*plan.schema, *key, old, new);
+        if old.cell(ColumnId::LOCATION) != new.cell(ColumnId::LOCATION) {
+            for follow in Follow::after_move(*key, new) {
+                // A parent that moves in this very publish looks for its children itself.
+                if matches!(follow, Follow::ChildrenOf(_)) || parent_has_wandered(basis, new)? {
+                    to_follow.push(follow);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {
+    let parent = child.location().and_then(|location| location.parent).filter(|_| snapshot.facts().has_wanderers);
+    parent.map_or(Ok(false), |parent| Ok(snapshot.read(&keys::row(keys::WANDERER, parent), |_| ())?.is_some()))
+}

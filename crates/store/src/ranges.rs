@@ -1,0 +1,186 @@
+//! What reconciliation reads from a snapshot: heads, items, and the summaries of ranges of both.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use crate::bytes::Reader;
+use crate::snapshot::row_key;
+use crate::summary::Set;
+use crate::{Cell, Cursor, Document, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot};
+use crate::{Summary, WriterId, keys};
+
+/// How many rows [`Items`] reads at once.
+const ITEMS_AT_ONCE: usize = 256;
+
+impl Snapshot {
+    /// The scopes in which anything was ever written, in order.
+    pub fn scopes(&self) -> Result<Vec<ScopeId>> {
+        let (mut scopes, mut next) = (Vec::new(), Some(0));
+        while let Some(first) = next.take() {
+            let last = keys::head(ScopeId(u64::MAX), WriterId::MAX);
+            if let Some((key, _)) = self.scan_between(&keys::head(ScopeId(first), WriterId::MIN), &last).advance()? {
+                let (scope, _) = head_key(key)?;
+                scopes.push(scope);
+                next = scope.0.checked_add(1);
+            }
+        }
+        Ok(scopes)
+    }
+
+    pub fn head(&self, scope: ScopeId, writer: WriterId) -> Result<Option<Head>> {
+        self.read(&keys::head(scope, writer), |bytes| decode_head(bytes).map(|(_, head)| head))?.transpose()
+    }
+
+    /// The heads of `writers` in `scope`, in order.
+    pub fn heads(
+        &self,
+        scope: ScopeId,
+        writers: RangeInclusive<WriterId>,
+    ) -> impl Iterator<Item = Result<(WriterId, Head)>> + Send + use<> {
+        let cursor = self.scan_between(&keys::head(scope, *writers.start()), &keys::head(scope, *writers.end()));
+        cursor.decoded(|key, value| Ok((head_key(key)?.1, decode_head(value)?.1)))
+    }
+
+    /// The fingerprint of the heads of `writers`. That of all writers is one read.
+    pub fn head_summary(&self, scope: ScopeId, writers: RangeInclusive<WriterId>) -> Result<Summary> {
+        let (first, last) = (Place::new(*writers.start(), 0), Place::new(*writers.end(), u64::MAX));
+        self.add_up(Set::Heads, scope, first..=last, |edge| {
+            let heads = self.heads(scope, edge.start().writer..=edge.end().writer);
+            heads.map(|found| found.map(|(writer, head)| Summary::of_head(self.fleet(), scope, writer, &head))).sum()
+        })
+    }
+
+    /// The fingerprint of the items at `places`. That of the whole scope is one read.
+    pub fn summary(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Result<Summary> {
+        self.add_up(Set::Items, scope, places, |edge| {
+            self.items(scope, edge).map(|item| item.map(|item| item.summary(self.fleet()))).sum()
+        })
+    }
+
+    /// The fingerprint of all that this node holds.
+    pub fn fingerprint(&self) -> Result<Summary> {
+        self.scopes()?.into_iter().map(|scope| self.summary(scope, Place::MIN..=Place::MAX)).sum()
+    }
+
+    /// The items at `places`, in order.
+    pub fn items(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Items {
+        let cursor = self.item_cursor(scope, places);
+        Items { snapshot: self.clone(), scope, cursor: Some(cursor), ready: VecDeque::new() }
+    }
+
+    /// The places of the same items and their rows' keys, without reading the rows.
+    pub fn item_keys(
+        &self,
+        scope: ScopeId,
+        places: RangeInclusive<Place>,
+    ) -> impl Iterator<Item = Result<(Place, RowKey)>> + Send + use<> {
+        self.item_cursor(scope, places).decoded(decode_item_key)
+    }
+
+    /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
+    pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
+        let by_author = document.fragments().map(|fragment| (fragment[0].scope, cell.version.author));
+        for (scope, writer) in by_author.chain([(cell.scope, cell.place.writer)]) {
+            if let Some(head) = self.head(scope, writer)? {
+                return Ok(Some(head.origin.node));
+            }
+        }
+        Ok(None)
+    }
+
+    fn item_cursor(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Cursor {
+        self.scan_between(&keys::item(scope, *places.start()), &keys::item(scope, *places.end()))
+    }
+
+    fn add_up(
+        &self,
+        set: Set,
+        scope: ScopeId,
+        places: RangeInclusive<Place>,
+        of_edge: impl Fn(RangeInclusive<Place>) -> Result<Summary>,
+    ) -> Result<Summary> {
+        let mut total = Summary::EMPTY;
+        for (level, points) in set.cover(places.start().to_number()..=places.end().to_number()) {
+            let (low, high) = points.into_inner();
+            total += match level.map(|level| (set.key(scope, level, low), set.key(scope, level, high))) {
+                Some((first, last)) if first == last => self.read(&first, Summary::decode)?.transpose()?.unwrap_or_default(),
+                Some((first, last)) => {
+                    self.scan_between(&first, &last).decoded(|_, value| Summary::decode(value)).sum::<Result<_>>()?
+                }
+                None => of_edge(Place::from_number(low)..=Place::from_number(high))?,
+            };
+        }
+        Ok(total)
+    }
+}
+
+impl Item {
+    /// What this item adds to the summary of a range that holds it.
+    pub fn summary(&self, fleet: FleetId) -> Summary {
+        Summary::of_item(fleet, (self.key, self.scope, self.place), self.cells.iter(), &mut Vec::new())
+    }
+}
+
+/// A scan over items. It ends after its first error.
+pub struct Items {
+    snapshot: Snapshot,
+    scope: ScopeId,
+    cursor: Option<Cursor>,
+    ready: VecDeque<Item>,
+}
+
+impl Items {
+    fn read_more(&mut self, mut cursor: Cursor) -> Result<()> {
+        let (mut places, mut rows) = (Vec::new(), Vec::new());
+        while rows.len() < ITEMS_AT_ONCE
+            && let Some((key, value)) = cursor.advance()?
+        {
+            let (place, row) = decode_item_key(key, value)?;
+            places.push(place);
+            rows.push(row);
+        }
+        for ((document, &key), place) in self.snapshot.documents(&rows)?.into_iter().zip(&rows).zip(places) {
+            let mut cells = document.into_cells();
+            cells.retain(|cell| cell.scope == self.scope && cell.place == place);
+            // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
+            if !cells.is_empty() {
+                self.ready.push_back(Item { key, scope: self.scope, place, cells });
+            }
+        }
+        self.cursor = (rows.len() == ITEMS_AT_ONCE).then_some(cursor);
+        Ok(())
+    }
+}
+
+impl Iterator for Items {
+    type Item = Result<Item>;
+
+    fn next(&mut self) -> Option<Result<Item>> {
+        while self.ready.is_empty() {
+            let cursor = self.cursor.take()?;
+            if let Err(error) = self.read_more(cursor) {
+                return Some(Err(error));
+            }
+        }
+        self.ready.pop_front().map(Ok)
+    }
+}
+
+/// A stored head is the sequence of the snapshot that first showed it, then the head.
+pub(crate) fn encode_head(sequence: u64, head: &Head) -> Vec<u8> {
+    postcard::to_stdvec(&(sequence, head)).expect("heads serialise")
+}
+
+pub(crate) fn decode_head(bytes: &[u8]) -> Result<(u64, Head)> {
+    postcard::from_bytes(bytes).map_err(|_| Error::damaged("a head"))
+}
+
+pub(crate) fn head_key(key: &[u8]) -> Result<(ScopeId, WriterId)> {
+    let mut reader = Reader(key.get(1..).unwrap_or_default());
+    reader.u64().map(ScopeId).zip(reader.u64().map(WriterId)).ok_or_else(|| Error::damaged("a head's key"))
+}
+
+fn decode_item_key(key: &[u8], value: &[u8]) -> Result<(Place, RowKey)> {
+    let number = key.last_chunk().ok_or_else(|| Error::damaged("an item's key"))?;
+    Ok((Place::from_number(u128::from_be_bytes(*number)), row_key(value)?))
+}

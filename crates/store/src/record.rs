@@ -1,0 +1,213 @@
+//! A document's bytes on disk.
+//!
+//! ```text
+//! | stamps: varint | bytes of stamps: varint | stamp ... | cell ... |
+//!
+//! stamp: | flags: 1 | scope: 8 | writer: 8 | position: varint | micros: 8 | [era: varint] | [author: 8] |
+//! cell:  | column: varint | stamp's index << 2 | sealed << 1 | erased: varint | length: varint | value | [seal: 96] |
+//! ```
+//!
+//! A stamp is a scope, place and version. A row that was inserted and never changed has one, and each later write that
+//! still owns a cell adds another. The flags say whether the era differs from 0 and the author from the writer. Cells are
+//! in the document's order. Queries need no stamps, so a [`Record`] skips them and reads the values in place.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::bytes::{Reader, put_varint};
+use crate::{Cell, CellValue, ColumnId, Document, Error, NodeId, Place, Result, ScopeId, Seal, Signature};
+use crate::{Time, Version, WriterId};
+
+const HAS_ERA: u8 = 1;
+const HAS_AUTHOR: u8 = 2;
+/// On the first stamp only: the row has cells in more than one scope.
+const HAS_FRAGMENTS: u8 = 4;
+
+const ERASED: u64 = 1;
+const SEALED: u64 = 2;
+const SEAL_LEN: usize = 96;
+
+type Stamp = (ScopeId, Place, Version);
+
+impl Document {
+    /// Appends the document's bytes to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut stamps = SmallVec::<[Stamp; 4]>::new();
+        let mut indexes = SmallVec::<[u64; 32]>::new();
+        for cell in self.cells() {
+            let stamp = (cell.scope, cell.place, cell.version);
+            let index = stamps.iter().position(|known| *known == stamp).unwrap_or_else(|| {
+                stamps.push(stamp);
+                stamps.len() - 1
+            });
+            indexes.push(index as u64);
+        }
+        let mut table = SmallVec::<[u8; 128]>::new();
+        stamps.iter().for_each(|stamp| encode_stamp(stamp, &mut table));
+        if self.has_fragments() {
+            table[0] |= HAS_FRAGMENTS;
+        }
+        put_varint(out, stamps.len() as u64);
+        put_varint(out, table.len() as u64);
+        out.extend_from_slice(&table);
+        for (cell, index) in self.cells().iter().zip(indexes) {
+            put_varint(out, cell.column.0.into());
+            put_varint(out, index << 2 | if cell.seal.is_some() { SEALED } else { 0 } | u64::from(cell.erased));
+            put_varint(out, cell.value.len() as u64);
+            out.extend_from_slice(&cell.value);
+            if let Some(seal) = &cell.seal {
+                out.extend_from_slice(&seal.signer.0);
+                out.extend_from_slice(seal.signature.as_bytes());
+            }
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_cells(bytes).map(Self::from_cells).ok_or_else(damaged)
+    }
+}
+
+/// A stored document that has not been decoded.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a>(pub &'a [u8]);
+
+impl Record<'_> {
+    pub fn document(self) -> Result<Document> {
+        Document::decode(self.0)
+    }
+
+    /// Calls `visit` with each user column that was ever written and its value, in the order of the columns' ids.
+    /// It allocates nothing unless the row has moved between scopes.
+    pub fn visit<E: From<Error>>(self, mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>) -> Result<(), E> {
+        let (_, stamps, mut cells) = split(self.0).ok_or_else(damaged)?;
+        if stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS != 0) {
+            let document = self.document()?;
+            let mut columns: Vec<_> = document.columns().collect();
+            columns.sort_unstable_by_key(|cell| cell.column);
+            return columns.into_iter().try_for_each(|cell| visit(cell.column, &cell.value));
+        }
+        while !cells.is_empty() {
+            let cell = RawCell::read(&mut cells).ok_or_else(damaged)?;
+            if cell.column >= ColumnId::FIRST_USER {
+                visit(cell.column, cell.value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct RawCell<'a> {
+    column: ColumnId,
+    tag: u64,
+    value: &'a [u8],
+    seal: &'a [u8],
+}
+
+impl<'a> RawCell<'a> {
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        let column = ColumnId(reader.varint()?.try_into().ok()?);
+        let tag = reader.varint()?;
+        let value = reader.sized()?;
+        let seal = reader.take(if tag & SEALED == 0 { 0 } else { SEAL_LEN })?;
+        Some(Self { column, tag, value, seal })
+    }
+}
+
+fn damaged() -> Error {
+    Error::damaged("a row")
+}
+
+/// The number of stamps, their bytes, and the cells.
+#[inline]
+fn split(bytes: &[u8]) -> Option<(u64, &[u8], Reader<'_>)> {
+    let mut reader = Reader(bytes);
+    Some((reader.varint()?, reader.sized()?, reader))
+}
+
+fn decode_cells(bytes: &[u8]) -> Option<Vec<Cell>> {
+    let (count, table, mut reader) = split(bytes)?;
+    let mut table = Reader(table);
+    let stamps = (0..count).map(|_| decode_stamp(&mut table)).collect::<Option<SmallVec<[Stamp; 4]>>>()?;
+    let mut cells = Vec::with_capacity((reader.0.len() / 8).min(24));
+    while !reader.is_empty() {
+        let RawCell { column, tag, value, seal } = RawCell::read(&mut reader)?;
+        let &(scope, place, version) = stamps.get(usize::try_from(tag >> 2).ok()?)?;
+        let (erased, value) = (tag & ERASED != 0, CellValue::from_slice(value));
+        cells.push(Cell { scope, column, version, place, erased, value, seal: decode_seal(seal) });
+    }
+    Some(cells)
+}
+
+fn decode_seal(bytes: &[u8]) -> Option<Arc<Seal>> {
+    let mut reader = Reader(bytes);
+    Some(Arc::new(Seal { signer: NodeId(reader.array()?), signature: Signature::from_bytes(reader.array()?) }))
+}
+
+fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut SmallVec<[u8; 128]>) {
+    let flags = if time.era == 0 { 0 } else { HAS_ERA } | if author == place.writer { 0 } else { HAS_AUTHOR };
+    out.push(flags);
+    out.extend_from_slice(&scope.0.to_be_bytes());
+    out.extend_from_slice(&place.writer.0.to_be_bytes());
+    put_varint(out, place.position);
+    out.extend_from_slice(&time.micros.to_be_bytes());
+    if flags & HAS_ERA != 0 {
+        put_varint(out, time.era.into());
+    }
+    if flags & HAS_AUTHOR != 0 {
+        out.extend_from_slice(&author.0.to_be_bytes());
+    }
+}
+
+fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
+    let [flags] = reader.array()?;
+    let scope = ScopeId(reader.u64()?);
+    let place = Place::new(WriterId(reader.u64()?), reader.varint()?);
+    let micros = reader.u64()?;
+    let era = if flags & HAS_ERA == 0 { 0 } else { reader.varint()?.try_into().ok()? };
+    let author = if flags & HAS_AUTHOR == 0 { place.writer } else { WriterId(reader.u64()?) };
+    Some((scope, place, Version { time: Time { era, micros }, author }))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::document::tests::documents;
+
+    fn visited(bytes: &[u8]) -> Result<Vec<(ColumnId, Vec<u8>)>> {
+        let mut seen = Vec::new();
+        Record(bytes).visit(|column, value| {
+            seen.push((column, value.to_vec()));
+            Ok::<_, Error>(())
+        })?;
+        Ok(seen)
+    }
+
+    proptest! {
+        #[test]
+        fn a_document_survives_its_encoding(document in documents()) {
+            let mut bytes = Vec::new();
+            document.encode(&mut bytes);
+            prop_assert_eq!(&Document::decode(&bytes).unwrap(), &document);
+            let mut columns: Vec<_> = document.columns().map(|cell| (cell.column, cell.value.to_vec())).collect();
+            columns.sort();
+            prop_assert_eq!(visited(&bytes).unwrap(), columns);
+        }
+
+        #[test]
+        fn damaged_bytes_never_panic(document in documents(), at: prop::sample::Index, byte: u8, cut: bool) {
+            let mut bytes = Vec::new();
+            document.encode(&mut bytes);
+            let at = at.index(bytes.len());
+            bytes[at] = byte;
+            bytes.truncate(if cut { at } else { bytes.len() });
+            if let Ok(document) = Document::decode(&bytes) {
+                document.is_visible();
+                prop_assert!(visited(&bytes).is_ok());
+            }
+        }
+    }
+}

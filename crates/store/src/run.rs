@@ -1,0 +1,256 @@
+//! Sorted runs of keys and values, in memory or in a scratch file, and the merging of many into one order.
+//!
+//! ```text
+//! entry:          | key's length: varint | key | 0 for a deletion, else the value's length + 1: varint | value |
+//! block:          entries, about 16 KB of them. Equal keys are never split between blocks.
+//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with its first key.
+//! ```
+//!
+//! Runs live no longer than the process, so their files have no names and need no cleaning up.
+
+use std::cmp::Ordering;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use crate::bytes::{Reader, put_sized, put_varint};
+use crate::{Error, Result};
+
+const BLOCK_BYTES: usize = 16 << 10;
+
+/// A key with its value, or with none if it is to be deleted.
+pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[inline]
+pub(crate) fn put_entry(out: &mut Vec<u8>, (key, value): Entry<'_>) {
+    put_sized(out, key);
+    put_varint(out, value.map_or(0, |value| value.len() as u64 + 1));
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+#[inline]
+pub(crate) fn read_entry<'a>(reader: &mut Reader<'a>) -> Option<Entry<'a>> {
+    let key = reader.sized()?;
+    match reader.varint()? {
+        0 => Some((key, None)),
+        len => Some((key, Some(reader.take(len as usize - 1)?))),
+    }
+}
+
+/// The first 16 bytes of a key as a number, which settles most comparisons without following a pointer.
+#[inline]
+pub(crate) fn abbreviate(key: &[u8]) -> u128 {
+    let mut bytes = [0; 16];
+    let len = key.len().min(16);
+    bytes[..len].copy_from_slice(&key[..len]);
+    u128::from_be_bytes(bytes)
+}
+
+/// A scratch file that runs are appended to.
+pub(crate) struct RunFile {
+    pub(crate) file: Arc<File>,
+    pub(crate) len: u64,
+}
+
+enum Content {
+    Memory(Vec<u8>),
+    Disk { file: Arc<File>, offset: u64, len: usize, checksum: u32 },
+}
+
+struct Block {
+    first_key: Box<[u8]>,
+    content: Content,
+}
+
+/// Entries in key order. Equal keys are in the order in which they were added.
+pub(crate) struct Run {
+    blocks: Vec<Block>,
+    last_key: Vec<u8>,
+    /// Before compression.
+    pub(crate) bytes: usize,
+}
+
+impl Run {
+    /// Makes a run of sorted `entries`, in `file` if there is one.
+    pub(crate) fn write<'a>(entries: impl Iterator<Item = Entry<'a>>, mut file: Option<&mut RunFile>) -> Result<Self> {
+        let mut run = Self { blocks: Vec::new(), last_key: Vec::new(), bytes: 0 };
+        let (mut block, mut last_key) = (Vec::new(), &[][..]);
+        for entry in entries {
+            if block.len() >= BLOCK_BYTES && entry.0 != last_key {
+                run.push(&block, file.as_deref_mut())?;
+                block.clear();
+            }
+            put_entry(&mut block, entry);
+            last_key = entry.0;
+        }
+        run.push(&block, file)?;
+        run.last_key = last_key.to_vec();
+        Ok(run)
+    }
+
+    fn push(&mut self, block: &[u8], file: Option<&mut RunFile>) -> Result<()> {
+        let Some((first_key, _)) = read_entry(&mut Reader(block)) else { return Ok(()) };
+        let content = match file {
+            None => Content::Memory(block.to_vec()),
+            Some(RunFile { file, len }) => {
+                let (packed, offset) = (lz4_flex::compress_prepend_size(block), *len);
+                file.write_all_at(&packed, offset)?;
+                *len += packed.len() as u64;
+                Content::Disk { file: file.clone(), offset, len: packed.len(), checksum: crc32fast::hash(&packed) }
+            }
+        };
+        self.bytes += block.len();
+        self.blocks.push(Block { first_key: first_key.into(), content });
+        Ok(())
+    }
+
+    fn read(&self, index: usize) -> Result<Vec<u8>> {
+        match &self.blocks[index].content {
+            Content::Memory(block) => Ok(block.clone()),
+            Content::Disk { file, offset, len, checksum } => {
+                let mut packed = vec![0; *len];
+                file.read_exact_at(&mut packed, *offset)?;
+                let block = (crc32fast::hash(&packed) == *checksum).then(|| lz4_flex::decompress_size_prepended(&packed));
+                block.and_then(Result::ok).ok_or_else(|| Error::damaged("a scratch file"))
+            }
+        }
+    }
+}
+
+/// Keys that cut `runs` into about `parts` ranges of equal size. The first is empty.
+pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
+    let mut samples: Vec<_> = runs.iter().flat_map(|run| &run.blocks).map(|block| &block.first_key).collect();
+    samples.sort_unstable();
+    let step = samples.len().div_ceil(parts).max(1);
+    let mut keys = vec![Vec::new()];
+    keys.extend(samples.into_iter().step_by(step).skip(1).map(|key| key.to_vec()));
+    keys.dedup();
+    keys
+}
+
+/// One run's place in a [`Merge`].
+struct Source<'a> {
+    run: &'a Run,
+    rank: usize,
+    next_block: usize,
+    block: Vec<u8>,
+    abbreviation: u128,
+    key: Range<usize>,
+    value: Option<Range<usize>>,
+    /// Where the entry after this one starts.
+    next: usize,
+}
+
+impl Source<'_> {
+    fn key(&self) -> &[u8] {
+        &self.block[self.key.clone()]
+    }
+
+    /// Moves to the next entry, and tells whether there is one.
+    #[inline]
+    fn step(&mut self) -> Result<bool> {
+        if self.next == self.block.len() {
+            if self.next_block == self.run.blocks.len() {
+                return Ok(false);
+            }
+            (self.block, self.next) = (self.run.read(self.next_block)?, 0);
+            self.next_block += 1;
+        }
+        let mut reader = Reader(&self.block[self.next..]);
+        let (key, value) = read_entry(&mut reader).expect("a block is whole entries");
+        let range = |part: &[u8]| {
+            let start = part.as_ptr().addr() - self.block.as_ptr().addr();
+            start..start + part.len()
+        };
+        (self.abbreviation, self.key, self.value) = (abbreviate(key), range(key), value.map(range));
+        self.next = self.block.len() - reader.0.len();
+        Ok(true)
+    }
+}
+
+impl Ord for Source<'_> {
+    /// Reversed, since the heap gives its greatest first.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_key = other.abbreviation.cmp(&self.abbreviation).then_with(|| other.key().cmp(self.key()));
+        by_key.then(other.rank.cmp(&self.rank))
+    }
+}
+
+impl PartialOrd for Source<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Source<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Source<'_> {}
+
+/// The entries of many runs in key order. Equal keys come in the order of their runs.
+pub(crate) struct Merge<'a> {
+    /// Boxed so that the heap moves pointers.
+    sources: BinaryHeap<Box<Source<'a>>>,
+    end: Option<&'a [u8]>,
+    latest: (Vec<u8>, Vec<u8>),
+}
+
+impl<'a> Merge<'a> {
+    /// From `start` up to but not including `end`.
+    pub(crate) fn new(runs: impl IntoIterator<Item = &'a Run>, start: &[u8], end: Option<&'a [u8]>) -> Result<Self> {
+        let mut sources = BinaryHeap::new();
+        for (rank, run) in runs.into_iter().enumerate() {
+            let Some(first) = run.blocks.first() else { continue };
+            if &run.last_key[..] < start || end.is_some_and(|end| &first.first_key[..] >= end) {
+                continue;
+            }
+            let next_block = run.blocks.partition_point(|block| &block.first_key[..] <= start).saturating_sub(1);
+            let mut source =
+                Source { run, rank, next_block, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
+            while source.step()? && source.key() < start {}
+            sources.push(Box::new(source));
+        }
+        Ok(Self { sources, end, latest: Default::default() })
+    }
+
+    #[inline]
+    pub(crate) fn peek(&self) -> Option<Entry<'_>> {
+        let source = self.sources.peek().filter(|source| self.end.is_none_or(|end| source.key() < end))?;
+        Some((source.key(), source.value.clone().map(|range| &source.block[range])))
+    }
+
+    #[inline]
+    pub(crate) fn skip(&mut self) -> Result<()> {
+        if let Some(mut source) = self.sources.peek_mut()
+            && !source.step()?
+        {
+            PeekMut::pop(source);
+        }
+        Ok(())
+    }
+
+    /// The next key, with the last of its values.
+    #[inline]
+    pub(crate) fn next_latest(&mut self) -> Result<Option<Entry<'_>>> {
+        let (mut key, mut value) = std::mem::take(&mut self.latest);
+        let mut found = None;
+        while let Some((next_key, next_value)) = self.peek() {
+            match found {
+                None => next_key.clone_into(&mut key),
+                Some(_) if next_key != key => break,
+                Some(_) => {}
+            }
+            next_value.unwrap_or_default().clone_into(&mut value);
+            found = Some(next_value.is_some());
+            self.skip()?;
+        }
+        self.latest = (key, value);
+        Ok(found.map(|has_value| (&self.latest.0[..], has_value.then_some(&self.latest.1[..]))))
+    }
+}

@@ -1,0 +1,80 @@
+//! The one thing that the store asks of the layer above: what else changes when a document does.
+//!
+//! Index entries are a function of a row's document and the schema, so they are the same wherever those are, and the
+//! store can write them in the same atomic step as the row, for commits and merges alike.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use crate::bytes::put_sized;
+use crate::keys::{self, Sink};
+use crate::{Document, RowKey, TableId};
+
+/// One version of the schema. None of its methods can fail, because merging cannot.
+pub trait Schema: Any + Send + Sync {
+    /// Says how the derived entries change when the row `key` goes from `old` to `new`. Either may be empty or invisible.
+    ///
+    /// An entry's key must contain the row's id, and neither key nor value may depend on another row or on a cell's place.
+    /// Of two calls on `out` for one key, the later wins.
+    fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>);
+
+    /// The schema once these documents of schema tables replace those of the same keys, or `None` if it is this one.
+    fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>>;
+
+    /// The tables for which this schema derives other entries than `earlier` did, or whose rows need noting again.
+    fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId>;
+
+    /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
+    fn rederive(&self, earlier: &dyn Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
+        earlier.derive(key, document, Document::EMPTY, out);
+        self.derive(key, Document::EMPTY, document, out);
+    }
+}
+
+/// Receives what a [`Schema`] derives.
+pub struct Derived<'a> {
+    pub(crate) sink: &'a mut dyn Sink,
+    pub(crate) key: &'a mut Vec<u8>,
+    pub(crate) notes: Option<&'a mut Vec<u8>>,
+}
+
+impl Derived<'_> {
+    /// Writes an entry, which [`Snapshot::entries`](crate::Snapshot::entries) reads.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        keys::set_entry(self.key, key);
+        self.sink.put(self.key, value);
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        keys::set_entry(self.key, key);
+        self.sink.delete(self.key);
+    }
+
+    /// Whether notes are kept. They are not for a local commit whose constraint checks no merge can have outdated.
+    pub fn wants_notes(&self) -> bool {
+        self.notes.is_some()
+    }
+
+    /// Records something to be looked into later, such as a key that may now be duplicated. Notes become durable and
+    /// visible with the change, and stay until they are cleared. A row can be noted more often than it changed.
+    pub fn note(&mut self, note: &[u8]) {
+        if let Some(notes) = &mut self.notes {
+            put_sized(notes, note);
+        }
+    }
+}
+
+/// The schema of a store that is used without tables: it derives nothing.
+pub struct Unindexed;
+
+impl Schema for Unindexed {
+    fn derive(&self, _: RowKey, _: &Document, _: &Document, _: &mut Derived<'_>) {}
+
+    fn evolve(&self, _: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
+        None
+    }
+
+    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,226 @@
+//! What a large publish has prepared so far: sorted runs of changes to keys, and the files made from them.
+//!
+//! The invariant is that the runs, applied in order to the snapshot `basis`, give the state that the publish is after.
+//! Later runs win over earlier ones, as later files do in one ingestion.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tempfile::TempPath;
+
+use crate::engine::{Engine, Writes};
+use crate::keys::{self, Sink};
+use crate::parallel::share_out;
+use crate::rewrite::Totals;
+use crate::run::{Merge, Run, split_keys};
+use crate::snapshot::row_key;
+use crate::sorter::Sorter;
+use crate::store::Shared;
+use crate::{Document, Holdings, Result, RowKey, Schema, Snapshot, TableId, prefix_end};
+
+/// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
+const FILE_BYTES_MIN: usize = 4 << 20;
+const FILE_BYTES_MAX: usize = 512 << 20;
+
+/// What a publish changes apart from merging rows.
+pub(crate) struct Plan {
+    pub(crate) schema: Arc<dyn Schema>,
+    pub(crate) stale: Stale,
+    /// Fragments outside these are taken away.
+    pub(crate) holdings: Holdings,
+    /// Rows that are taken away altogether.
+    pub(crate) lost: BTreeSet<RowKey>,
+}
+
+/// The tables whose every row has its keys written anew.
+pub(crate) enum Stale {
+    Tables(Vec<TableId>),
+    Everything,
+}
+
+impl Plan {
+    /// The plan that changes nothing.
+    pub(crate) fn keeping(now: &Snapshot) -> Self {
+        let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
+        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost: BTreeSet::new() }
+    }
+
+    /// Takes from `document` what the node is not to keep, and tells whether there was any.
+    pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
+        let (len, is_lost) = (document.cells().len(), self.lost.contains(&key));
+        document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
+        document.cells().len() < len
+    }
+}
+
+/// A row as the runs have it.
+pub(crate) struct Prepared {
+    pub(crate) document: Document,
+    /// The row in the basis.
+    pub(crate) base: Document,
+}
+
+/// Runs are kept in groups, so that looking a row or its children up reads only runs that can have them.
+#[derive(Clone, Copy)]
+enum Group {
+    Documents,
+    Children,
+    Notes,
+    Rest,
+}
+
+const GROUPS: usize = 4;
+
+/// Sorts one thread's changes to keys.
+pub(crate) struct Spool([Sorter; GROUPS]);
+
+impl Spool {
+    pub(crate) fn new(shared: &Shared) -> Self {
+        Self([4, 8, 16, 2].map(|share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share)))
+    }
+
+    /// Sorts what is left. Each thread does this for its own spool.
+    pub(crate) fn finish(self) -> Result<Spooled> {
+        let [documents, children, notes, rest] = self.0.map(Sorter::finish);
+        Ok(Spooled([documents?, children?, notes?, rest?]))
+    }
+
+    fn sorter(&mut self, key: &[u8]) -> &mut Sorter {
+        let group = match key[0] {
+            keys::DOCUMENT | keys::GRAVE => Group::Documents,
+            keys::CHILD => Group::Children,
+            keys::NOTE => Group::Notes,
+            _ => Group::Rest,
+        };
+        &mut self.0[group as usize]
+    }
+}
+
+impl Sink for Spool {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.sorter(key).put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.sorter(key).delete(key);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Spooled([Vec<Run>; GROUPS]);
+
+pub(crate) struct Staged {
+    pub(crate) plan: Plan,
+    pub(crate) basis: Snapshot,
+    runs: Spooled,
+    /// How many runs of each group have been written out.
+    written: [usize; GROUPS],
+    /// The sums that are in no run yet.
+    unwritten: Totals,
+    /// The sums that are.
+    pub(crate) totals: Totals,
+}
+
+impl Staged {
+    pub(crate) fn new(plan: Plan, basis: Snapshot) -> Self {
+        let (runs, written, unwritten, totals) = Default::default();
+        Self { plan, basis, runs, written, unwritten, totals }
+    }
+
+    pub(crate) fn add(&mut self, spooled: Spooled, totals: Totals) {
+        self.runs.0.iter_mut().zip(spooled.0).for_each(|(runs, more)| runs.extend(more));
+        self.unwritten.absorb(totals);
+    }
+
+    pub(crate) fn has_wanderers(&self) -> bool {
+        self.unwritten.has_wanderers || self.totals.has_wanderers
+    }
+
+    /// The row, if the runs have any key of it.
+    pub(crate) fn prepared(&self, key: RowKey) -> Result<Option<Prepared>> {
+        let mut staged = None;
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            let start = keys::row(space, key);
+            let end = prefix_end(&start);
+            match Merge::new(&self.runs.0[Group::Documents as usize], &start, end.as_deref())?.next_latest()? {
+                Some((_, Some(bytes))) => staged = Some(Document::decode(bytes)?),
+                Some((_, None)) => staged = staged.or(Some(Document::default())),
+                None => {}
+            }
+        }
+        let is_stale = match &self.plan.stale {
+            Stale::Tables(tables) => tables.contains(&key.table),
+            Stale::Everything => true,
+        };
+        if staged.is_none() && !is_stale {
+            return Ok(None);
+        }
+        let base = self.basis.document(key)?;
+        Ok(Some(Prepared { document: staged.unwrap_or_else(|| base.clone()), base }))
+    }
+
+    pub(crate) fn children(&self, parent: RowKey) -> Result<Vec<RowKey>> {
+        let start = keys::row(keys::CHILD, parent);
+        let end = prefix_end(&start);
+        let mut merge = Merge::new(&self.runs.0[Group::Children as usize], &start, end.as_deref())?;
+        let mut children = Vec::new();
+        while let Some((key, _)) = merge.next_latest()? {
+            children.push(row_key(key)?);
+        }
+        Ok(children)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.runs.0.iter().flatten().map(|run| run.bytes).sum()
+    }
+
+    /// The runs that have not been written out, with the sums so far, which are additive and must be written just once.
+    /// Notes are left for a call that asks for them.
+    pub(crate) fn take_unwritten(&mut self, shared: &Shared, with_notes: bool) -> Result<Vec<&Run>> {
+        let mut sums = Spool::new(shared);
+        self.unwritten.write(&mut sums);
+        self.totals.absorb(std::mem::take(&mut self.unwritten));
+        self.add(sums.finish()?, Totals::default());
+        let mut unwritten = Vec::new();
+        for (group, (runs, written)) in self.runs.0.iter().zip(&mut self.written).enumerate() {
+            if with_notes || group != Group::Notes as usize {
+                unwritten.extend(&runs[std::mem::replace(written, runs.len())..]);
+            }
+        }
+        Ok(unwritten)
+    }
+}
+
+/// Adds `runs` to a write batch.
+pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
+    let mut merge = Merge::new(runs, &[], None)?;
+    while let Some((key, value)) = merge.next_latest()? {
+        match value {
+            Some(value) => writes.put(key, value),
+            None => writes.delete(key),
+        }
+    }
+    Ok(())
+}
+
+/// Turns `runs` into files that do not overlap, on up to `threads` threads.
+pub(crate) fn write_files(runs: Vec<&Run>, engine: &Engine, threads: usize) -> Result<Vec<TempPath>> {
+    let bytes: usize = runs.iter().map(|run| run.bytes).sum();
+    let parts = (bytes / FILE_BYTES_MIN).clamp(1, threads).max(bytes.div_ceil(FILE_BYTES_MAX));
+    let starts = split_keys(&runs, parts);
+    let files = share_out(threads.min(starts.len()), (0..starts.len()).map(Ok), |parts| {
+        let mut files = Vec::new();
+        for part in parts {
+            let mut merge = Merge::new(runs.iter().copied(), &starts[part], starts.get(part + 1).map(Vec::as_slice))?;
+            if merge.peek().is_some() {
+                let mut file = engine.sorted_file()?;
+                while let Some((key, value)) = merge.next_latest()? {
+                    file.add(key, value)?;
+                }
+                files.push(file.finish()?);
+            }
+        }
+        Ok(files)
+    })?;
+    Ok(files.into_iter().flatten().collect())
+}

@@ -1,0 +1,64 @@
+//! Reading, at every start, what the store keeps in memory. RocksDB has recovered by then, so there is nothing to repair.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use crate::bytes::Reader;
+use crate::engine::{Engine, Writes};
+use crate::keys::{self, Sink};
+use crate::ranges::{decode_head, head_key};
+use crate::recent::Recent;
+use crate::snapshot::Facts;
+use crate::{Direction, Error, FleetId, Holdings, Result, Schema, Snapshot, Summary, TableId};
+
+pub(crate) struct Loaded {
+    pub(crate) facts: Facts,
+    pub(crate) recent: Recent,
+    /// The first part of this run's row ids.
+    pub(crate) epoch: u32,
+    pub(crate) next_note: u64,
+}
+
+/// `schema` is that of no documents, and `fleet` is for a store that has none yet.
+pub(crate) fn load(engine: &Arc<Engine>, schema: Arc<dyn Schema>, fleet: FleetId, now_micros: u64) -> Result<Loaded> {
+    let (holdings, row_counts) = (Arc::new(Holdings::Everything), Arc::default());
+    let mut facts = Facts { fleet, sequence: 0, last_merge: 0, schema, holdings, row_counts, has_wanderers: false };
+    let stored = Snapshot::new(engine, facts.clone());
+
+    facts.fleet = setting(&stored, keys::FLEET)?.unwrap_or(fleet);
+    facts.holdings = setting(&stored, keys::HOLDINGS)?.map_or(facts.holdings, Arc::new);
+    facts.has_wanderers = stored.scan_prefix(&[keys::WANDERER], 0).advance()?.is_some();
+    let counts = stored.scan_prefix(&[keys::TABLE_SIZE], 1).decoded(|key, value| {
+        let table = Reader(key).array().ok_or_else(|| Error::damaged("a table's count of rows"))?;
+        Ok((TableId(u32::from_be_bytes(table)), Summary::decode(value)?.count))
+    });
+    facts.row_counts = Arc::new(counts.collect::<Result<_>>()?);
+
+    let tables = (0..TableId::FIRST_MEMBERSHIP.0).map(TableId);
+    let documents = tables.flat_map(|table| stored.rows(table).documents().chain(stored.graves(table).documents()));
+    let documents = documents.collect::<Result<Vec<_>>>()?;
+    facts.schema = facts.schema.evolve(&documents).unwrap_or(facts.schema);
+
+    let (mut recent, mut heads) = (Recent::default(), stored.scan_prefix(&[keys::HEAD], 0));
+    while let Some((key, value)) = heads.advance()? {
+        let (sequence, _) = decode_head(value)?;
+        recent.record(sequence, head_key(key)?);
+        facts.sequence = facts.sequence.max(sequence);
+    }
+
+    let mut notes = stored.scan(vec![keys::NOTE], Bound::Excluded(vec![keys::NOTE + 1]), Direction::Backward, 1);
+    let next_note = notes.advance()?.and_then(|(key, _)| Reader(key).u64()).map_or(0, |last| last + 1);
+
+    // Later than the last run's even if the clock is not, so that new rows sort after old ones.
+    let last_epoch: u32 = setting(&stored, keys::EPOCH)?.unwrap_or(0);
+    let epoch = u32::try_from(now_micros / 1_000_000).unwrap_or(u32::MAX).max(last_epoch.saturating_add(1));
+    let mut writes = Writes::default();
+    writes.put(keys::EPOCH, &postcard::to_stdvec(&epoch).expect("numbers serialise"));
+    writes.put(keys::FLEET, &facts.fleet.0);
+    engine.write(writes)?;
+    Ok(Loaded { facts, recent, epoch, next_note })
+}
+
+fn setting<T: serde::de::DeserializeOwned>(snapshot: &Snapshot, key: &[u8]) -> Result<Option<T>> {
+    snapshot.read(key, |bytes| postcard::from_bytes(bytes).map_err(|_| Error::damaged("a setting")))?.transpose()
+}

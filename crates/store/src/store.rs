@@ -1,0 +1,325 @@
+//! Opening the store, and the two ways in: [`Store::commit`] and [`Store::publish`].
+//!
+//! Both sort a change by size. A small one joins a group commit (`group.rs`); a large one, or one that changes the schema
+//! or the scopes, is prepared to the side (`publish.rs`). Each path has a writer of its own, so each can hand out positions
+//! without waiting for the other.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::changes::{Changes, stamp};
+use crate::draft::LocalWrites;
+use crate::engine::{Engine, Writes};
+use crate::folder::Folder;
+use crate::group::Queue;
+use crate::keys::{self, Sink};
+use crate::placer::Placer;
+use crate::publish::Publisher;
+use crate::recent::Recent;
+use crate::snapshot::Facts;
+use crate::stamp::Clock;
+use crate::start::{self, Loaded};
+use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
+use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
+
+/// Each table takes row ids in blocks of this many, so that its ids are dense and cheap to send.
+const ROW_ID_BLOCK: u64 = 1024;
+
+type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
+
+/// What only the holder of the commit lock may touch. Every change becomes visible under that lock.
+pub(crate) struct CommitLock {
+    /// While a large change is being prepared, the rows that were written since it last looked.
+    pub(crate) written: Option<BTreeSet<crate::RowKey>>,
+    writable: Holdings,
+}
+
+/// All that there is to a change besides its rows.
+#[derive(Default)]
+pub(crate) struct Terms {
+    source: Source,
+    scopes: BTreeSet<ScopeId>,
+    pub(crate) local: LocalWrites,
+}
+
+enum Source {
+    Local { checked_at: Option<u64> },
+    Peer { heads: Heads },
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self::Peer { heads: Heads::new() }
+    }
+}
+
+impl Terms {
+    pub(crate) fn is_merge(&self) -> bool {
+        matches!(self.source, Source::Peer { .. })
+    }
+
+    /// A local commit has checked its constraints itself, so it needs notes only if a merge has landed since.
+    pub(crate) fn wants_notes(&self, last_merge: u64) -> bool {
+        !matches!(self.source, Source::Local { checked_at: Some(sequence) } if sequence >= last_merge)
+    }
+
+    pub(crate) fn check(&self, lock: &CommitLock, holdings: &Holdings) -> Result<()> {
+        let is_allowed = |scope| holdings.contains(scope) && (self.is_merge() || lock.writable.contains(scope));
+        self.scopes.iter().find(|scope| !is_allowed(**scope)).map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
+    }
+
+    pub(crate) fn begin(&mut self, placer: &mut Placer) {
+        match &mut self.source {
+            Source::Local { .. } => self.scopes.iter().for_each(|scope| placer.touch(*scope)),
+            Source::Peer { heads } => placer.merge(std::mem::take(heads)),
+        }
+    }
+}
+
+pub(crate) struct Shared {
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) options: Options,
+    pub(crate) committer: Origin,
+    pub(crate) publisher: Origin,
+    pub(crate) commit_lock: Mutex<CommitLock>,
+    /// Taken before the commit lock.
+    pub(crate) publish_turn: Mutex<()>,
+    pub(crate) note_numbers: AtomicU64,
+    current: RwLock<Snapshot>,
+    recent: Mutex<Recent>,
+    listeners: RwLock<Vec<Listener>>,
+}
+
+impl Shared {
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        self.current.read().clone()
+    }
+
+    /// Shows what was just written. `heads` are those that it moved.
+    pub(crate) fn install(&self, _: &CommitLock, facts: Facts, heads: Vec<(ScopeId, WriterId)>) {
+        // First, so that whoever has the snapshot also finds its heads among the recent ones.
+        let mut recent = self.recent.lock();
+        heads.into_iter().for_each(|head| recent.record(facts.sequence, head));
+        drop(recent);
+        let snapshot = Snapshot::new(&self.engine, facts);
+        let _released_outside_the_lock = std::mem::replace(&mut *self.current.write(), snapshot);
+    }
+
+    pub(crate) fn announce(&self) {
+        let snapshot = self.snapshot();
+        self.listeners.read_recursive().iter().for_each(|listener| listener(&snapshot));
+    }
+}
+
+/// One node's documents. The folder stays open and locked until this and all of its snapshots are dropped.
+pub struct Store {
+    pub(crate) shared: Arc<Shared>,
+    key: NodeKey,
+    /// The committer's and the publisher's.
+    writers: [WriterId; 2],
+    queue: Queue,
+    clock: Mutex<Clock>,
+    epoch: u32,
+    /// The counters handed out so far in blocks, and each table's next one.
+    row_ids: Mutex<(u64, HashMap<TableId, u64>)>,
+    gate: RwLock<Option<Arc<dyn Gate>>>,
+}
+
+impl Store {
+    /// Opens or creates the store in `folder`. `schema` is the schema of no documents, and evolves with the stored ones.
+    /// A new store holds everything, in a fleet of its own.
+    pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
+        let mut random = options.seed.map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
+        let folder = Folder::open(folder)?;
+        let key = folder.key(random.random())?;
+        let engine = Arc::new(Engine::open(folder, &options)?);
+        let Loaded { facts, recent, epoch, next_note } = start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
+        let [committer, publisher] = [(); 2].map(|()| Origin { node: key.id(), nonce: random.random() });
+        let shared = Arc::new(Shared {
+            current: RwLock::new(Snapshot::new(&engine, facts)),
+            engine,
+            options,
+            committer,
+            publisher,
+            commit_lock: Mutex::new(CommitLock { written: None, writable: Holdings::Everything }),
+            publish_turn: Mutex::default(),
+            note_numbers: AtomicU64::new(next_note),
+            recent: Mutex::new(recent),
+            listeners: RwLock::default(),
+        });
+        let (queue, clock, row_ids, gate) = Default::default();
+        Ok(Self { shared, key, writers: [committer.writer(), publisher.writer()], queue, clock, epoch, row_ids, gate })
+    }
+
+    /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
+    pub fn enrol(&self, fleet: FleetId, holdings: Holdings) -> Result<()> {
+        let (_turn, lock) = (self.shared.publish_turn.lock(), self.shared.commit_lock.lock());
+        let now = self.snapshot();
+        if !now.scopes()?.is_empty() {
+            return if now.fleet() == fleet { Ok(()) } else { Err(Error::OtherFleet) };
+        }
+        let mut writes = Writes::default();
+        writes.put(keys::FLEET, &fleet.0);
+        writes.put(keys::HOLDINGS, &postcard::to_stdvec(&holdings).expect("scopes serialise"));
+        self.shared.engine.write(writes)?;
+        let facts = Facts { fleet, holdings: holdings.into(), sequence: now.sequence() + 1, ..now.facts().clone() };
+        self.shared.install(&lock, facts, Vec::new());
+        Ok(())
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.shared.engine.folder.path()
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.shared.options
+    }
+
+    pub fn key(&self) -> &NodeKey {
+        &self.key
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.key.id()
+    }
+
+    pub fn fleet(&self) -> FleetId {
+        self.snapshot().fleet()
+    }
+
+    /// The writers of this run. No peer can have more of them than this node does.
+    pub fn writers(&self) -> [WriterId; 2] {
+        self.writers
+    }
+
+    /// All that has been committed or published so far.
+    pub fn snapshot(&self) -> Snapshot {
+        self.shared.snapshot()
+    }
+
+    /// Calls `listener` after every change, on the thread that made it and with no lock held. It should only wake someone.
+    /// Calls can overlap, and one can stand for several changes.
+    pub fn listen(&self, listener: impl Fn(&Snapshot) + Send + Sync + 'static) {
+        self.shared.listeners.write().push(Box::new(listener));
+    }
+
+    pub fn set_gate(&self, gate: Option<Arc<dyn Gate>>) {
+        *self.gate.write() = gate;
+    }
+
+    /// Refuses local commits outside `scopes` from now on, even where the node still holds them. Not kept over a restart.
+    pub fn set_writable(&self, scopes: Holdings) {
+        self.shared.commit_lock.lock().writable = scopes;
+    }
+
+    /// The heads that changed after the snapshot numbered `sequence`, or `None` if that is too long ago to tell. Some may
+    /// have changed after the caller's own snapshot, or have been dropped.
+    pub fn changed_heads(&self, sequence: u64) -> Option<Vec<(ScopeId, WriterId)>> {
+        self.shared.recent.lock().since(sequence)
+    }
+
+    /// Up to `count` heads in `scopes`, those that changed last coming first. This does survive a restart.
+    pub fn recent_heads(&self, scopes: &Holdings, count: usize) -> Vec<(ScopeId, WriterId)> {
+        self.shared.recent.lock().newest_first().filter(|(scope, _)| scopes.contains(*scope)).take(count).collect()
+    }
+
+    /// Readies a stored head to be offered, by signing it if it is this node's own.
+    pub fn sign_head(&self, scope: ScopeId, head: &mut Head) {
+        if head.signature.is_none() && head.origin.node == self.node() {
+            head.sign(self.fleet(), scope, &self.key);
+        }
+    }
+
+    /// An id that no row has had on any node, and that is greater than those that this node gave `table` before.
+    pub fn new_row_id(&self, table: TableId) -> RowId {
+        let (taken, next) = &mut *self.row_ids.lock();
+        let next = next.entry(table).or_default();
+        if *next % ROW_ID_BLOCK == 0 {
+            *next = *taken;
+            *taken += ROW_ID_BLOCK;
+        }
+        let number = std::mem::replace(next, *next + 1);
+        RowId::new(self.epoch.wrapping_add((number >> 32) as u32), self.writers[0], number as u32)
+    }
+
+    /// Starts a transaction's writes. `checked` is the oldest snapshot against which it checked a constraint.
+    pub fn draft(&self, checked: &Snapshot) -> Draft {
+        Draft::new(self.shared.clone(), checked.sequence())
+    }
+
+    /// Returns once the writes are on disk and visible, all at once.
+    pub fn commit(&self, draft: Draft) -> Result<Receipt> {
+        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, .. } = draft;
+        if scopes.is_empty() && local.is_empty() {
+            return Ok(Receipt { reach: Vec::new(), sequence: self.snapshot().sequence() });
+        }
+        let rows = changes.count + unsigned.len() + followers;
+        let is_small = changes.are_small()
+            && rows <= self.shared.options.small_rows
+            && unsigned.iter().all(|(key, _)| !key.table.is_schema());
+        let time = self.clock.lock().after((self.shared.options.clock)(), replaces);
+        let version = Version { time, author: self.writers[usize::from(!is_small)] };
+        for (key, mut change) in unsigned {
+            stamp(&mut change, version);
+            let unsealed = change.cells_mut().iter_mut().filter(|cell| cell.seal.is_none());
+            unsealed.for_each(|cell| cell.sign(self.fleet(), key, &self.key));
+            changes.add(key, change)?;
+        }
+
+        let (mut listed, runs) =
+            if is_small && changes.are_small() { (changes.into_list(), Vec::new()) } else { (Vec::new(), changes.into_runs()?) };
+        listed.iter_mut().for_each(|(_, change)| stamp(change, version));
+        let gate = self.gate.read().clone().filter(|_| is_gated && !scopes.is_empty());
+        let admission = gate.map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs })).transpose()?;
+
+        let terms = Terms { source: Source::Local { checked_at }, scopes, local };
+        let receipt = if runs.is_empty() {
+            self.queue.submit(&self.shared, listed, terms)?
+        } else {
+            let mut publisher = Publisher::begin(&self.shared);
+            publisher.merge(&runs, version)?;
+            drop(runs);
+            publisher.finish(terms, |_, _| Ok(()))?
+        };
+        admission.map_or(Ok(()), |admission| admission.confirm(&receipt))?;
+        Ok(receipt)
+    }
+
+    pub fn batch(&self) -> Batch {
+        Batch { changes: Changes::new(&self.shared), scopes: BTreeSet::new() }
+    }
+
+    /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
+    /// It takes no row lock, and a small publication does not wait for a large one.
+    pub fn publish(&self, publication: Publication) -> Result<()> {
+        let Publication { batches, mut heads, gained, local } = publication;
+        heads.retain(|(_, writer), _| !self.writers.contains(writer));
+        let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
+        scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
+        let size = heads.len().max(batches.iter().map(Batch::len).sum());
+        let terms = Terms { source: Source::Peer { heads }, scopes, local };
+
+        let changes = batches.into_iter().map(|batch| batch.changes).collect::<Vec<_>>();
+        if gained.is_none() && size <= self.shared.options.small_rows && changes.iter().all(Changes::are_small) {
+            let listed = changes.into_iter().flat_map(Changes::into_list).collect();
+            return self.queue.submit(&self.shared, listed, terms).map(drop);
+        }
+        let mut runs = Vec::new();
+        for changes in changes {
+            runs.extend(changes.into_runs()?);
+        }
+        let mut publisher = Publisher::begin(&self.shared);
+        if let Some(gained) = gained {
+            publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
+        }
+        publisher.merge(&runs, Version::PENDING)?;
+        drop(runs);
+        publisher.finish(terms, |_, _| Ok(())).map(drop)
+    }
+}
