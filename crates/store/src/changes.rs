@@ -31,7 +31,15 @@ impl Changes {
         // A depot holds one of these for each tablet that is sending to it.
         let sorter = Sorter::new(shared.engine.scratch(), shared.options.sort_bytes().min(4 << 20));
         let listed_max = shared.options.small_rows;
-        Self { listed: Some(Vec::new()), listed_max, sorter, buffer: Vec::new(), count: 0, bytes: 0, touches_schema: false }
+        Self {
+            listed: Some(Vec::new()),
+            listed_max,
+            sorter,
+            buffer: Vec::new(),
+            count: 0,
+            bytes: 0,
+            touches_schema: false,
+        }
     }
 
     pub(crate) fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
@@ -125,7 +133,7 @@ impl Chunk {
         while let Some((key, value)) = read_entry(&mut reader) {
             let (key, document) = (row_key(key)?, Document::decode(value.unwrap_or_default())?);
             match rows.last_mut() {
-                Some((last, joined)) if *last == key => drop(joined.join(document)),
+                Some((last, joined)) if *last == key => _ = joined.join(document),
                 _ => rows.push((key, document)),
             }
         }

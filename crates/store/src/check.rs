@@ -79,10 +79,12 @@ impl Store {
         compare(&self.shared, &publisher.staged.basis, &mut |Disagreement { key, stored, expected }| {
             let summary = |bytes: &Option<Vec<u8>>| bytes.as_deref().map_or(Ok(Summary::EMPTY), Summary::decode);
             match &expected {
-                _ if keys::is_additive(&key) => match summary(&expected).and_then(|right| Ok(right - summary(&stored)?)) {
-                    Ok(difference) => totals.correct(&key, difference),
-                    Err(error) => failure = Err(error),
-                },
+                _ if keys::is_additive(&key) => {
+                    match summary(&expected).and_then(|right| Ok(right - summary(&stored)?)) {
+                        Ok(difference) => totals.correct(&key, difference),
+                        Err(error) => failure = Err(error),
+                    }
+                }
                 Some(value) => spool.put(&key, value),
                 None => spool.delete(&key),
             }
@@ -100,7 +102,8 @@ fn compare(shared: &Shared, snapshot: &Snapshot, report: &mut dyn FnMut(Disagree
     let runs = staged.take_unwritten(shared, false)?;
     for space in [keys::CHILD, keys::ENTRY, keys::ITEM, keys::SUMMARY, keys::TABLE_SIZE, keys::WANDERER] {
         let end = [space + 1];
-        let (mut made, mut scan) = (Merge::new(runs.iter().copied(), &[space], Some(&end))?, snapshot.scan_prefix(&[space], 0));
+        let (mut made, mut scan) =
+            (Merge::new(runs.iter().copied(), &[space], Some(&end))?, snapshot.scan_prefix(&[space], 0));
         let (mut expected, mut stored) = (made.next_latest()?, scan.advance()?);
         loop {
             let order = match (expected, stored) {
@@ -113,9 +116,14 @@ fn compare(shared: &Shared, snapshot: &Snapshot, report: &mut dyn FnMut(Disagree
             let key = left.map(|(key, _)| key).or(right.map(|(key, _)| key)).expect("one of the two is first");
             // A sum that has come back to nothing is as good as none.
             let is_void = |value: &&[u8]| keys::is_additive(key) && *value == Summary::EMPTY.encode();
-            let (wanted, found) = (left.and_then(|(_, value)| value), right.map(|(_, value)| value).filter(|value| !is_void(value)));
+            let (wanted, found) =
+                (left.and_then(|(_, value)| value), right.map(|(_, value)| value).filter(|value| !is_void(value)));
             if wanted != found {
-                report(Disagreement { key: key.to_vec(), stored: found.map(<[u8]>::to_vec), expected: wanted.map(<[u8]>::to_vec) });
+                report(Disagreement {
+                    key: key.to_vec(),
+                    stored: found.map(<[u8]>::to_vec),
+                    expected: wanted.map(<[u8]>::to_vec),
+                });
             }
             if order.is_le() {
                 expected = made.next_latest()?;

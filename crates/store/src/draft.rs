@@ -10,7 +10,9 @@ use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
 use crate::snapshot::row_key;
 use crate::store::Shared;
-use crate::{Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot, Time, Version};
+use crate::{
+    Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot, Time, Version,
+};
 
 /// The most that one write may put into a row, so that every item fits in a frame.
 pub const ROW_BYTES_MAX: usize = 64 << 20;

@@ -35,6 +35,8 @@ impl Store {
                     out.head((scope, writer), Some(&head), None, 0);
                 }
             }
+            // With their heads gone, our writers would count from 1 again if a scope ever came back.
+            self.shared.writers.write().renew();
             Ok(())
         })?;
         Ok(())

@@ -87,7 +87,7 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
     let mut facts = now.facts().clone();
     facts.sequence += 1;
 
-    let (mut placer, mut round) = (Placer::new(shared.committer, now.clone()), Round::new(&now, None));
+    let (mut placer, mut round) = (Placer::new(shared.writers.read().group, now.clone()), Round::new(&now, None));
     let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
     for Request { changes, mut terms, .. } in group {
         if let Err(refusal) = terms.check(&lock, now.holdings()) {

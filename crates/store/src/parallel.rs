@@ -23,7 +23,8 @@ pub(crate) fn share_out<J, T: Send>(
         let start = |_| std::thread::Builder::new().name("publish".into()).spawn_scoped(scope, run).ok();
         let others: Vec<_> = (1..threads).filter_map(start).collect();
         let own = run();
-        let joined = others.into_iter().map(|other| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        let joined =
+            others.into_iter().map(|other| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         joined.chain([own]).collect()
     });
     supply.into_inner().and(results)

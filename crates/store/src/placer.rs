@@ -54,7 +54,7 @@ impl Placer {
     /// Takes in heads from a peer.
     pub(crate) fn merge(&mut self, heads: Heads) {
         for (key, head) in heads {
-            self.heads.entry(key).and_modify(|known| drop(known.join(&head))).or_insert(head);
+            self.heads.entry(key).or_insert_with(|| head.clone()).join(&head);
         }
     }
 

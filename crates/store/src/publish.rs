@@ -61,7 +61,7 @@ impl<'a> Publisher<'a> {
     pub(crate) fn begin(shared: &'a Shared) -> Self {
         let turn = shared.publish_turn.lock();
         let (basis, _) = take_written(shared, &mut shared.commit_lock.lock());
-        let placer = Some(Placer::new(shared.publisher, basis.clone()));
+        let placer = Some(Placer::new(shared.writers.read().publisher, basis.clone()));
         let staged = Staged::new(Plan::keeping(&basis), basis);
         Self { shared, _turn: turn, staged, placer, to_follow: Vec::new(), started: Instant::now() }
     }
@@ -104,7 +104,8 @@ impl<'a> Publisher<'a> {
         let Some(schema) = (!changed.is_empty()).then(|| earlier.evolve(&changed)).flatten() else { return Ok(()) };
         let tables = schema.stale_tables(earlier);
         let rows: u64 = tables.iter().map(|table| basis.row_count(*table)).sum();
-        let prefixes = tables.iter().flat_map(|table| [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table)));
+        let prefixes =
+            tables.iter().flat_map(|table| [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table)));
         let chunks = Chunk::scan(prefixes.map(|prefix| basis.scan_prefix(&prefix, 0)).collect());
         let results = share_out(shared.options.threads_for(rows as usize * 256), chunks, |chunks| {
             let mut out = rewriter(shared, basis);
@@ -216,7 +217,11 @@ impl Output {
         }
         for _ in 0..ROUNDS_MAX {
             let mut lock = shared.commit_lock.lock();
-            if lock.written.as_ref().is_some_and(|written| written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows)) {
+            if lock
+                .written
+                .as_ref()
+                .is_some_and(|written| written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows))
+            {
                 break;
             }
             let (now, written) = take_written(shared, &mut lock);
@@ -234,7 +239,9 @@ impl Output {
         let runs = publisher.staged.take_unwritten(shared, with_notes)?;
         match self {
             Self::Batch(writes) => write_batch(runs, writes),
-            Self::Files(files) => write_files(runs, &shared.engine, shared.options.threads).map(|more| files.extend(more)),
+            Self::Files(files) => {
+                write_files(runs, &shared.engine, shared.options.threads).map(|more| files.extend(more))
+            }
         }
     }
 

@@ -103,7 +103,9 @@ impl Snapshot {
         for (level, points) in set.cover(places.start().to_number()..=places.end().to_number()) {
             let (low, high) = points.into_inner();
             total += match level.map(|level| (set.key(scope, level, low), set.key(scope, level, high))) {
-                Some((first, last)) if first == last => self.read(&first, Summary::decode)?.transpose()?.unwrap_or_default(),
+                Some((first, last)) if first == last => {
+                    self.read(&first, Summary::decode)?.transpose()?.unwrap_or_default()
+                }
                 Some((first, last)) => {
                     self.scan_between(&first, &last).decoded(|_, value| Summary::decode(value)).sum::<Result<_>>()?
                 }

@@ -152,7 +152,8 @@ impl<'a, S: Sink> Rewriter<'a, S> {
             Some(head) => self.sink.put(&keys::head(scope, writer), &encode_head(sequence, head)),
             None => self.sink.delete(&keys::head(scope, writer)),
         }
-        let summary = |head: Option<&Head>| head.map_or(Summary::EMPTY, |head| Summary::of_head(self.fleet, scope, writer, head));
+        let summary =
+            |head: Option<&Head>| head.map_or(Summary::EMPTY, |head| Summary::of_head(self.fleet, scope, writer, head));
         self.totals.add(Set::Heads, scope, Place::new(writer, 0), summary(new) - summary(old));
     }
 

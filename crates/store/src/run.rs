@@ -112,7 +112,8 @@ impl Run {
             Content::Disk { file, offset, len, checksum } => {
                 let mut packed = vec![0; *len];
                 file.read_exact_at(&mut packed, *offset)?;
-                let block = (crc32fast::hash(&packed) == *checksum).then(|| lz4_flex::decompress_size_prepended(&packed));
+                let block =
+                    (crc32fast::hash(&packed) == *checksum).then(|| lz4_flex::decompress_size_prepended(&packed));
                 block.and_then(Result::ok).ok_or_else(|| Error::damaged("a scratch file"))
             }
         }

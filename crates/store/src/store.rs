@@ -82,11 +82,30 @@ impl Terms {
     }
 }
 
+/// The writers of the two paths.
+#[derive(Clone, Copy)]
+pub(crate) struct Writers {
+    pub(crate) group: Origin,
+    pub(crate) publisher: Origin,
+    ids: [WriterId; 2],
+}
+
+impl Writers {
+    fn new(node: NodeId, nonces: [u64; 2]) -> Self {
+        let [group, publisher] = nonces.map(|nonce| Origin { node, nonce });
+        Self { group, publisher, ids: [group.writer(), publisher.writer()] }
+    }
+
+    /// Replaces both writers with ones that have never written.
+    pub(crate) fn renew(&mut self) {
+        *self = Self::new(self.group.node, self.ids.map(|id| id.0));
+    }
+}
+
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     pub(crate) options: Options,
-    pub(crate) committer: Origin,
-    pub(crate) publisher: Origin,
+    pub(crate) writers: RwLock<Writers>,
     pub(crate) commit_lock: Mutex<CommitLock>,
     /// Taken before the commit lock.
     pub(crate) publish_turn: Mutex<()>,
@@ -121,11 +140,10 @@ impl Shared {
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
     key: NodeKey,
-    /// The committer's and the publisher's.
-    writers: [WriterId; 2],
     queue: Queue,
     clock: Mutex<Clock>,
-    epoch: u32,
+    /// What this run's row ids start with.
+    series: (u32, WriterId),
     /// The counters handed out so far in blocks, and each table's next one.
     row_ids: Mutex<(u64, HashMap<TableId, u64>)>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
@@ -139,14 +157,14 @@ impl Store {
         let folder = Folder::open(folder)?;
         let key = folder.key(random.random())?;
         let engine = Arc::new(Engine::open(folder, &options)?);
-        let Loaded { facts, recent, epoch, next_note } = start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
-        let [committer, publisher] = [(); 2].map(|()| Origin { node: key.id(), nonce: random.random() });
+        let Loaded { facts, recent, epoch, next_note } =
+            start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
+        let writers = Writers::new(key.id(), random.random());
         let shared = Arc::new(Shared {
             current: RwLock::new(Snapshot::new(&engine, facts)),
             engine,
             options,
-            committer,
-            publisher,
+            writers: RwLock::new(writers),
             commit_lock: Mutex::new(CommitLock { written: None, writable: Holdings::Everything }),
             publish_turn: Mutex::default(),
             note_numbers: AtomicU64::new(next_note),
@@ -154,7 +172,7 @@ impl Store {
             listeners: RwLock::default(),
         });
         let (queue, clock, row_ids, gate) = Default::default();
-        Ok(Self { shared, key, writers: [committer.writer(), publisher.writer()], queue, clock, epoch, row_ids, gate })
+        Ok(Self { shared, key, queue, clock, series: (epoch, writers.ids[0]), row_ids, gate })
     }
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
@@ -193,9 +211,9 @@ impl Store {
         self.snapshot().fleet()
     }
 
-    /// The writers of this run. No peer can have more of them than this node does.
+    /// The writers that are in use, which change at every start and whenever scopes are dropped. No peer can have more of them than this node does.
     pub fn writers(&self) -> [WriterId; 2] {
-        self.writers
+        self.shared.writers.read().ids
     }
 
     /// All that has been committed or published so far.
@@ -245,7 +263,7 @@ impl Store {
             *taken += ROW_ID_BLOCK;
         }
         let number = std::mem::replace(next, *next + 1);
-        RowId::new(self.epoch.wrapping_add((number >> 32) as u32), self.writers[0], number as u32)
+        RowId::new(self.series.0.wrapping_add((number >> 32) as u32), self.series.1, number as u32)
     }
 
     /// Starts a transaction's writes. `checked` is the oldest snapshot against which it checked a constraint.
@@ -264,7 +282,7 @@ impl Store {
             && rows <= self.shared.options.small_rows
             && unsigned.iter().all(|(key, _)| !key.table.is_schema());
         let time = self.clock.lock().after((self.shared.options.clock)(), replaces);
-        let version = Version { time, author: self.writers[usize::from(!is_small)] };
+        let version = Version { time, author: self.writers()[usize::from(!is_small)] };
         for (key, mut change) in unsigned {
             stamp(&mut change, version);
             let unsealed = change.cells_mut().iter_mut().filter(|cell| cell.seal.is_none());
@@ -272,11 +290,16 @@ impl Store {
             changes.add(key, change)?;
         }
 
-        let (mut listed, runs) =
-            if is_small && changes.are_small() { (changes.into_list(), Vec::new()) } else { (Vec::new(), changes.into_runs()?) };
+        let (mut listed, runs) = if is_small && changes.are_small() {
+            (changes.into_list(), Vec::new())
+        } else {
+            (Vec::new(), changes.into_runs()?)
+        };
         listed.iter_mut().for_each(|(_, change)| stamp(change, version));
         let gate = self.gate.read().clone().filter(|_| is_gated && !scopes.is_empty());
-        let admission = gate.map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs })).transpose()?;
+        let admission = gate
+            .map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs }))
+            .transpose()?;
 
         let terms = Terms { source: Source::Local { checked_at }, scopes, local };
         let receipt = if runs.is_empty() {
@@ -299,7 +322,8 @@ impl Store {
     /// It takes no row lock, and a small publication does not wait for a large one.
     pub fn publish(&self, publication: Publication) -> Result<()> {
         let Publication { batches, mut heads, gained, local } = publication;
-        heads.retain(|(_, writer), _| !self.writers.contains(writer));
+        let own = self.writers();
+        heads.retain(|(_, writer), _| !own.contains(writer));
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
         scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
         let size = heads.len().max(batches.iter().map(Batch::len).sum());

@@ -76,7 +76,8 @@ impl Summary {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut reader = Reader(bytes);
-        let summary = reader.u64().zip(reader.array()).map(|(count, sum)| Self { count, sum: u128::from_be_bytes(sum) });
+        let summary =
+            reader.u64().zip(reader.array()).map(|(count, sum)| Self { count, sum: u128::from_be_bytes(sum) });
         summary.ok_or_else(|| Error::damaged("a range summary"))
     }
 }
@@ -126,14 +127,15 @@ pub(crate) enum Set {
 }
 
 /// The positions in the finest stored bucket of items. Ranges that are cut at multiples of this read no rows.
-pub const BUCKET_POSITIONS: u64 = 1 << 8;
+pub const BUCKET_POSITIONS: u64 = 1 << BUCKET_LEVEL;
+const BUCKET_LEVEL: u8 = 8;
 
 impl Set {
     /// How many low bits of a point a bucket spans, finest first. 128 is the whole scope, 116 a 4,096th of the writers.
     pub(crate) fn levels(self) -> &'static [u8] {
         match self {
             Self::Heads => &[116, 128],
-            Self::Items => &[BUCKET_POSITIONS.ilog2() as u8, 14, 20, 116, 128],
+            Self::Items => &[BUCKET_LEVEL, 14, 20, 116, 128],
         }
     }
 
