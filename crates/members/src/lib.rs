@@ -1,1 +1,32 @@
 //! Who belongs to the fleet: nodes, invites and rights.
+//!
+//! The membership is ordinary replicated data, in catalog tables that every node holds. Nothing in it needs agreement:
+//! any node can decide about any other from what it has, and every decision rests on signatures that lead back to the
+//! founder, whose key the fleet's id is made from.
+//!
+//! - A node with the right to do so signs a *grant*, and hands it out with a secret as an [`Invite`].
+//! - The newcomer uses the secret to bind the grant to its own key. That is its *certificate*.
+//! - It shows the certificate to whichever peer it meets, which checks it and writes it down ([`Membership::admit`]).
+//!
+//! [`Roster`] reads the membership, [`Membership`] changes it, and [`Review`] checks the changes that peers send.
+
+mod admission;
+mod certificate;
+mod error;
+mod invite;
+mod layout;
+mod membership;
+mod review;
+mod roster;
+mod slots;
+mod terms;
+
+pub use admission::{Admitted, Credential, Refusal};
+pub use certificate::Witness;
+pub use error::{Error, Result};
+pub use invite::Invite;
+pub use membership::{Caller, Membership};
+pub use review::Review;
+pub use roster::{Member, Release, Roster};
+pub use slots::SLOTS;
+pub use terms::{Rights, Scopes, Terms};

@@ -1,1 +1,26 @@
 //! Peers over QUIC.
+//!
+//! `sync` says what two nodes tell each other; this crate finds the nodes, decides whether to talk to them, and moves the
+//! frames. It is the only asynchronous part of a node: a small Tokio runtime does the waiting, and all that reads the
+//! disk runs on its blocking threads. [`Network`] is the blocking surface that the rest of the node uses.
+//!
+//! A connection's life, by module:
+//!
+//! 1. `calls` dials each configured peer for ever, and accepts callers, over [`transport`].
+//! 2. [`greeting`] exchanges credentials and versions.
+//! 3. `peers` lists the connection, unless there is already one to that peer.
+//! 4. `connection` drives a sync session until something fails. Only that connection ends; then back to 1.
+//!
+//! `partners` keeps a mesh from sending everything many times, and `catching_up` decides when a node may answer queries.
+
+mod config;
+mod error;
+pub mod greeting;
+mod network;
+mod report;
+pub mod transport;
+
+pub use config::{Config, Strict};
+pub use error::{Error, Result};
+pub use network::Network;
+pub use report::{InDoubt, PeerReport, Progress};

@@ -1,0 +1,84 @@
+//! Where each statement is stored.
+//!
+//! Statements are only ever added: each has a column of its own, chosen by a hash. So concurrent changes never
+//! overwrite each other, and what a node was *once* allowed to do, which its old signatures rest on, stays known.
+//!
+//! ```text
+//! table     row              column               value         who may write it
+//! NODES     node             vouched(invite)      Certificate   a node with the `members` right
+//!                            witnessed(invite)    Certificate   any node, since the value proves itself
+//!                            rescoping(hash)      Rescoping     a node with the `members` right
+//! INVITES   invite           BOOKING              Booking       the same
+//!                            REVOKED              -             the same
+//!                            claim(node)          Claim         any node, since the value proves itself
+//! RELEASES  scope, writer    release(position)    Need, node    a node with the `members` right
+//! ```
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use siding_store::{Cell, ColumnId, Document, Need, NodeId, RowId, RowKey, TableId};
+
+use crate::certificate::{InviteId, digest};
+
+pub(crate) const NODES: TableId = TableId(8);
+pub(crate) const INVITES: TableId = TableId(9);
+pub(crate) const RELEASES: TableId = TableId(10);
+
+pub(crate) const BOOKING: ColumnId = ColumnId(16);
+pub(crate) const REVOKED: ColumnId = ColumnId(17);
+
+/// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
+pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
+
+/// The slot that an invite sets aside.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Booking {
+    pub slot: u16,
+    /// Whether the node will issue invites, from the slots that follow its own.
+    pub issues: bool,
+    pub expires_at: u64,
+}
+
+/// A family of columns: the top three bits of their ids. The rest is a hash of what tells them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Vouched = 1,
+    Witnessed,
+    Rescoping,
+    Claim,
+    Release,
+}
+
+impl Kind {
+    pub fn column(self, subject: &impl Serialize) -> ColumnId {
+        let [a, b, c, d, ..] = digest("column", subject);
+        ColumnId((self as u32) << 29 | u32::from_be_bytes([a, b, c, d]) >> 3)
+    }
+
+    pub fn has(self, column: ColumnId) -> bool {
+        column.0 >> 29 == self as u32
+    }
+
+    /// The statements of this kind in a row, with their cells.
+    pub fn read<T: DeserializeOwned>(self, document: &Document) -> impl Iterator<Item = (T, &Cell)> {
+        let cells = document.cells().iter().filter(move |cell| self.has(cell.column));
+        cells.filter_map(|cell| Some((decode(&cell.value)?, cell)))
+    }
+}
+
+/// A statement that cannot be read counts for nothing, on every node alike.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+}
+
+pub(crate) fn node_row(node: NodeId) -> RowKey {
+    RowKey::new(NODES, RowId::named(&[b"node", &node.0]))
+}
+
+pub(crate) fn invite_row(invite: InviteId) -> RowKey {
+    RowKey::new(INVITES, RowId::named(&[b"invite", &invite.0]))
+}
+
+pub(crate) fn release_row(need: &Need) -> RowKey {
+    RowKey::new(RELEASES, RowId::named(&[b"release", &need.scope.0.to_be_bytes(), &need.writer.0.to_be_bytes()]))
+}

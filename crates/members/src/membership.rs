@@ -1,0 +1,253 @@
+//! Changes the membership. Each change is a commit of its own, durable when the call returns.
+//!
+//! None of them waits for strict mode's peers: a peer has to be invited before it can acknowledge anything, and a stolen
+//! tablet has to be revoked even while a depot is down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use siding_store::{ColumnId, Location, Need, NodeId, RowKey, Store};
+
+use crate::admission::Enrolment;
+use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_row};
+use crate::slots::Slots;
+use crate::{Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms};
+
+/// Who made a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    ThisNode,
+    Peer,
+}
+
+/// The writing side of the membership. A node has one.
+pub struct Membership {
+    store: Arc<Store>,
+    /// Held from reading the roster to committing, so that no slot or invite is given out twice.
+    turn: Mutex<()>,
+}
+
+impl Membership {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self { store, turn: Mutex::default() }
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster::new(&self.store.snapshot())
+    }
+
+    /// Founds a fleet on an empty store.
+    pub fn found(&self, name: &str) -> Result<()> {
+        let (node, now) = (self.store.node(), self.now());
+        let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
+        let offer = Offer { fleet, issuer: node, slot: 0, scopes, rights, issued_at: now, expires_at: u64::MAX };
+        let certificate = Invite::issue(offer, self.store.key())?.0.certify(self.store.key(), name)?;
+        self.store.enrol(fleet, Scopes::Everything.holdings())?;
+        let mut change = Change::default();
+        change.enrol(&certificate, Kind::Vouched);
+        change.enrolment = Some(Enrolment { certificate, witness: None });
+        self.commit(change)
+    }
+
+    /// Makes `invite` the one that this node shows to its peers, and tells whether it was not already.
+    pub fn join(&self, invite: &Invite, name: &str) -> Result<bool> {
+        let _turn = self.turn.lock();
+        let certificate = invite.certify(self.store.key(), name)?;
+        if self.roster().enrolment()?.is_some_and(|own| own.certificate.claim.invite == certificate.claim.invite) {
+            return Ok(false);
+        }
+        self.store.enrol(invite.fleet(), certificate.offer().scopes.holdings())?;
+        self.commit(Change { enrolment: Some(Enrolment { certificate, witness: None }), ..Change::default() })?;
+        Ok(true)
+    }
+
+    /// Keeps a peer's word that this node used its invite in time.
+    pub fn keep_witness(&self, witness: Witness) -> Result<()> {
+        let _turn = self.turn.lock();
+        let own = self.roster().enrolment()?.filter(|own| own.witness.is_none() && witness.saw(&own.certificate.claim));
+        let enrolment = own.map(|own| Enrolment { witness: Some(witness), ..own });
+        self.commit(Change { enrolment, ..Change::default() })
+    }
+
+    /// Decides about the holder of the key `node`, and writes a newcomer down.
+    pub fn admit(&self, node: NodeId, credential: &Credential, caller: Caller) -> Result<Result<Admitted, Refusal>> {
+        let certificate = credential.certificate();
+        let is_new = !self.roster().history(node)?.has(certificate.claim.invite);
+        let _turn = is_new.then(|| self.turn.lock());
+        let roster = self.roster();
+        // The operator chose the address that we called, and we may know none of those who witnessed its node joining.
+        let now = (caller == Caller::Peer).then(|| self.now());
+        if let Some(refusal) = roster.refusal(self.store.fleet(), node, credential, now)? {
+            return Ok(Err(refusal));
+        }
+        let own = roster.member(self.store.node())?;
+        // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
+        if let Some(own) = own.as_ref().filter(|_| is_new)
+            && roster.member(certificate.offer().issuer)?.is_some()
+        {
+            let mut change = Change::default();
+            change.enrol(certificate, if own.rights.members { Kind::Vouched } else { Kind::Witnessed });
+            self.commit(change)?;
+        }
+        let witness =
+            own.filter(|_| credential.lacks_witness()).map(|_| Witness::new(&certificate.claim, self.store.key()));
+        Ok(Ok(Admitted { member: roster.bearer(credential)?, witness }))
+    }
+
+    /// Makes `count` invites, each good for one node.
+    pub fn create_invites(&self, terms: &Terms, count: usize) -> Result<Vec<Invite>> {
+        let _turn = self.turn.lock();
+        let (roster, own) = self.administrator()?;
+        Self::check_within(&own, &terms.scopes, terms.rights)?;
+        if count > crate::SLOTS.into() {
+            return Err(Error::Invalid("at most 4096 invites can be made at once"));
+        }
+        let issued_at = self.now();
+        let expires_at = issued_at.saturating_add(terms.lifetime.as_secs_f64().ceil() as u64);
+        let issues = terms.rights.with(&terms.scopes).members;
+        let (mut slots, mut change, mut invites) = (self.slots(&roster)?, Change::default(), Vec::new());
+        for _ in 0..count {
+            let (fleet, slot, scopes) = (self.store.fleet(), slots.take(own.slot, issues), terms.scopes.clone());
+            let offer = Offer { fleet, issuer: own.node, slot, scopes, rights: terms.rights, issued_at, expires_at };
+            let (invite, id) = Invite::issue(offer, self.store.key())?;
+            change.state(invite_row(id), layout::BOOKING, &Booking { slot, issues, expires_at });
+            invites.push(invite);
+        }
+        self.commit(change)?;
+        Ok(invites)
+    }
+
+    /// Shuts out every other node that has this name, or whose key starts with these 16 hexadecimal digits.
+    pub fn revoke(&self, name: &str) -> Result<()> {
+        let _turn = self.turn.lock();
+        let (roster, own) = self.administrator()?;
+        let mut nodes = Self::named(&roster, name)?;
+        nodes.remove(&own.node);
+        if nodes.is_empty() {
+            return Err(Error::Invalid("a node cannot revoke itself; revoke it from another node"));
+        }
+        let mut change = Change::default();
+        for node in nodes {
+            for Certificate { claim, .. } in roster.history(node)?.certificates {
+                // An invite that this node lost to another is that node's now.
+                if roster.objection(claim.invite, node)?.is_none() {
+                    change.state(invite_row(claim.invite), layout::REVOKED, &());
+                }
+            }
+        }
+        self.commit(change)
+    }
+
+    /// Changes the scopes of every node that has this name. The node gains and drops them when it hears of it.
+    pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<()> {
+        let _turn = self.turn.lock();
+        let (roster, own) = self.administrator()?;
+        Self::check_within(&own, scopes, Rights::NONE)?;
+        let mut change = Change::default();
+        for node in Self::named(&roster, name)? {
+            if node == own.node {
+                return Err(Error::Invalid("a node cannot change its own scopes; change them from another node"));
+            }
+            let history = roster.history(node)?;
+            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else { continue };
+            let number = history.latest_change(claim.invite).map_or(0, |last| last.number.saturating_add(1));
+            let rescoping = Rescoping::new(claim, scopes.clone(), number, self.store.key());
+            change.state(node_row(node), Kind::Rescoping.column(&rescoping), &rescoping);
+        }
+        self.commit(change)
+    }
+
+    /// Gives up, for the whole fleet, what the held-back batches of the nodes with this name are waiting for.
+    /// Tells whether there was anything.
+    pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Need>) -> Result<bool> {
+        let (roster, _) = self.administrator()?;
+        let mut change = Change::default();
+        for node in Self::named(&roster, name)? {
+            for need in awaited(node) {
+                change.state(release_row(&need), Kind::Release.column(&need.position), &(need, node));
+            }
+        }
+        let is_any = !change.rows.is_empty();
+        self.commit(change)?;
+        Ok(is_any)
+    }
+
+    fn administrator(&self) -> Result<(Roster, Member)> {
+        let roster = self.roster();
+        match roster.local()?.ok_or(Error::NotEnrolled)? {
+            own if own.shut_out.is_some() => Err(Error::Denied("this node has been revoked")),
+            own if own.rights.members => Ok((roster, own)),
+            _ => Err(Error::Denied("only a node that holds everything may change the membership; do this on a depot")),
+        }
+    }
+
+    fn check_within(own: &Member, scopes: &Scopes, rights: Rights) -> Result<()> {
+        scopes.check_size()?;
+        if !own.scopes.includes(scopes) || own.rights.union(rights) != own.rights {
+            return Err(Error::Denied("a node cannot give scopes or rights that it does not have"));
+        }
+        Ok(())
+    }
+
+    fn named(roster: &Roster, name: &str) -> Result<BTreeSet<NodeId>> {
+        let mut nodes = BTreeSet::new();
+        for history in roster.histories() {
+            let claims = history?.certificates.into_iter().map(|certificate| certificate.claim);
+            nodes.extend(claims.filter(|it| it.name == name || it.node.to_string() == name).map(|claim| claim.node));
+        }
+        if nodes.is_empty() { Err(Error::UnknownNode(name.to_owned())) } else { Ok(nodes) }
+    }
+
+    fn slots(&self, roster: &Roster) -> Result<Slots> {
+        let (mut slots, now) = (Slots::new(), self.now());
+        for row in roster.snapshot.rows(layout::INVITES).documents() {
+            let (_, document) = row?;
+            let Some(booking) = document.value(layout::BOOKING).and_then(decode::<Booking>) else { continue };
+            let is_unused = || Kind::Claim.read::<Claim>(&document).next().is_none();
+            slots.note(booking, document.cell(layout::REVOKED).is_some() || (booking.expires_at < now && is_unused()));
+        }
+        Ok(slots)
+    }
+
+    fn now(&self) -> u64 {
+        (self.store.options().clock)() / 1_000_000
+    }
+
+    fn commit(&self, change: Change) -> Result<()> {
+        let snapshot = self.store.snapshot();
+        let mut draft = self.store.draft(&snapshot);
+        draft.skip_gate();
+        for (key, mut statements) in change.rows {
+            let seen = snapshot.document(key)?;
+            statements.retain(|column, _| seen.cell(*column).is_none());
+            draft.update(key, &seen, Location::GLOBAL, statements)?;
+        }
+        if let Some(enrolment) = change.enrolment {
+            draft.put_local(layout::ENROLMENT_KEY, &encode(&enrolment));
+        }
+        self.store.commit(draft)?;
+        Ok(())
+    }
+}
+
+/// Statements to be committed together.
+#[derive(Default)]
+struct Change {
+    rows: BTreeMap<RowKey, BTreeMap<ColumnId, Vec<u8>>>,
+    enrolment: Option<Enrolment>,
+}
+
+impl Change {
+    fn state(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
+        self.rows.entry(row).or_default().insert(column, encode(statement));
+    }
+
+    fn enrol(&mut self, certificate: &Certificate, kind: Kind) {
+        let claim = &certificate.claim;
+        self.state(node_row(claim.node), kind.column(&claim.invite), certificate);
+        self.state(invite_row(claim.invite), Kind::Claim.column(&claim.node), claim);
+    }
+}

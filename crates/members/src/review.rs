@@ -1,0 +1,117 @@
+//! Judges who signed the catalog cells and heads that a peer sends.
+//!
+//! A verdict must never change from yes to no. A depot's old schema changes are still needed by every new tablet after
+//! that depot is revoked, and a cell that one node accepted and another refuses would stop those two syncing for ever.
+//! So the question here is always whether the signer *ever* had the right. Revocation works at the door instead.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, RowKey, ScopeId};
+
+use crate::certificate::{Certificate, Claim, fleet_of};
+use crate::layout::{Kind, decode, invite_row, node_row};
+use crate::{Error, Result, Rights, Roster};
+
+/// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
+pub struct Review {
+    fleet: FleetId,
+    roster: Roster,
+    /// A first copy has thousands of cells from each of a few signers.
+    rights: Mutex<BTreeMap<NodeId, Rights>>,
+}
+
+impl Review {
+    /// The caller has checked the signatures of the `arriving` cells.
+    pub fn new(fleet: FleetId, roster: Roster, arriving: &[&Item]) -> Result<Self> {
+        let mut review = Self { fleet, roster, rights: Mutex::default() };
+        let membership = arriving.iter().filter(|item| item.key.table.is_catalog() && !item.key.table.is_schema());
+        let mut waiting: Vec<_> = membership.flat_map(|item| item.cells.iter().map(|cell| (item.key, cell))).collect();
+        // Each pass takes in the cells of signers that the last one made known, starting from the founder.
+        loop {
+            let mut allowed = Vec::new();
+            let mut doubtful = Vec::new();
+            for (key, cell) in waiting {
+                if review.allows(key, cell)? { &mut allowed } else { &mut doubtful }.push((key, cell));
+            }
+            if allowed.is_empty() {
+                return Ok(review);
+            }
+            for (key, cell) in allowed {
+                let mut document = review.roster.document(key)?;
+                document.join(Document::from_cells(vec![cell.clone()]));
+                review.roster.arriving.insert(key, document);
+            }
+            review.rights.get_mut().clear();
+            waiting = doubtful;
+        }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Fails unless the signer of each cell of this catalog item may write it.
+    pub fn check_item(&self, item: &Item) -> Result<()> {
+        for cell in &item.cells {
+            if !self.allows(item.key, cell)? {
+                return Err(Error::Denied(match item.key.table.is_schema() {
+                    true => "a change of the schema is signed by a node that may not make one",
+                    false => "a change of the membership is signed by a node that may not make one",
+                }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless `node` is or was a member that may write in `scope`.
+    pub fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<()> {
+        let history = self.roster.history(node)?;
+        if history.certificates.is_empty() {
+            Err(Error::Denied("rows were written by a node that is not of this fleet"))
+        } else if !history.ever_held().contains(scope) {
+            Err(Error::Denied("rows were written by a node outside its scopes"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn allows(&self, key: RowKey, cell: &Cell) -> Result<bool> {
+        let Some(seal) = cell.seal.as_ref().filter(|_| cell.scope == ScopeId::GLOBAL) else { return Ok(false) };
+        let rights = self.rights_ever(seal.signer)?;
+        if key.table.is_schema() {
+            return Ok(rights.schema);
+        }
+        if cell.erased || cell.column == ColumnId::DELETED {
+            return Ok(false);
+        }
+        if cell.column == ColumnId::LOCATION {
+            return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
+        }
+        Ok(rights.members || self.proves_itself(key, cell)?)
+    }
+
+    /// Whether the cell records an enrolment, which any node may do for a newcomer that it meets.
+    fn proves_itself(&self, key: RowKey, cell: &Cell) -> Result<bool> {
+        if Kind::Claim.has(cell.column) {
+            let belongs =
+                |claim: &Claim| (invite_row(claim.invite), Kind::Claim.column(&claim.node)) == (key, cell.column);
+            return Ok(decode(&cell.value).is_some_and(|claim| belongs(&claim) && claim.is_authentic()));
+        }
+        let Some(certificate) = decode::<Certificate>(&cell.value) else { return Ok(false) };
+        let claim = &certificate.claim;
+        Ok((node_row(claim.node), Kind::Witnessed.column(&claim.invite)) == (key, cell.column)
+            && self.rights_ever(certificate.offer().issuer)?.members
+            && certificate.is_authentic(self.fleet))
+    }
+
+    fn rights_ever(&self, node: NodeId) -> Result<Rights> {
+        if let Some(rights) = self.rights.lock().get(&node) {
+            return Ok(*rights);
+        }
+        let born_with = if fleet_of(node) == self.fleet { Rights::ALL } else { Rights::NONE };
+        let rights = self.roster.history(node)?.warrants().fold(born_with, |all, warrant| all.union(warrant.rights()));
+        self.rights.lock().insert(node, rights);
+        Ok(rights)
+    }
+}

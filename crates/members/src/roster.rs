@@ -1,0 +1,202 @@
+//! Reads the membership from a snapshot.
+//!
+//! A question about one node takes two point look-ups, however large the fleet, so nothing is cached or kept up to date.
+
+use std::collections::BTreeMap;
+
+use siding_store::{Document, Holdings, Need, NodeId, RowKey, Snapshot};
+
+use crate::admission::Enrolment;
+use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
+use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
+use crate::{Refusal, Result, Rights, Scopes};
+
+/// A node of the fleet, or one that was.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Member {
+    pub node: NodeId,
+    /// Not unique: an emptied node comes back under its old name with a new key.
+    pub name: String,
+    /// Below [`SLOTS`](crate::SLOTS). A node that joins again gets another.
+    pub slot: u16,
+    pub scopes: Scopes,
+    /// The ids of `scopes`.
+    pub holdings: Holdings,
+    /// Every scope that the node ever had. It may still have writes there to deliver.
+    pub ever_held: Holdings,
+    pub rights: Rights,
+    /// Why the node is no longer let in, if it is not.
+    pub shut_out: Option<Refusal>,
+}
+
+/// A decision to stop waiting for the rest of a transaction.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Release {
+    /// What was given up.
+    pub need: Need,
+    /// The peer whose batch was held back.
+    pub peer: NodeId,
+    /// Microseconds since 1970.
+    pub released_at: u64,
+}
+
+/// The membership as one snapshot has it.
+#[derive(Clone)]
+pub struct Roster {
+    pub(crate) snapshot: Snapshot,
+    /// Rows as they will be once a batch is merged, for a [`Review`](crate::Review).
+    pub(crate) arriving: BTreeMap<RowKey, Document>,
+}
+
+impl Roster {
+    pub fn new(snapshot: &Snapshot) -> Self {
+        Self { snapshot: snapshot.clone(), arriving: BTreeMap::new() }
+    }
+
+    /// This node. While it joins, that is what its invite says. `None` if it is in no fleet.
+    pub fn local(&self) -> Result<Option<Member>> {
+        let Some(Enrolment { certificate, .. }) = self.enrolment()? else { return Ok(None) };
+        self.resolve(self.history(certificate.claim.node)?.with(certificate))
+    }
+
+    pub fn member(&self, node: NodeId) -> Result<Option<Member>> {
+        self.resolve(self.history(node)?)
+    }
+
+    /// The name of a node, or the start of its key if it is not known.
+    pub fn name(&self, node: NodeId) -> Result<String> {
+        Ok(self.member(node)?.map_or_else(|| node.to_string(), |member| member.name))
+    }
+
+    /// Every node that ever joined, in an order that is the same on all nodes.
+    pub fn members(&self) -> Result<Vec<Member>> {
+        self.histories().filter_map(|history| history.and_then(|history| self.resolve(history)).transpose()).collect()
+    }
+
+    /// Whether the fleet is known to have had more than `count` nodes.
+    pub fn is_larger_than(&self, count: usize) -> bool {
+        self.snapshot.row_count(layout::NODES) > count as u64
+    }
+
+    /// All that `siding.release` has given up, in an order that is the same on all nodes.
+    pub fn releases(&self) -> Result<Vec<Release>> {
+        let mut releases = Vec::new();
+        for row in self.snapshot.rows(layout::RELEASES).documents() {
+            releases.extend(releases_in(&row?.1));
+        }
+        Ok(releases)
+    }
+
+    /// Whether nothing is to wait for `need` any more.
+    pub fn is_released(&self, need: &Need) -> Result<bool> {
+        Ok(releases_in(&self.document(release_row(need))?).any(|release| release.need.position >= need.position))
+    }
+
+    pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
+        let Some(bytes) = self.snapshot.local(layout::ENROLMENT_KEY)? else { return Ok(None) };
+        let damaged = || siding_store::Error::Damaged("this node's enrolment cannot be read".to_owned());
+        Ok(Some(decode(&bytes).ok_or_else(damaged)?))
+    }
+
+    pub(crate) fn document(&self, key: RowKey) -> Result<Document> {
+        match self.arriving.get(&key) {
+            Some(document) => Ok(document.clone()),
+            None => Ok(self.snapshot.document(key)?),
+        }
+    }
+
+    pub(crate) fn history(&self, node: NodeId) -> Result<History> {
+        Ok(History::read(&self.document(node_row(node))?))
+    }
+
+    pub(crate) fn histories(&self) -> impl Iterator<Item = Result<History>> {
+        self.snapshot.rows(layout::NODES).documents().map(|row| Ok(History::read(&row?.1)))
+    }
+
+    /// Why `node` may not use `invite`, if it may not. Where two nodes used one invite unknown to each other, the first
+    /// keeps it.
+    pub(crate) fn objection(&self, invite: InviteId, node: NodeId) -> Result<Option<Refusal>> {
+        let document = self.document(invite_row(invite))?;
+        if document.cell(layout::REVOKED).is_some() {
+            return Ok(Some(Refusal::Revoked));
+        }
+        let first = Kind::Claim.read::<Claim>(&document).min_by_key(|(_, cell)| cell.version);
+        Ok(first.filter(|(claim, _)| claim.node != node).map(|_| Refusal::InviteUsed))
+    }
+
+    /// The certificate that counts: the newest in good standing, or else the newest.
+    pub(crate) fn current<'a>(&self, history: &'a History) -> Result<Option<(&'a Certificate, Option<Refusal>)>> {
+        let mut judged = Vec::new();
+        for certificate in &history.certificates {
+            judged.push((certificate, self.objection(certificate.claim.invite, certificate.claim.node)?));
+        }
+        Ok(judged.into_iter().max_by_key(|(certificate, objection)| {
+            (objection.is_none(), certificate.offer().issued_at, certificate.claim.invite)
+        }))
+    }
+
+    pub(crate) fn resolve(&self, history: History) -> Result<Option<Member>> {
+        let Some((certificate, shut_out)) = self.current(&history)? else { return Ok(None) };
+        let offer = certificate.offer();
+        let scopes = history.latest_change(certificate.claim.invite).map_or(&offer.scopes, |change| &change.scopes);
+        Ok(Some(Member {
+            node: certificate.claim.node,
+            name: certificate.claim.name.clone(),
+            slot: offer.slot,
+            scopes: scopes.clone(),
+            holdings: scopes.holdings(),
+            ever_held: history.ever_held(),
+            rights: offer.rights.with(scopes),
+            shut_out,
+        }))
+    }
+}
+
+fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
+    let releases = Kind::Release.read(document);
+    releases.map(|((need, peer), cell)| Release { need, peer, released_at: cell.version.time.micros })
+}
+
+/// Everything that has been stated about one node.
+pub(crate) struct History {
+    /// One for each invite that the node used.
+    pub certificates: Vec<Certificate>,
+    changes: Vec<Rescoping>,
+}
+
+impl History {
+    /// A vouched certificate hides a witnessed one, which the node itself could have replaced to change its name.
+    fn read(document: &Document) -> Self {
+        let changes = Kind::Rescoping.read(document).map(|(change, _)| change).collect();
+        let certificates = Kind::Vouched.read(document).chain(Kind::Witnessed.read(document));
+        certificates.fold(Self { certificates: Vec::new(), changes }, |history, (next, _)| history.with(next))
+    }
+
+    pub fn has(&self, invite: InviteId) -> bool {
+        self.certificates.iter().any(|known| known.claim.invite == invite)
+    }
+
+    pub fn with(mut self, certificate: Certificate) -> Self {
+        if !self.has(certificate.claim.invite) {
+            self.certificates.push(certificate);
+        }
+        self
+    }
+
+    pub fn latest_change(&self, invite: InviteId) -> Option<&Rescoping> {
+        self.changes.iter().filter(|change| change.invite == invite).max_by_key(|change| (change.number, change.signer))
+    }
+
+    pub fn ever_held(&self) -> Holdings {
+        let granted = self.certificates.iter().map(|certificate| &certificate.offer().scopes);
+        let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
+        all.fold(Holdings::only([]), |held, scopes| held.union(&scopes.holdings()))
+    }
+
+    /// Each statement that gave the node rights, whether or not it still has them.
+    pub fn warrants(self) -> impl Iterator<Item = Warrant> {
+        let invited = self.certificates.into_iter().map(|certificate| Warrant::Invited(certificate.into()));
+        let promoted = self.changes.into_iter().map(|change| Warrant::Promoted(change.into()));
+        invited.chain(promoted).filter(|warrant| warrant.rights() != Rights::NONE)
+    }
+}

@@ -1,0 +1,99 @@
+//! What a node holds and what it may do.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use siding_store::{Holdings, ScopeId};
+
+use crate::{Error, Result};
+
+/// The scopes of a node, by the names that people use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scopes {
+    Everything,
+    /// These, and the unscoped tables.
+    Only(BTreeSet<String>),
+}
+
+impl Scopes {
+    /// Scopes travel in invites and hellos, which must stay small.
+    const MOST_BYTES: usize = 32 << 10;
+
+    pub fn only(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self::Only(names.into_iter().map(Into::into).collect())
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        match self {
+            Self::Everything => Holdings::Everything,
+            Self::Only(names) => Holdings::only(names.iter().map(|name| ScopeId::named(name))),
+        }
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => ours.is_superset(theirs),
+            (ours, _) => *ours == Self::Everything,
+        }
+    }
+
+    pub(crate) fn check_size(&self) -> Result<()> {
+        match self {
+            Self::Only(names) if names.iter().map(|name| name.len() + 1).sum::<usize>() > Self::MOST_BYTES => {
+                Err(Error::Invalid("the list of scopes is longer than 32 kB; let the node hold everything instead"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Scopes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Everything => write!(formatter, "everything"),
+            Self::Only(names) => write!(formatter, "{}", Vec::from_iter(names.iter().map(String::as_str)).join(", ")),
+        }
+    }
+}
+
+/// What a node may do besides reading and writing rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rights {
+    /// Invite, revoke, change scopes and release held-back batches.
+    pub members: bool,
+    /// Change the schema.
+    pub schema: bool,
+}
+
+impl Rights {
+    pub const NONE: Self = Self { members: false, schema: false };
+    pub const ALL: Self = Self { members: true, schema: true };
+
+    pub(crate) fn union(self, other: Self) -> Self {
+        Self { members: self.members || other.members, schema: self.schema || other.schema }
+    }
+
+    /// A node that holds everything has every right, whatever it was granted.
+    pub(crate) fn with(self, scopes: &Scopes) -> Self {
+        if *scopes == Scopes::Everything { Self::ALL } else { self }
+    }
+}
+
+/// What an invite offers.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub scopes: Scopes,
+    /// Rights beyond those that come with the scopes.
+    pub rights: Rights,
+    /// How long the invite can be used for. The node then stays until it is revoked.
+    pub lifetime: Duration,
+}
+
+impl Terms {
+    /// No extra rights, and good for a week.
+    pub fn new(scopes: Scopes) -> Self {
+        Self { scopes, rights: Rights::NONE, lifetime: Duration::from_secs(7 * 86_400) }
+    }
+}

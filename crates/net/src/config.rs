@@ -1,0 +1,56 @@
+//! How a node takes part in its fleet: the options of `siding serve` that concern peers.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// It has no `Debug`, so that the invite stays out of logs.
+#[derive(Clone)]
+pub struct Config {
+    /// The name to enrol under. An enrolled node keeps the name that it has.
+    pub name: String,
+    /// Without it the node only dials.
+    pub listen: Option<SocketAddr>,
+    /// The text of an invite.
+    pub join: Option<String>,
+    /// Each is `host:port`. Names are looked up again whenever a peer does not answer.
+    pub peers: Vec<String>,
+    pub strict: Option<Strict>,
+    /// Where received batches wait until they are whole.
+    pub staging_folder: PathBuf,
+    /// How much of that folder one peer may fill.
+    pub staging_bytes_per_peer: u64,
+    /// Memory for encoded rows that several peers are likely to want.
+    pub cache_bytes: usize,
+}
+
+impl Config {
+    /// A node with no peers that does not listen.
+    pub fn new(name: impl Into<String>, staging_folder: impl Into<PathBuf>) -> Self {
+        Self {
+            name: name.into(),
+            listen: None,
+            join: None,
+            peers: Vec::new(),
+            strict: None,
+            staging_folder: staging_folder.into(),
+            staging_bytes_per_peer: 16 << 30,
+            cache_bytes: 32 << 20,
+        }
+    }
+}
+
+/// Strict mode: a write commits only if peers have it on disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Strict {
+    /// How many of the configured peers must have it. `None` means all.
+    pub quorum: Option<usize>,
+    /// COMMIT answers within this time.
+    pub timeout: Duration,
+}
+
+impl Default for Strict {
+    fn default() -> Self {
+        Self { quorum: None, timeout: Duration::from_secs(5) }
+    }
+}

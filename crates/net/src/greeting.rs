@@ -1,0 +1,98 @@
+//! The first frames of a connection, and the few that follow them on the same lane.
+//!
+//! ```text
+//! dialler   | "siding" | version: u16 | Hello |
+//! listener  | "siding" | version: u16 | Ok(Hello) or Err(Rejection) |
+//! either    | Notice | ...
+//! ```
+//!
+//! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
+//! A listener shows its own hello only to a caller that it has admitted.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use siding_members::{Credential, Refusal, Witness};
+use siding_store::NodeId;
+
+/// The version of all that peers say to each other, sync's frames included.
+pub const VERSION: u16 = 1;
+const MAGIC: &[u8] = b"siding";
+
+/// The limit on a frame of this lane, which is also all that a stranger can make a node read.
+pub const LARGEST_FRAME: usize = 256 << 10;
+
+/// One start of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Counts the starts of the node's folder, so it goes back when the folder does.
+    pub number: u64,
+    /// Random.
+    pub id: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub credential: Credential,
+    pub run: Run,
+    /// Whether the sender has yet to get its first copy.
+    pub joining: bool,
+    /// Microseconds since 1970.
+    pub clock: u64,
+    /// The latest of the receiver's runs that the sender had met before this one.
+    pub your_last_run: Option<Run>,
+    /// From a listener, for a caller that has none.
+    pub witness: Option<Witness>,
+}
+
+/// Why one node will not talk to another. "It" is the node that is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("it speaks version {refused} of the peer protocol and the other speaks {refusing}; upgrade the older node")]
+    Version { refused: u16, refusing: u16 },
+    #[error("its greeting is malformed")]
+    Malformed,
+    #[error(transparent)]
+    Membership(Refusal),
+    #[error("neither node has its first copy yet")]
+    BothJoining,
+    #[error("the address is this node's own")]
+    Itself,
+    #[error("the two are already connected")]
+    Duplicate,
+}
+
+/// What may follow the hellos.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The nodes that hold everything and that the sender is in good contact with.
+    Neighbours(Vec<u64>),
+    /// The sender's last frame: it will not talk to the receiver.
+    Rejection(Rejection),
+    /// The sender's last frame: it has hit this error.
+    Failure(String),
+}
+
+/// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.
+pub fn short_id(node: NodeId) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| node.0[index]))
+}
+
+/// Encodes a lane's first frame.
+pub fn encode_opening(content: &impl Serialize) -> Bytes {
+    [MAGIC, &VERSION.to_be_bytes(), &encode(content)].concat().into()
+}
+
+/// Decodes a lane's first frame, or tells why its sender is refused.
+pub fn decode_opening<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Rejection> {
+    let (version, content) =
+        frame.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(Rejection::Malformed)?;
+    match u16::from_be_bytes(*version) {
+        VERSION => postcard::from_bytes(content).map_err(|_| Rejection::Malformed),
+        refused => Err(Rejection::Version { refused, refusing: VERSION }),
+    }
+}
+
+pub(crate) fn encode(content: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(content).expect("messages hold nothing that cannot be serialised").into()
+}

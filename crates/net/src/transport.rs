@@ -1,0 +1,12 @@
+//! QUIC, fitted to poor links. This is the only part of Siding that knows s2n-quic and rustls.
+//!
+//! It knows nothing of fleets or sync: it connects two keys, carries frames between them, and notices silence.
+
+mod congestion;
+mod endpoint;
+mod link;
+mod meter;
+mod tls;
+
+pub use endpoint::{Dialler, Listener};
+pub use link::{FrameReader, FrameWriter, Lanes, Line, Link};
