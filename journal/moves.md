@@ -1,0 +1,30 @@
+# A row that changes scope
+
+**Problem.** A defect is handed from region 3 to region 4 while a crew in region 3, offline, edits it and adds readings to it.
+Tablets hold one region each. The edit and the readings must end up in region 4, and a node's fingerprint of a region must not
+depend on what else it holds.
+
+**The starting design** erased the row's cells in the old scope. Working through a -> b -> a showed what that needs: an erasure
+must beat the cell that it erases, yet yield to the same cell announced again, so every cell must also carry the move that last
+touched it. We did not build it.
+
+**Choice: erase nothing.** A document has a fragment for each scope where it has lived, and each fragment merges by itself.
+A move writes one cell, the location. One pure function then copies the winning cells to wherever the winning location says, on
+every node, for commits and merges alike. Returning, racing moves and a move against a delete need no code of their own.
+
+**What it costs.** The old scope keeps the values that the row had when it left, invisible to queries. They are values that the
+scope was entitled to, but they take space. It is also why a table that has rows cannot be given a scope afterwards: every tablet
+would keep a copy of all of it.
+
+**Children.** Giving a dragged child a fresh version was our first idea, and is wrong twice over: two depots would write different
+cells for the same drag, and a drag could beat a real change of parent, leaving the child in a scope that its foreign key does not
+point to. A drag keeps the child's version and adds a rank computed from the parent's location (`location.rs`).
+
+**In the same publish.** Forwarding in a follow-up commit would have been simpler, but a tablet could then receive half of a
+late transaction before the forwarded half. The obstacle was that a publish prepares its files without the commit lock, so it
+cannot know the next position. Large publishes therefore have a writer of their own.
+
+**The store keeps the list of children**, one more key for each child row, rather than using the foreign key's index. A parent can
+be renumbered while a child is added under the old number, and the index would then miss the child.
+
+**Known limit.** The children that a publish drags are listed in memory, 32 bytes each.
