@@ -1,0 +1,36 @@
+//! What sync asks of the membership. Sync checks signatures itself; the membership says whose count.
+
+use std::sync::Arc;
+
+use siding_store::{Head, Holdings, Item, Need, NodeId, ScopeId};
+
+/// What a node may do with rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rights {
+    /// The scopes that it is to hold.
+    pub read: Holdings,
+    /// Those, and the scopes that were taken from it, so that it can deliver its last writes before it drops them.
+    pub write: Holdings,
+}
+
+/// Answers who may do what.
+pub trait Authority: Send + Sync {
+    /// The present rights of a node, this one included (from its invite, while it joins). Called often.
+    fn rights(&self, node: &NodeId) -> Option<Rights>;
+
+    /// The membership as it will be once these catalog items have been merged: a newcomer may be introduced by the very
+    /// batch that holds its writes. Every cell has a good seal. Called for each publish, nearly always with no items.
+    fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;
+}
+
+/// One view of the membership. An `Err` holds the reason, for the administrator.
+pub trait Review: Send + Sync {
+    /// Whether those who sealed the cells of this catalog item may write it.
+    fn check_item(&self, item: &Item) -> Result<(), String>;
+
+    /// Whether the head's origin is, or was, a member that may write in `scope`.
+    fn check_head(&self, scope: ScopeId, head: &Head) -> Result<(), String>;
+
+    /// Whether `siding.release` has given up on this scope and writer, up to this position or beyond.
+    fn is_released(&self, need: &Need) -> bool;
+}

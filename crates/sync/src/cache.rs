@@ -1,0 +1,78 @@
+//! Encoded chunks, so that a depot reads and encodes a stretch of rows once for a whole crew.
+//!
+//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still alive there, and the
+//! rest have been overwritten by cells that the batch also brings. One from a newer snapshot cannot, since it lacks cells
+//! whose replacements the batch does not bring.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::manifest::{Cursor, Span};
+
+#[derive(Clone, Default)]
+pub(crate) struct Encoded {
+    pub chunk: Bytes,
+    pub items: usize,
+    /// Where it stops, if the rows did not all fit.
+    pub cut_short_at: Option<Cursor>,
+}
+
+/// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather than make it too.
+type Slot = Arc<Mutex<Option<(u64, Encoded)>>>;
+
+pub(crate) struct ChunkCache {
+    capacity: usize,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
+    slots: BTreeMap<Span, Slot>,
+    /// The oldest first, with their sizes.
+    order: VecDeque<(Span, usize)>,
+    bytes: usize,
+}
+
+/// What a slot costs besides its chunk.
+const SLOT_BYTES: usize = 256;
+
+impl ChunkCache {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, contents: Mutex::default() }
+    }
+
+    /// The chunk of `span` for the snapshot numbered `sequence`.
+    pub fn get(&self, span: Span, sequence: u64, encode: impl FnOnce() -> Result<Encoded>) -> Result<Encoded> {
+        let slot = self.contents.lock().slots.entry(span).or_default().clone();
+        let mut slot = slot.lock();
+        if let Some((_, encoded)) = slot.as_ref().filter(|(made_at, _)| *made_at <= sequence) {
+            return Ok(encoded.clone());
+        }
+        let encoded = encode();
+        *slot =
+            encoded.clone().ok().filter(|encoded| encoded.cut_short_at.is_none()).map(|encoded| (sequence, encoded));
+        self.account(span, SLOT_BYTES + slot.as_ref().map_or(0, |(_, encoded)| encoded.chunk.len()));
+        encoded
+    }
+
+    /// For when rows have changed behind the heads.
+    pub fn clear(&self) {
+        *self.contents.lock() = Contents::default();
+    }
+
+    fn account(&self, span: Span, bytes: usize) {
+        let mut contents = self.contents.lock();
+        contents.order.push_back((span, bytes));
+        contents.bytes += bytes;
+        while contents.bytes > self.capacity
+            && let Some((span, bytes)) = contents.order.pop_front()
+        {
+            contents.slots.remove(&span);
+            contents.bytes -= bytes;
+        }
+    }
+}

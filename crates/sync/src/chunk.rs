@@ -1,0 +1,93 @@
+//! The transfer format: a few thousand items, column by column.
+//!
+//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and deletes have little in
+//! common. A group has a column for each column id that any of its items has. Everything then becomes columns of numbers
+//! (`numbers.rs`) and of strings (`strings.rs`):
+//!
+//! ```text
+//! chunk    lanes and how many items each has; series of row ids; authors
+//!          for each item: the gap in positions, its group, its newest version as a step from the last item's
+//!          for each group: table, kind, its items' row ids, their older versions
+//!            for each column: each item's form (absent, or how its cell is laid out), integers, strings, parents
+//! bytes    | lanes | series | authors | seals | binary strings | text | numbers |
+//! ```
+//!
+//! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer breaks.
+
+mod decode;
+mod encode;
+mod entropy;
+mod numbers;
+mod strings;
+
+pub(crate) use decode::decode;
+pub(crate) use encode::Builder;
+
+/// The limits of a chunk, which bound the memory that decoding takes. A builder is full well before each.
+pub(crate) const MAX_ITEMS: usize = 1 << 15;
+/// Items times columns, over all groups.
+const MAX_SLOTS: usize = 1 << 20;
+/// A column counts as at least this many slots, for the memory that it takes when nearly empty.
+const COLUMN_SLOTS: usize = 8;
+const MAX_VALUE_BYTES: usize = 100 << 20;
+
+/// A column of integers may be sent as its difference from the row ids, or from one of this many columns before it.
+const REFERENCE_COLUMNS: usize = 12;
+
+/// How a cell is laid out. As a number: `| tag: 8 bits | sealed | erased | age: 2 | layout: 3 |`, and 0 for no cell.
+#[derive(Clone, Copy)]
+struct Form {
+    layout: Layout,
+    age: Age,
+    erased: bool,
+    sealed: bool,
+    tag: u8,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Layout {
+    Empty = 1,
+    Tag,
+    Integer,
+    String,
+    /// A location in the item's own scope, with no parent.
+    Home,
+    /// A location in the item's own scope, with a parent.
+    Child,
+}
+
+/// Where a cell's version is found.
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    /// It is the newest of the item. Only deletes and moves have cells with others.
+    Newest,
+    /// It is the next of the group's older versions.
+    Older,
+    /// It is the older version that came last.
+    AsBefore,
+}
+
+impl Form {
+    fn to_number(self) -> i64 {
+        let flags = i64::from(self.sealed) << 6 | i64::from(self.erased) << 5;
+        i64::from(self.tag) << 7 | flags | (self.age as i64) << 3 | self.layout as i64
+    }
+
+    /// `None` for no cell.
+    fn from_number(number: i64) -> Option<Self> {
+        use Layout::*;
+        let layout = *[Empty, Tag, Integer, String, Home, Child].get((number as usize & 7).checked_sub(1)?)?;
+        let age = *[Age::Newest, Age::Older, Age::AsBefore].get(number as usize >> 3 & 3)?;
+        Some(Self { layout, age, erased: number & 1 << 5 != 0, sealed: number & 1 << 6 != 0, tag: (number >> 7) as u8 })
+    }
+}
+
+/// How a version follows from the one before it. Each but the first has a number to go with it.
+mod step {
+    pub const SAME: u64 = 0;
+    /// Whole milliseconds on, as the clock gives them.
+    pub const MILLISECONDS: u64 = 1;
+    pub const MICROSECONDS: u64 = 2;
+    /// Added to either: the author or the era differs too.
+    pub const STRANGER: u64 = 2;
+}

@@ -1,0 +1,28 @@
+//! Why a session ends.
+
+use std::io;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Cloneable, because one failed publish fails the session of every batch in it.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the peer sent a frame that cannot be used: {0}")]
+    Malformed(&'static str),
+    #[error(
+        "the peer speaks version {theirs} of the sync protocol and this node version {ours}; upgrade the older one"
+    )]
+    Version { ours: u8, theirs: u8 },
+    #[error("the peer's changes were refused: {0}")]
+    Forbidden(String),
+    #[error("the peer's unpublished changes need more than the {0} bytes of staging space that one peer may use")]
+    StagingFull(u64),
+    #[error(transparent)]
+    Store(#[from] siding_store::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Store(error.into())
+    }
+}

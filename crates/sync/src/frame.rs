@@ -1,0 +1,88 @@
+//! What is said on the bulk stream. A batch is a run of frames; a live commit fits in one.
+//!
+//! ```text
+//! frame: | flags | round, manifest: if it begins | cursor: unless it ends | count | head ... | chunk |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | horizon | count | need ... |
+//! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
+//! ```
+//!
+//! A head travels with the first rows of its span, which gives its lane and position.
+
+use bytes::Bytes;
+use siding_store::{Head, Need, NodeId, Origin, ScopeId, Signature, WriterId};
+
+use crate::codec::{Put, Reader, seal, unseal};
+use crate::error::{Error, Result};
+use crate::manifest::{Cursor, Manifest};
+
+const BEGINS: u8 = 1;
+const ENDS: u8 = 2;
+
+pub(crate) struct Frame<'a> {
+    /// The round and the manifest, in the first frame of a batch.
+    pub beginning: Option<(u64, Manifest)>,
+    /// How far this frame takes the batch, or `None` if to its end.
+    pub reach: Option<Cursor>,
+    /// Their positions are not filled in.
+    pub heads: Vec<Head>,
+    /// Empty if there are no items.
+    pub chunk: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn encode(beginning: Option<(u64, &Manifest)>, reach: Option<Cursor>, heads: &[Head], chunk: &[u8]) -> Bytes {
+        let mut bytes = vec![if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 }];
+        if let Some((round, manifest)) = beginning {
+            bytes.put_varint(round);
+            manifest.encode(&mut bytes);
+        }
+        if let Some(cursor) = reach {
+            bytes.put_varint(cursor.span as u64);
+            bytes.put_varint(cursor.positions);
+        }
+        bytes.put_varint(heads.len() as u64);
+        heads.iter().for_each(|head| put_head(&mut bytes, head));
+        bytes.extend_from_slice(chunk);
+        seal(bytes)
+    }
+
+    pub fn decode(frame: &'a [u8]) -> Result<Self> {
+        let mut reader = Reader::new(unseal(frame)?);
+        let flags = reader.byte()?;
+        if flags > BEGINS | ENDS {
+            return Err(Error::Malformed("it has unknown flags"));
+        }
+        let beginning =
+            if flags & BEGINS == 0 { None } else { Some((reader.varint()?, Manifest::decode(&mut reader)?)) };
+        let reach =
+            if flags & ENDS == 0 { Some(Cursor { span: reader.narrow()?, positions: reader.varint()? }) } else { None };
+        Ok(Self { beginning, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
+    }
+}
+
+fn put_head(bytes: &mut Vec<u8>, head: &Head) {
+    bytes.extend_from_slice(&head.origin.node.0);
+    bytes.put_u64(head.origin.nonce);
+    bytes.extend_from_slice(head.signature.as_ref().map_or(&[0; 64], Signature::as_bytes));
+    bytes.put_varint(head.horizon);
+    bytes.put_varint(head.needs.len() as u64);
+    for need in &head.needs {
+        let is_another = need.writer != head.origin.writer();
+        bytes.put_varint(need.position << 1 | u64::from(is_another));
+        bytes.put_u64(need.scope.0);
+        if is_another {
+            bytes.put_u64(need.writer.0);
+        }
+    }
+}
+
+fn read_head(reader: &mut Reader) -> Result<Head> {
+    let origin = Origin { node: NodeId(reader.array()?), nonce: reader.u64()? };
+    let (signature, horizon) = (Some(Signature::from_bytes(reader.array()?)), reader.varint()?);
+    let needs = reader.list(|reader| {
+        let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
+        let writer = if position & 1 == 1 { WriterId(reader.u64()?) } else { origin.writer() };
+        Ok(Need { scope, writer, position: position >> 1 })
+    })?;
+    Ok(Head { position: 0, needs, horizon, origin, signature })
+}

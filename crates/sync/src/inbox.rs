@@ -1,0 +1,214 @@
+//! The pieces that have arrived from all peers and are not yet published, and the limits on what they may take up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use siding_store::{Holdings, Item, Need, NodeId, Snapshot};
+
+use crate::error::{Error, Result};
+use crate::manifest::{Cursor, Lane, Span};
+use crate::message::Staged;
+use crate::piece::{Addition, Fate, Piece};
+use crate::sets::position;
+
+/// The rows of a piece that has waited this long are kept only in its file.
+const SHELVE_AFTER: Duration = Duration::from_secs(120);
+/// A broken transfer that nobody has gone on with for this long is given up. A held-back batch never is.
+const ABANDON_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// Well above a sender's window, so only batches that are held back for long come to this.
+const MAX_PIECES_PER_PEER: usize = 192;
+/// How many of them then stay. The oldest do, since theirs are the conditions that will be met first.
+const PIECES_KEPT: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Arriving,
+    Broken,
+    Complete,
+}
+
+/// What is known of a piece without waiting for its lock.
+pub(crate) struct Entry {
+    pub piece: Arc<Piece>,
+    pub stage: Stage,
+    pub cursor: Cursor,
+    /// Of the heads so far.
+    pub needs: Vec<Need>,
+    pub catalog: Vec<Arc<Item>>,
+    /// Whether a publication has it.
+    pub is_claimed: bool,
+    pub positions_done: u64,
+    pub positions: u64,
+    pub bytes: u64,
+    pub began: Instant,
+    pub last_touched: Instant,
+}
+
+impl Entry {
+    pub fn new(piece: Arc<Piece>, now: Instant) -> Self {
+        Self {
+            positions: piece.manifest.positions(),
+            piece,
+            stage: Stage::Arriving,
+            cursor: Cursor::default(),
+            needs: Vec::new(),
+            catalog: Vec::new(),
+            is_claimed: false,
+            positions_done: 0,
+            bytes: 0,
+            began: now,
+            last_touched: now,
+        }
+    }
+
+    pub fn add(&mut self, addition: Addition, now: Instant) {
+        self.cursor = addition.cursor;
+        self.needs.extend(addition.needs);
+        self.catalog.extend(addition.catalog);
+        self.positions_done = self.positions_done.saturating_add(addition.positions);
+        if self.piece.manifest.mends.is_some() {
+            self.positions += addition.items;
+        }
+        self.bytes += addition.bytes;
+        self.last_touched = now;
+        if addition.is_last {
+            self.stage = Stage::Complete;
+        }
+    }
+
+    /// What has arrived of a lane.
+    pub fn received(&self, lane: Lane) -> Option<Span> {
+        self.piece.manifest.find(lane).map(|index| self.piece.manifest.part_before(index, self.cursor))
+    }
+
+    /// About how many rows or heads publishing it writes.
+    pub fn size(&self) -> u64 {
+        self.positions.max(self.piece.manifest.spans.len() as u64)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// In the order of their arrival.
+    pub entries: BTreeMap<u64, Entry>,
+    pub next_number: u64,
+    /// Whether anything has happened that could make a piece ready.
+    pub has_changed: bool,
+    /// Counts the times that scopes were dropped. What peers were told of this node before that no longer holds.
+    pub epoch: u64,
+    pub is_dropping: bool,
+}
+
+impl Inbox {
+    pub fn record(&mut self, number: u64, addition: Addition, now: Instant) {
+        self.entries.entry(number).and_modify(|entry| entry.add(addition, now));
+        self.has_changed = true;
+    }
+
+    /// Takes a piece out, and with it those that cannot be shown without it.
+    pub fn resolve(&mut self, number: u64, fate: Fate) {
+        let Some(Entry { piece, .. }) = self.entries.remove(&number) else { return };
+        let is_lost = !matches!(fate, Fate::Shown);
+        piece.fate.get_or_init(|| fate);
+        if let Some(file) = piece.contents.lock().take().and_then(|contents| contents.file) {
+            file.remove();
+        }
+        self.has_changed = true;
+        if is_lost && let Some((next, _)) = self.entries.iter().find(|(_, entry)| entry.piece.after == Some(number)) {
+            self.resolve(*next, Fate::Discarded);
+        }
+    }
+
+    /// No more of this piece will come. It stays if it is complete, or could be resumed.
+    pub fn close(&mut self, number: u64) {
+        let Some(entry) = self.entries.get_mut(&number).filter(|entry| entry.stage == Stage::Arriving) else { return };
+        entry.stage = Stage::Broken;
+        if !entry.is_claimed && (!entry.piece.is_on_disk || entry.positions_done == 0) {
+            self.resolve(number, Fate::Discarded);
+        }
+    }
+
+    fn discard(&mut self, numbers: Vec<u64>) {
+        numbers.into_iter().for_each(|number| self.resolve(number, Fate::Discarded));
+    }
+
+    pub fn discard_all(&mut self) {
+        self.discard(self.entries.keys().copied().collect());
+    }
+
+    fn unclaimed_of(&self, peer: NodeId) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(move |entry| entry.piece.peer == peer && !entry.is_claimed)
+    }
+
+    /// Makes room for one more piece of `peer`. What goes will come again as one batch.
+    pub fn limit_pieces(&mut self, peer: NodeId) {
+        let small = |entry: &&Entry| !entry.piece.is_on_disk;
+        if self.unclaimed_of(peer).filter(small).count() >= MAX_PIECES_PER_PEER {
+            let newer = self.unclaimed_of(peer).filter(small).skip(PIECES_KEPT);
+            self.discard(newer.map(|entry| entry.piece.number).collect());
+        }
+    }
+
+    /// Keeps `peer` within `limit`, if giving up its broken transfers will do that.
+    pub fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
+        /// What a piece counts as however little it holds, so that they cannot be without number.
+        const LEAST_BYTES: u64 = 64 << 10;
+        let is_over =
+            |inbox: &Self| inbox.unclaimed_of(peer).map(|entry| entry.bytes.max(LEAST_BYTES)).sum::<u64>() > limit;
+        if is_over(self) {
+            let broken = self.unclaimed_of(peer).filter(|entry| entry.stage == Stage::Broken);
+            self.discard(broken.map(|entry| entry.piece.number).collect());
+        }
+        if is_over(self) { Err(Error::StagingFull(limit)) } else { Ok(()) }
+    }
+
+    pub fn tidy(&mut self, now: Instant) {
+        let has_rested = |entry: &Entry, time| {
+            entry.stage != Stage::Arriving
+                && !entry.is_claimed
+                && now.saturating_duration_since(entry.last_touched) > time
+        };
+        for entry in self.entries.values().filter(|entry| has_rested(entry, SHELVE_AFTER)) {
+            entry.piece.contents.lock().iter_mut().for_each(|contents| contents.shelve());
+        }
+        let abandoned =
+            self.entries.values().filter(|entry| entry.stage == Stage::Broken && has_rested(entry, ABANDON_AFTER));
+        self.discard(abandoned.map(|entry| entry.piece.number).collect());
+    }
+
+    /// The pieces that a peer which shares `scopes` could go on from, and what to tell it of them.
+    pub fn staged(&self, snapshot: &Snapshot, scopes: &Holdings) -> Result<Vec<(Arc<Piece>, Staged)>> {
+        let mut staged = Vec::new();
+        'pieces: for entry in self.entries.values().filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0) {
+            let mut basis = Vec::new();
+            for need in entry.piece.basis() {
+                match position(snapshot, (need.scope, need.writer))? < need.position {
+                    true if scopes.contains(need.scope) => basis.push(need),
+                    true => continue 'pieces,
+                    false => {}
+                }
+            }
+            let parts = entry.piece.manifest.between(Cursor::default(), entry.cursor);
+            let received = parts.map(|(_, part)| part).filter(|part| scopes.contains(part.lane.0)).collect();
+            staged.push((entry.piece.clone(), Staged { basis, received }));
+        }
+        Ok(staged)
+    }
+
+    /// Another peer's running transfer that has still to bring most of what this piece lacks, and at least `least`.
+    pub fn rival(&self, number: u64, least: u64) -> Option<&Entry> {
+        let entry = self.entries.get(&number).filter(|entry| entry.positions - entry.positions_done >= least)?;
+        let manifest = &entry.piece.manifest;
+        let is_rival = |other: &&Entry| {
+            let shared = |(_, part): (usize, Span)| {
+                let theirs = other.piece.manifest.find(part.lane).map(|index| other.piece.manifest.spans[index]);
+                theirs.map_or(0, |theirs| part.to.min(theirs.to).saturating_sub(part.from))
+            };
+            let shared = manifest.between(entry.cursor, manifest.end()).map(shared).fold(0, u64::saturating_add);
+            shared >= least && shared > (entry.positions - entry.positions_done) / 2
+        };
+        let is_running = |other: &&Entry| other.stage == Stage::Arriving && other.piece.peer != entry.piece.peer;
+        self.entries.values().filter(is_running).find(is_rival)
+    }
+}

@@ -1,0 +1,94 @@
+//! What is said on the control stream. Each frame is one [`Message`], in postcard's encoding.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siding_store::{Holdings, Need, ScopeId};
+
+use crate::codec::{seal, unseal};
+use crate::error::{Error, Result};
+use crate::manifest::Span;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Message {
+    /// A message of an earlier round than the present one is ignored.
+    pub round: u64,
+    pub body: Body,
+}
+
+/// Batches are counted from 1 in each round and direction.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A turn of the descent over heads. Each side's first has its terms, and the very first opens the round.
+    Compare {
+        terms: Option<Terms>,
+        turn: Vec<u8>,
+    },
+    /// This many of your batches are published here, and whether the next is held back.
+    Shown {
+        batches: u64,
+        holds_back: bool,
+    },
+    /// Send no more in this round: another peer is sending the same.
+    Stop,
+    /// Once you show this many of my batches, tell me how many of yours bring all that you then have.
+    Ask {
+        ticket: u64,
+        batches: u64,
+    },
+    Answer {
+        ticket: u64,
+        batches: u64,
+    },
+    /// Fingerprints of all of `scopes`, and sometimes of each.
+    Audit {
+        scopes: Holdings,
+        whole: Fingerprints,
+        each: Vec<(ScopeId, Fingerprints)>,
+    },
+    /// A turn of the descent over items. The first names the scopes and the fingerprint of their heads.
+    Repair {
+        subject: Option<(Vec<ScopeId>, u64)>,
+        turn: Vec<u8>,
+    },
+    /// Your repair batch is published here.
+    Mended,
+}
+
+/// What one side wants of a round.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// The scopes whose heads are compared.
+    pub scopes: Holdings,
+    /// The scopes that I want rows of.
+    pub reads: Holdings,
+    /// Whether I want further batches after the first.
+    pub follows: bool,
+    pub staged: Vec<Staged>,
+}
+
+/// Part of an earlier batch, from any peer, that need not be sent again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Staged {
+    /// The unpublished heads of the snapshot that it came from. It is of use only with a snapshot that covers them.
+    pub basis: Vec<Need>,
+    pub received: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprints {
+    pub heads: u64,
+    pub items: u64,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        seal(postcard::to_stdvec(self).expect("messages serialise"))
+    }
+
+    pub fn decode(frame: &[u8]) -> Result<Self> {
+        match postcard::take_from_bytes(unseal(frame)?) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(Error::Malformed("it is no message of the protocol")),
+        }
+    }
+}

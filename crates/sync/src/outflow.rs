@@ -1,0 +1,246 @@
+//! One round's batches to the peer: which is next, and how much the peer has shown.
+//!
+//! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the batch
+//! before it and a new one, less what the peer itself has offered, so nothing is echoed back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use siding_store::{Holdings, Position, Snapshot};
+
+use crate::Progress;
+use crate::descent::Point;
+use crate::error::{Error, Result};
+use crate::manifest::{Lane, Manifest, Span};
+use crate::message::Staged;
+use crate::replica::Replica;
+use crate::sets::position;
+use crate::upload::{Job, Source, Upload};
+
+/// With this many batches not yet shown, changes wait and go as one.
+const WINDOW: usize = 48;
+/// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so they trickle on.
+const TRICKLE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Outflow {
+    replica: Arc<Replica>,
+    round: u64,
+    rows_sent: Arc<AtomicU64>,
+    /// The scopes that the peer wants and may have.
+    pub scopes: Holdings,
+    is_followed: bool,
+    /// The peer has, or has been sent, all of this but `owed`. `None` once no more will be sent.
+    basis: Option<Snapshot>,
+    /// The peer's positions where the comparison found it behind, and what it has staged.
+    owed: BTreeMap<Lane, Position>,
+    staged: Vec<Staged>,
+    upload: Option<Upload>,
+    repair: Option<Upload>,
+    started: u64,
+    last_start: Option<Instant>,
+    /// For each batch that the peer has yet to show, the sequence that it will then show.
+    unshown: VecDeque<u64>,
+    pub shown_sequence: Option<u64>,
+    pub is_held_back: bool,
+    /// The peer is getting the same from elsewhere, and will open a new round.
+    pub is_stopped: bool,
+    /// The store has forgotten what changed since the basis, so it takes a new comparison.
+    pub has_lost_track: bool,
+}
+
+/// What the comparison and the peer's terms say of the first batch.
+pub(crate) struct Opening {
+    pub scopes: Holdings,
+    pub is_followed: bool,
+    pub compared: Snapshot,
+    pub owed: BTreeMap<Lane, Position>,
+    pub staged: Vec<Staged>,
+}
+
+impl Outflow {
+    pub fn new(replica: Arc<Replica>, round: u64, rows_sent: Arc<AtomicU64>, opening: Opening) -> Self {
+        let Opening { scopes, is_followed, compared, owed, staged } = opening;
+        Self {
+            replica,
+            round,
+            rows_sent,
+            scopes,
+            is_followed,
+            basis: Some(compared),
+            owed,
+            staged,
+            upload: None,
+            repair: None,
+            started: 0,
+            last_start: None,
+            unshown: VecDeque::new(),
+            shown_sequence: None,
+            is_held_back: false,
+            is_stopped: false,
+            has_lost_track: false,
+        }
+    }
+
+    /// `offered` has the peer's positions where its own batches showed it to be ahead.
+    pub fn next_job(&mut self, offered: &mut BTreeMap<Lane, Position>, now: Instant) -> Result<Option<Job>> {
+        if self.upload.is_none() {
+            self.upload = self.repair.take();
+        }
+        if self.upload.is_none() && (self.unshown.len() < WINDOW || self.deadline().is_some_and(|due| due <= now)) {
+            self.start_batch(offered, now)?;
+        }
+        let job = self.upload.as_mut().map(Upload::next_job);
+        self.upload.take_if(|upload| upload.is_finished());
+        Ok(job)
+    }
+
+    /// When a batch that the window keeps back may go all the same.
+    pub fn deadline(&self) -> Option<Instant> {
+        let is_waiting = self.is_held_back && self.unshown.len() >= WINDOW && self.upload.is_none() && self.has_news();
+        self.last_start.filter(|_| is_waiting).map(|last| last + TRICKLE)
+    }
+
+    fn has_news(&self) -> bool {
+        self.basis.as_ref().is_some_and(|basis| basis.sequence() < self.replica.store.snapshot().sequence())
+    }
+
+    fn start_batch(&mut self, offered: &mut BTreeMap<Lane, Position>, now: Instant) -> Result<()> {
+        let is_first = self.started == 0;
+        let is_due = is_first || self.has_news();
+        let Some(basis) = self.basis.take_if(|_| is_due) else { return Ok(()) };
+        let snapshot = self.replica.store.snapshot();
+        let Some(spans) = self.spans(&basis, &snapshot, offered)? else {
+            self.has_lost_track = true;
+            return Ok(());
+        };
+        self.basis = self.is_followed.then(|| snapshot.clone());
+        let holds = |snapshot: &Snapshot| snapshot.holdings().intersection(&self.scopes);
+        let whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(&basis));
+        if spans.is_empty() && whole_in.is_none() {
+            match self.unshown.back_mut() {
+                Some(sequence) => *sequence = snapshot.sequence(),
+                None => self.shown_sequence = Some(snapshot.sequence()),
+            }
+            return Ok(());
+        }
+        self.started += 1;
+        self.last_start = Some(now);
+        self.unshown.push_back(snapshot.sequence());
+        self.upload = Some(Upload::new(self.source(snapshot, Manifest { spans, whole_in, mends: None }), [].into()));
+        Ok(())
+    }
+
+    /// All that `snapshot` has and the peer lacks, if that can be told.
+    fn spans(
+        &mut self,
+        basis: &Snapshot,
+        snapshot: &Snapshot,
+        offered: &mut BTreeMap<Lane, Position>,
+    ) -> Result<Option<Vec<Span>>> {
+        let Some(changed) = self.replica.store.changed_heads(basis.sequence()) else { return Ok(None) };
+        let mut owed = std::mem::take(&mut self.owed);
+        for lane in changed {
+            if self.scopes.contains(lane.0) && !owed.contains_key(&lane) {
+                owed.insert(lane, position(basis, lane)?);
+            }
+        }
+        let mut spans = Vec::new();
+        for (lane, from) in owed.into_iter().filter(|(lane, _)| self.scopes.contains(lane.0)) {
+            let (theirs, to) = (offered.get(&lane).copied().unwrap_or(0), position(snapshot, lane)?);
+            if theirs <= to {
+                offered.remove(&lane);
+            }
+            if from.max(theirs) < to {
+                spans.push(Span { lane, from: from.max(theirs), to });
+            }
+        }
+        self.skip_staged(snapshot, &mut spans)?;
+        Ok(Some(spans))
+    }
+
+    /// Goes on from what the peer has staged, but only where this snapshot covers the one that it came from. Otherwise
+    /// the peer could not publish the two together. A span that is left empty stays, as a condition.
+    fn skip_staged(&mut self, snapshot: &Snapshot, spans: &mut [Span]) -> Result<()> {
+        let mut received = Vec::new();
+        'pieces: for staged in std::mem::take(&mut self.staged) {
+            for need in staged.basis {
+                if !self.scopes.contains(need.scope) || position(snapshot, (need.scope, need.writer))? < need.position {
+                    continue 'pieces;
+                }
+            }
+            received.extend(staged.received);
+        }
+        received.sort_unstable();
+        for part in received {
+            if let Ok(index) = spans.binary_search_by_key(&part.lane, |span| span.lane)
+                && part.from <= spans[index].from
+            {
+                spans[index].from = part.to.clamp(spans[index].from, spans[index].to);
+            }
+        }
+        Ok(())
+    }
+
+    fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
+        let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
+        Source { replica, snapshot, round: self.round, manifest, rows_sent }
+    }
+
+    pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) {
+        let points = points.filter(|point| self.scopes.contains(point.scope)).collect();
+        let manifest = Manifest { mends: Some(self.scopes.clone()), ..Manifest::default() };
+        self.repair = Some(Upload::new(self.source(snapshot, manifest), points));
+    }
+
+    pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
+        let still_unshown =
+            self.started.checked_sub(batches).ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        while self.unshown.len() as u64 > still_unshown {
+            self.shown_sequence = self.unshown.pop_front();
+        }
+        // The peer can show a batch before it has all of it, when the rest came from elsewhere.
+        self.upload.take_if(|upload| still_unshown == 0 && !upload.is_repair());
+        self.is_held_back = holds_back;
+        Ok(())
+    }
+
+    pub fn stop(&mut self) {
+        (self.basis, self.upload, self.is_stopped) = (None, None, true);
+    }
+
+    /// Whether changes from now on will be sent in this round.
+    pub fn is_live(&self) -> bool {
+        self.basis.is_some() && self.is_followed
+    }
+
+    pub fn batches_started(&self) -> u64 {
+        self.started
+    }
+
+    /// Whether the batches so far bring all that there was at `sequence`, or all that this round will bring.
+    pub fn has_started_through(&self, sequence: u64) -> bool {
+        let latest = self.unshown.back().copied().or(self.shown_sequence);
+        latest.is_some_and(|latest| latest >= sequence || !self.is_followed)
+    }
+
+    /// The same for the batches that the peer shows.
+    pub fn is_shown_through(&self, sequence: u64) -> bool {
+        self.shown_sequence.is_some_and(|shown| shown >= sequence || !self.is_followed)
+    }
+
+    /// Whether the peer shows all that this round has to send.
+    pub fn is_settled(&self) -> bool {
+        self.started > 0 && self.unshown.is_empty() && !self.has_news() && !self.has_lost_track
+    }
+
+    /// Whether a new round would lose nothing that is on its way.
+    pub fn is_idle(&self) -> bool {
+        self.is_stopped || (self.upload.is_none() && (self.shown_sequence.is_some() || self.is_held_back))
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.upload.as_ref().map(Upload::progress)
+    }
+}

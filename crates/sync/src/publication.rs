@@ -1,0 +1,137 @@
+//! Making a group of pieces visible, once the membership has approved their signers; and giving scopes up.
+
+use std::sync::Arc;
+
+use siding_store::{Heads, Holdings, Item, Snapshot};
+
+use crate::error::{Error, Result};
+use crate::piece::{Contents, Fate, Piece};
+use crate::replica::Replica;
+use crate::staging::StagingFile;
+
+pub(crate) enum Task {
+    Merge { pieces: Vec<Arc<Piece>>, gained: Option<Holdings>, is_small: bool },
+    Drop { keep: Holdings, delivered: Snapshot },
+}
+
+impl Task {
+    /// Whether it takes the turn of small publications, and that of large ones. A change of scopes takes both, since
+    /// every other publication is judged by the scopes.
+    pub fn occupies(&self) -> (bool, bool) {
+        match self {
+            Self::Merge { gained: None, is_small, .. } => (*is_small, !*is_small),
+            _ => (true, true),
+        }
+    }
+}
+
+/// Work that [`Replica::next_publication`] hands out. If it is dropped without being run, it is handed out again.
+pub struct Publication {
+    replica: Arc<Replica>,
+    task: Task,
+}
+
+impl Publication {
+    pub(crate) fn new(replica: Arc<Replica>, task: Task) -> Self {
+        Self { replica, task }
+    }
+
+    /// Whether it takes about as long as a commit, rather than seconds.
+    pub fn is_small(&self) -> bool {
+        self.task.occupies() == (true, false)
+    }
+
+    /// A failure also ends the sessions concerned, so the caller only has to log it.
+    pub fn run(self) -> Result<()> {
+        match &self.task {
+            Task::Merge { pieces, gained, .. } => self.merge(pieces, gained.clone()),
+            Task::Drop { keep, delivered } => self.drop_scopes(keep, delivered),
+        }
+    }
+
+    fn merge(&self, pieces: &[Arc<Piece>], gained: Option<Holdings>) -> Result<()> {
+        let take = |piece: &Arc<Piece>| piece.contents.lock().take();
+        let mut taken = Vec::from_iter(pieces.iter().filter_map(|piece| Some((piece, take(piece)?))));
+        // A piece can have failed since it was judged, and the others may have counted on it.
+        let outcome = if taken.len() < pieces.len() { Ok(Vec::new()) } else { self.publish(&mut taken, gained) };
+        for (piece, contents) in taken {
+            *piece.contents.lock() = Some(contents);
+        }
+        let (resolved, fate) = match &outcome {
+            Ok(shown) => (shown, Fate::Shown),
+            Err((culprits, error)) => (culprits, Fate::Failed(error.clone())),
+        };
+        let mut inbox = self.replica.inbox.lock();
+        resolved.iter().for_each(|number| inbox.resolve(*number, fate.clone()));
+        outcome.map(drop).map_err(|(_, error)| error)
+    }
+
+    /// Returns the numbers of the pieces that are shown, or of those that fail. The rest are left as they were.
+    fn publish(
+        &self,
+        taken: &mut [(&Arc<Piece>, Contents)],
+        gained: Option<Holdings>,
+    ) -> Result<Vec<u64>, (Vec<u64>, Error)> {
+        let Replica { store, authority, chunks, .. } = &*self.replica;
+        let catalog: Vec<&Item> = taken.iter().flat_map(|(_, contents)| &contents.catalog).map(Arc::as_ref).collect();
+        let review = authority.review(&catalog);
+        for (piece, contents) in &*taken {
+            let items = contents.catalog.iter().map(|item| review.check_item(item));
+            let heads = contents.heads.iter().map(|((scope, _), head)| review.check_head(*scope, head));
+            items.chain(heads).collect::<Result<(), _>>().map_err(|why| (vec![piece.number], Error::Forbidden(why)))?;
+        }
+
+        let numbers = Vec::from_iter(taken.iter().map(|(piece, _)| piece.number));
+        let mut publication = siding_store::Publication::new(Vec::new(), Heads::new());
+        publication.gained = gained;
+        for (piece, contents) in &mut *taken {
+            publication
+                .batches
+                .push(contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?);
+            for (lane, head) in std::mem::take(&mut contents.heads) {
+                publication.heads.entry(lane).and_modify(|known| _ = known.join(&head)).or_insert(head);
+            }
+        }
+        store.publish(publication).map_err(|error| (numbers.clone(), error.into()))?;
+        if taken.iter().any(|(piece, _)| piece.manifest.mends.is_some()) {
+            chunks.clear();
+        }
+        Ok(numbers)
+    }
+
+    /// Every piece and every round leaves out what this node had, so all of them go before it has less.
+    fn drop_scopes(&self, keep: &Holdings, delivered: &Snapshot) -> Result<()> {
+        let replica = &self.replica;
+        let mut inbox = replica.inbox.lock();
+        inbox.is_dropping = true;
+        inbox.discard_all();
+        drop(inbox);
+        let dropped = StagingFile::remove_all(&replica.config().staging_folder)
+            .and_then(|()| Ok(replica.store.drop_scopes(keep, delivered)?));
+        replica.chunks.clear();
+        let mut inbox = replica.inbox.lock();
+        (inbox.is_dropping, inbox.epoch) = (false, inbox.epoch + 1);
+        match dropped {
+            // The new rounds deliver the rest, and then it is tried again.
+            Err(Error::Store(siding_store::Error::ScopeChanged)) => Ok(()),
+            other => other,
+        }
+    }
+}
+
+impl Drop for Publication {
+    fn drop(&mut self) {
+        let (mut schedule, mut inbox) = (self.replica.schedule.lock(), self.replica.inbox.lock());
+        if let Task::Merge { pieces, .. } = &self.task {
+            for piece in pieces {
+                inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = false);
+            }
+        }
+        let (is_small, is_large) = self.task.occupies();
+        schedule.is_small_running &= !is_small;
+        schedule.is_large_running &= !is_large;
+        inbox.has_changed = true;
+        drop((schedule, inbox));
+        (self.replica.wake)();
+    }
+}

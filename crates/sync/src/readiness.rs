@@ -1,0 +1,164 @@
+//! Which pieces can be published together without tearing a transaction.
+//!
+//! The one safe state is the join of consistent snapshots. A lane's *reach* is how far it is covered without a gap, by the
+//! published head and then by what has arrived of the pieces of a group. The group may be published if
+//!
+//! 1. every head of every piece's snapshot is within reach, so that the result holds each of those snapshots whole; and
+//! 2. every need of those heads is within reach, unless it is in a scope that this node does not hold, or was released.
+//!
+//! A complete batch meets the first by itself. A broken one meets it once another has brought the rest from a snapshot
+//! that covers its own. Two batches that each hold what the other needs meet the second together. A piece's conditions
+//! are fixed when it arrives, so later traffic cannot move them.
+//!
+//! The largest such group is found by starting with all pieces and leaving out those that fail, until none does.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use siding_store::{Holdings, Item, Need, Position, Snapshot};
+
+use crate::authority::{Authority, Review};
+use crate::error::Result;
+use crate::inbox::{Entry, Inbox, Stage};
+use crate::manifest::Lane;
+use crate::sets::{ALL_WRITERS, is_within, position};
+
+pub(crate) struct Judge<'a> {
+    inbox: &'a Inbox,
+    snapshot: &'a Snapshot,
+    authority: &'a dyn Authority,
+    published: HashMap<Lane, Position>,
+}
+
+/// Pieces in the order of their arrival, and the scopes that the node holds with them.
+pub(crate) struct Group<'a> {
+    pub entries: Vec<&'a Entry>,
+    pub holdings: Holdings,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, authority: &'a dyn Authority) -> Self {
+        Self { inbox, snapshot, authority, published: HashMap::new() }
+    }
+
+    /// Whether all that the piece's batch has is published already.
+    pub fn is_redundant(&mut self, entry: &Entry) -> Result<bool> {
+        let piece = &entry.piece;
+        let brings_scopes =
+            piece.manifest.whole_in.as_ref().is_some_and(|new| !is_within(new, self.snapshot.holdings()));
+        if piece.manifest.mends.is_some() {
+            return Ok(entry.stage == Stage::Complete && entry.positions == 0);
+        }
+        Ok(!brings_scopes && self.first_unmet(piece.basis(), &[], &mut HashMap::new())?.is_none())
+    }
+
+    /// The largest part of `candidates` that can be published as one. It gains scopes if `may_gain` and that is safe.
+    pub fn largest_group(&mut self, candidates: Vec<&'a Entry>, may_gain: bool) -> Result<Group<'a>> {
+        let held = self.snapshot.holdings();
+        if may_gain && holdings_with(held, &candidates) != *held {
+            let group = self.whittle(candidates.clone(), |entries| holdings_with(held, entries))?;
+            if group.holdings != *held && self.unmet_by_gaining(&group)?.is_empty() {
+                return Ok(group);
+            }
+        }
+        self.whittle(candidates, |_| held.clone())
+    }
+
+    /// The needs that keep `waiting` from being published even if all other pieces were.
+    pub fn awaited(&mut self, waiting: Vec<&'a Entry>) -> Result<Vec<Need>> {
+        let group = Group { holdings: holdings_with(self.snapshot.holdings(), &waiting), entries: waiting };
+        let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
+        let mut awaited = self.unmet_by_gaining(&group)?;
+        for need in group.entries.iter().flat_map(|entry| &entry.needs) {
+            if group.holdings.contains(need.scope) && !review.is_released(need) {
+                awaited.extend(self.first_unmet([*need].into_iter(), &group.entries, &mut reaches)?);
+            }
+        }
+        // The furthest of each lane stands for the rest.
+        awaited.sort_unstable_by(|one, other| other.cmp(one));
+        awaited.dedup_by_key(|need| (need.scope, need.writer));
+        Ok(awaited)
+    }
+
+    fn whittle(&mut self, mut entries: Vec<&'a Entry>, holdings: impl Fn(&[&Entry]) -> Holdings) -> Result<Group<'a>> {
+        loop {
+            let (holdings, mut reaches, mut review) = (holdings(&entries), HashMap::new(), None);
+            let mut kept: Vec<&Entry> = Vec::new();
+            for entry in &entries {
+                let piece = &entry.piece;
+                let is_waiting = |earlier: u64| kept.binary_search_by_key(&earlier, |kept| kept.piece.number).is_err();
+                if piece.after.is_some_and(|earlier| self.inbox.entries.contains_key(&earlier) && is_waiting(earlier))
+                    || (piece.manifest.mends.is_some() && entry.stage != Stage::Complete)
+                    || self.first_unmet(piece.basis(), &entries, &mut reaches)?.is_some()
+                    || !piece.manifest.spans.iter().all(|span| holdings.contains(span.lane.0))
+                {
+                    continue;
+                }
+                let mut needs = entry.needs.iter().copied().filter(|need| holdings.contains(need.scope));
+                let mut unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
+                while unmet.is_some_and(|need| review.get_or_insert_with(|| self.review(&entries)).is_released(&need)) {
+                    unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
+                }
+                kept.extend(unmet.is_none().then_some(entry));
+            }
+            if kept.len() == entries.len() {
+                return Ok(Group { entries, holdings });
+            }
+            entries = kept;
+        }
+    }
+
+    /// What is published was judged without the new scopes. These are its needs there that the group does not meet.
+    fn unmet_by_gaining(&mut self, group: &Group) -> Result<Vec<Need>> {
+        let (snapshot, mut unmet) = (self.snapshot, Vec::new());
+        if group.holdings == *snapshot.holdings() {
+            return Ok(unmet);
+        }
+        let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
+        let is_new = |need: &Need| group.holdings.contains(need.scope) && !snapshot.holdings().contains(need.scope);
+        for head in snapshot.scopes()?.into_iter().flat_map(|scope| snapshot.heads(scope, ALL_WRITERS)) {
+            for need in head?.1.needs.into_iter().filter(|need| is_new(need) && !review.is_released(need)) {
+                unmet.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
+            }
+        }
+        Ok(unmet)
+    }
+
+    /// A release counts only if it is published or in the group, so that it is never shown later than what it lets through.
+    fn review(&self, entries: &[&Entry]) -> Arc<dyn Review> {
+        let catalog: Vec<&Item> = entries.iter().flat_map(|entry| &entry.catalog).map(Arc::as_ref).collect();
+        self.authority.review(&catalog)
+    }
+
+    fn first_unmet(
+        &mut self,
+        needs: impl Iterator<Item = Need>,
+        entries: &[&Entry],
+        reaches: &mut HashMap<Lane, Position>,
+    ) -> Result<Option<Need>> {
+        for need in needs {
+            let lane = (need.scope, need.writer);
+            let published = match self.published.get(&lane) {
+                Some(published) => *published,
+                None => *self.published.entry(lane).or_insert(position(self.snapshot, lane)?),
+            };
+            if published < need.position
+                && *reaches.entry(lane).or_insert_with(|| reach(lane, published, entries)) < need.position
+            {
+                return Ok(Some(need));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn reach(lane: Lane, published: Position, entries: &[&Entry]) -> Position {
+    let mut parts = Vec::from_iter(entries.iter().filter_map(|entry| entry.received(lane)));
+    parts.sort_unstable();
+    parts.into_iter().fold(published, |reach, part| if part.from <= reach { reach.max(part.to) } else { reach })
+}
+
+fn holdings_with(held: &Holdings, entries: &[&Entry]) -> Holdings {
+    let offered = entries.iter().filter_map(|entry| entry.piece.manifest.whole_in.as_ref());
+    offered.fold(held.clone(), |holdings, scopes| holdings.union(scopes))
+}

@@ -1,0 +1,255 @@
+//! What all of a node's sessions share: the inbox, the chunk cache, and the choice of what to publish next.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use siding_store::{Holdings, Need, NodeId, Snapshot, Store};
+
+use crate::authority::Authority;
+use crate::cache::ChunkCache;
+use crate::chunk::MAX_ITEMS;
+use crate::error::Result;
+use crate::frame::Frame;
+use crate::inbox::{Entry, Inbox, Stage};
+use crate::manifest::Manifest;
+use crate::piece::{Contents, Fate, Piece};
+use crate::publication::{Publication, Task};
+use crate::readiness::{Group, Judge};
+use crate::staging::StagingFile;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where large batches wait. It is made if it is missing, and must be copied or restored with the store.
+    pub staging_folder: PathBuf,
+    /// What one peer's unpublished changes may take up. It must allow for a whole first copy.
+    pub staging_bytes_per_peer: u64,
+    /// Of use only on a node that many peers fetch the same rows from.
+    pub chunk_cache_bytes: usize,
+    /// The rows in a chunk. More compress better; fewer lose less when a link breaks.
+    pub chunk_positions: u64,
+}
+
+impl Config {
+    pub fn new(staging_folder: PathBuf) -> Self {
+        Self { staging_folder, staging_bytes_per_peer: 32 << 30, chunk_cache_bytes: 0, chunk_positions: 1 << 14 }
+    }
+
+    /// The first chunk is small, so that the link does not wait for it. A batch that fits in it skips the disk.
+    pub(crate) fn first_chunk_positions(&self) -> u64 {
+        self.chunk_positions.div_ceil(8)
+    }
+}
+
+/// The node's side of sync.
+pub struct Replica {
+    pub(crate) store: Arc<Store>,
+    pub(crate) authority: Arc<dyn Authority>,
+    pub(crate) chunks: ChunkCache,
+    /// Taken after a session's lock, and before a piece's.
+    pub(crate) inbox: Mutex<Inbox>,
+    /// Taken before the inbox's.
+    pub(crate) schedule: Mutex<Schedule>,
+    pub(crate) wake: Box<dyn Fn() + Send + Sync>,
+    config: Config,
+}
+
+/// A small publication joins a group commit, so it runs beside a large one. Only one of each kind runs at a time, and
+/// the pieces that arrive meanwhile go together as the next.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    pub is_small_running: bool,
+    pub is_large_running: bool,
+    /// The scopes to keep, and a snapshot whose other scopes a peer has shown.
+    pub to_drop: Option<(Holdings, Snapshot)>,
+    judged_sequence: u64,
+}
+
+impl Replica {
+    /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps with locks held, when
+    /// sessions or publications may have something new to do.
+    pub fn open(
+        store: Arc<Store>,
+        authority: Arc<dyn Authority>,
+        config: Config,
+        wake: Box<dyn Fn() + Send + Sync>,
+        now: Instant,
+    ) -> Result<Arc<Replica>> {
+        assert!((1..=MAX_ITEMS as u64).contains(&config.chunk_positions));
+        std::fs::create_dir_all(&config.staging_folder)?;
+        let mut inbox = Inbox { has_changed: true, ..Inbox::default() };
+        for (number, file) in StagingFile::list(&config.staging_folder)? {
+            inbox.next_number = number + 1;
+            inbox.entries.extend(recover(&store, number, file, now).map(|entry| (number, entry)));
+        }
+        let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
+        Ok(Arc::new(Self { store, authority, chunks, inbox: Mutex::new(inbox), schedule, wake, config }))
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Received batches that can become visible. Run each on a thread of its own, and ask again at once.
+    pub fn next_publication(self: &Arc<Self>, now: Instant) -> Option<Publication> {
+        let (mut schedule, mut inbox) = (self.schedule.lock(), self.inbox.lock());
+        inbox.tidy(now);
+        let task = self.next_task(&mut schedule, &mut inbox).unwrap_or_else(|error| {
+            let unclaimed = inbox.entries.values().filter(|entry| !entry.is_claimed).map(|entry| entry.piece.number);
+            Vec::from_iter(unclaimed).into_iter().for_each(|number| inbox.resolve(number, Fate::Failed(error.clone())));
+            (self.wake)();
+            None
+        })?;
+        let (is_small, is_large) = task.occupies();
+        schedule.is_small_running |= is_small;
+        schedule.is_large_running |= is_large;
+        inbox.has_changed = true;
+        Some(Publication::new(self.clone(), task))
+    }
+
+    /// What this peer's held-back batches wait for, whether or not it is connected. `siding.release` records these.
+    pub fn awaited(&self, peer: &NodeId) -> Vec<Need> {
+        let (inbox, snapshot) = (self.inbox.lock(), self.store.snapshot());
+        let waiting = Vec::from_iter(inbox.entries.values().filter(|entry| entry.piece.peer == *peer));
+        if !waiting.iter().any(|entry| entry.piece.is_held.load(Ordering::Relaxed)) {
+            return Vec::new();
+        }
+        // A store that cannot be read fails the pieces too, and that is where the error is reported.
+        Judge::new(&inbox, &snapshot, &*self.authority).awaited(waiting).unwrap_or_default()
+    }
+
+    fn next_task(&self, schedule: &mut Schedule, inbox: &mut Inbox) -> Result<Option<Task>> {
+        let is_quiet = !schedule.is_small_running && !schedule.is_large_running;
+        if schedule.to_drop.is_some() {
+            return Ok(schedule.to_drop.take_if(|_| is_quiet).map(|(keep, delivered)| Task::Drop { keep, delivered }));
+        }
+        let snapshot = self.store.snapshot();
+        let judged = std::mem::replace(&mut schedule.judged_sequence, snapshot.sequence());
+        if !std::mem::take(&mut inbox.has_changed) && judged == snapshot.sequence() {
+            return Ok(None);
+        }
+        let mut is_news = self.clear_redundant(inbox, &snapshot)?;
+        let mut judge = Judge::new(inbox, &snapshot, &*self.authority);
+        let hopeful = judge.largest_group(inbox.entries.values().collect(), true)?;
+        is_news |= mark_held(inbox, &hopeful);
+        if is_news {
+            (self.wake)();
+        }
+        let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
+        let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
+        let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
+        for piece in &pieces {
+            inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
+        }
+        Ok(Some(Task::Merge { pieces, gained, is_small }))
+    }
+
+    /// Says whether there were any.
+    fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<bool> {
+        let (mut judge, mut redundant) = (Judge::new(inbox, snapshot, &*self.authority), BTreeSet::new());
+        for entry in inbox.entries.values().filter(|entry| !entry.is_claimed) {
+            let is_gone = |earlier: u64| redundant.contains(&earlier) || !inbox.entries.contains_key(&earlier);
+            if entry.piece.after.is_none_or(is_gone) && judge.is_redundant(entry)? {
+                redundant.insert(entry.piece.number);
+            }
+        }
+        redundant.iter().for_each(|number| inbox.resolve(*number, Fate::Shown));
+        Ok(!redundant.is_empty())
+    }
+
+    /// The part of `hopeful` to publish now, and whether it is small. `hopeful` counts on what is being published.
+    fn choose<'a>(
+        &self,
+        judge: &mut Judge<'a>,
+        hopeful: Group<'a>,
+        snapshot: &Snapshot,
+        schedule: &Schedule,
+    ) -> Result<Option<(Group<'a>, bool)>> {
+        if hopeful.holdings != *snapshot.holdings() {
+            return Ok((!schedule.is_small_running && !schedule.is_large_running).then_some((hopeful, false)));
+        }
+        let unclaimed = Vec::from_iter(hopeful.entries.into_iter().filter(|entry| !entry.is_claimed));
+        let small_rows = self.store.options().small_rows as u64;
+        if !schedule.is_small_running {
+            let mut room = small_rows;
+            let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
+            let group = judge.largest_group(unclaimed.iter().copied().filter(fits).collect(), false)?;
+            if !group.entries.is_empty() {
+                return Ok(Some((group, true)));
+            }
+        }
+        let size = |entries: &[&Entry]| entries.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
+        if schedule.is_large_running || (schedule.is_small_running && size(&unclaimed) <= small_rows) {
+            return Ok(None);
+        }
+        let group = judge.largest_group(unclaimed, false)?;
+        Ok((!group.entries.is_empty()).then_some((group, false)))
+    }
+
+    /// Starts a piece. `unshown` are the pieces of the batches before it that may not be published yet. `None` if scopes
+    /// were dropped since `epoch`, so that the batch leaves out what this node no longer has.
+    pub(crate) fn admit<'a>(
+        &self,
+        (peer, epoch): (NodeId, u64),
+        manifest: Manifest,
+        unshown: impl DoubleEndedIterator<Item = &'a Arc<Piece>>,
+        now: Instant,
+    ) -> Result<Option<Arc<Piece>>> {
+        let mut inbox = self.inbox.lock();
+        inbox.limit_pieces(peer);
+        let unshown = Vec::from_iter(unshown.filter(|piece| !matches!(piece.fate.get(), Some(Fate::Shown))));
+        if epoch != inbox.epoch || inbox.is_dropping || unshown.iter().any(|piece| piece.fate.get().is_some()) {
+            return Ok(None);
+        }
+        let (number, is_on_disk) = (inbox.next_number, manifest.positions() > self.config.first_chunk_positions());
+        inbox.next_number += 1;
+        let after = unshown.last().filter(|_| !is_on_disk).map(|piece| piece.number);
+        let conditions = Vec::from_iter(unshown.iter().filter(|_| is_on_disk).flat_map(|piece| piece.basis()));
+        let file = is_on_disk.then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
+        let contents = Mutex::new(Some(Contents::new(&self.store, file.transpose()?)));
+        let (fate, is_held) = Default::default();
+        let piece = Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, contents });
+        inbox.entries.insert(number, Entry::new(piece.clone(), now));
+        Ok(Some(piece))
+    }
+}
+
+/// Says whether that changed anything.
+fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
+    inbox.entries.values().fold(false, |changed, entry| {
+        let is_hopeful = hopeful.entries.binary_search_by_key(&entry.piece.number, |entry| entry.piece.number).is_ok();
+        let is_held = entry.stage == Stage::Complete && !is_hopeful && !entry.is_claimed;
+        changed | (entry.piece.is_held.swap(is_held, Ordering::Relaxed) != is_held)
+    })
+}
+
+/// The piece that a staging file holds, up to its first damaged frame. A file that holds none is removed.
+fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Option<Entry> {
+    let read = || {
+        let (peer, conditions, records) = file.read()?;
+        let mut records = records.peekable();
+        let (_, manifest) = Frame::decode(&records.peek()?.frame).ok()?.beginning?;
+        let (fate, is_held, contents) = Default::default();
+        let piece =
+            Piece { number, peer, manifest, after: None, conditions, is_on_disk: true, fate, is_held, contents };
+        let (mut entry, mut contents) = (Entry::new(Arc::new(piece), now), Contents::default());
+        entry.stage = Stage::Broken;
+        for record in records {
+            let Ok(frame) = Frame::decode(&record.frame) else { break };
+            let mut addition = contents.recover(store, &entry.piece.manifest, frame, record.has_catalog).ok()?;
+            addition.bytes += record.frame.len() as u64;
+            entry.add(addition, now);
+        }
+        Some((entry, contents))
+    };
+    let Some((entry, mut contents)) = read() else {
+        file.remove();
+        return None;
+    };
+    contents.file = Some(file);
+    *entry.piece.contents.lock() = Some(contents);
+    Some(entry)
+}

@@ -1,0 +1,222 @@
+//! A round: one comparison of heads, and all the batches that follow from it.
+//!
+//! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost piece,
+//! a peer that was stopped or is not followed. Nothing carries over but what is staged, so a new round on an old connection
+//! is no different from a new connection.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use siding_store::{Holdings, NodeId};
+
+use crate::audit::Audit;
+use crate::descent::{Descent, Point, Turn};
+use crate::error::{Error, Result};
+use crate::inflow::Inflow;
+use crate::message::{Body, Terms};
+use crate::outflow::{Opening, Outflow};
+use crate::piece::Fate;
+use crate::questions::{Questions, Ticket};
+use crate::replica::Replica;
+use crate::sets::{HeadSet, Shown, head_point, is_within};
+
+/// How many of the heads that changed last are sent unasked. They are usually all that differ.
+const GUESSES: usize = 32;
+
+/// What this node believes that the two may say to each other.
+#[derive(Clone, PartialEq)]
+pub(crate) struct View {
+    /// The scopes whose heads may be compared.
+    pub scopes: Holdings,
+    reads: Holdings,
+    peer_reads: Holdings,
+}
+
+impl View {
+    pub fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
+        let rights = |node, who| {
+            replica.authority.rights(node).ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
+        };
+        let (ours, theirs) = (rights(&replica.store.node(), "this node")?, rights(peer, "it")?);
+        let involved = replica.store.snapshot().holdings().union(&ours.read);
+        let scopes = involved.intersection(&ours.write).intersection(&theirs.write);
+        Ok(Self { scopes, reads: ours.read, peer_reads: theirs.read })
+    }
+}
+
+/// What a session brings to a new round.
+pub(crate) struct Setting {
+    pub replica: Arc<Replica>,
+    pub peer: NodeId,
+    pub view: View,
+    pub follows: bool,
+    /// The newest question so far. The round's first batches answer it, even if there are no later ones.
+    pub ticket: Ticket,
+    pub rows_sent: Arc<AtomicU64>,
+}
+
+pub(crate) struct Round {
+    pub number: u64,
+    pub setting: Setting,
+    /// The scopes whose heads are compared: no more than either side's view.
+    scopes: Holdings,
+    /// Until they are sent.
+    our_terms: Option<Terms>,
+    /// Until the comparison ends.
+    peer_terms: Option<Terms>,
+    comparison: Option<Descent<HeadSet>>,
+    pub outflow: Option<Outflow>,
+    pub inflow: Inflow,
+    pub questions: Questions,
+    pub audit: Audit,
+    /// What the peer was last told of its batches.
+    acknowledged: (u64, bool),
+    has_settled: bool,
+}
+
+impl Round {
+    pub fn new(number: u64, setting: Setting, scopes: Holdings) -> Result<Self> {
+        let Setting { replica, peer, view, follows, .. } = &setting;
+        let reads = view.reads.intersection(&scopes);
+        // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the snapshot's.
+        let inbox = replica.inbox.lock();
+        let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
+        let (counted_on, staged) = inbox.staged(&snapshot, &reads)?.into_iter().unzip();
+        drop(inbox);
+        let mut inflow = Inflow::new(replica.clone(), *peer, reads.clone(), epoch);
+        inflow.counted_on = counted_on;
+        Ok(Self {
+            number,
+            our_terms: Some(Terms { scopes: scopes.clone(), reads, follows: *follows, staged }),
+            peer_terms: None,
+            comparison: Some(Descent::new(HeadSet(Shown::new(snapshot, &scopes)?), number)),
+            outflow: None,
+            inflow,
+            questions: Questions::default(),
+            audit: Audit::default(),
+            acknowledged: (0, false),
+            has_settled: false,
+            scopes,
+            setting,
+        })
+    }
+
+    pub fn open(&mut self) -> Result<Body> {
+        let guesses = guesses(&self.setting.replica, &self.scopes);
+        let turn = self.comparison.as_mut().expect("a new round is comparing").open(guesses)?;
+        Ok(Body::Compare { terms: self.our_terms.take(), turn: turn.encode() })
+    }
+
+    /// Returns the reply, if there is one.
+    pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
+        let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
+        match (body, &mut self.outflow) {
+            (Body::Compare { terms, turn }, None) => return self.compare(terms, Turn::decode(&turn)?),
+            (Body::Audit { scopes, whole, each }, Some(_)) => {
+                return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
+            }
+            // The heads differ, or the comparison would be over.
+            (Body::Audit { .. }, None) => {}
+            (Body::Repair { subject, turn }, Some(outflow)) => {
+                let is_still = subject.map_or(Ok(true), |subject| self.audit.join(snapshot, &mutual, subject))?;
+                let turn = if is_still { Turn::decode(&turn)? } else { Turn::default() };
+                let reply = self.audit.take_turn(turn, outflow)?.or_else(|| (!is_still).then(Turn::default));
+                return Ok(reply.map(|turn| Body::Repair { subject: None, turn: turn.encode() }));
+            }
+            (Body::Mended, Some(_)) => self.audit.repairs_acknowledged += 1,
+            (Body::Shown { batches, holds_back }, Some(outflow)) => outflow.acknowledge(batches, holds_back)?,
+            (Body::Stop, Some(outflow)) => outflow.stop(),
+            (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
+            (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
+            _ => return Err(Error::Malformed("it comes out of turn")),
+        }
+        Ok(None)
+    }
+
+    fn compare(&mut self, terms: Option<Terms>, turn: Turn) -> Result<Option<Body>> {
+        match (terms, &self.peer_terms) {
+            (Some(terms), None) if terms.scopes == self.scopes => self.peer_terms = Some(terms),
+            (None, Some(_)) => {}
+            _ => return Err(Error::Malformed("its terms are missing or wrong")),
+        }
+        let comparison = self.comparison.as_mut().expect("there is no outflow until the comparison ends");
+        let reply = comparison.receive(turn, || guesses(&self.setting.replica, &self.scopes))?;
+        if let Some(comparison) = self.comparison.take_if(|comparison| comparison.is_finished()) {
+            let Terms { reads, follows, staged, .. } = self.peer_terms.take().expect("checked above");
+            let (HeadSet(shown), owed) = comparison.into_result();
+            let opening = Opening {
+                scopes: reads.intersection(&self.setting.view.peer_reads).intersection(&self.scopes),
+                is_followed: follows,
+                compared: shown.snapshot,
+                owed: owed.into_iter().map(|(point, theirs)| ((point.scope, point.place.writer), theirs)).collect(),
+                staged,
+            };
+            let (replica, rows_sent) = (self.setting.replica.clone(), self.setting.rows_sent.clone());
+            self.outflow = Some(Outflow::new(replica, self.number, rows_sent, opening));
+        }
+        Ok(reply.map(|turn| Body::Compare { terms: self.our_terms.take(), turn: turn.encode() }))
+    }
+
+    /// The scopes that both nodes are to hold.
+    fn mutual_scopes(&self) -> Holdings {
+        self.scopes.intersection(&self.setting.view.reads).intersection(&self.setting.view.peer_reads)
+    }
+
+    /// Besides the regular ones there is an audit when the round first settles, since then the heads are sure to agree.
+    pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
+        let has_just_settled = self.is_settled() && !std::mem::replace(&mut self.has_settled, true);
+        if self.audit.due.is_none_or(|due| now < due && !has_just_settled) {
+            return Ok(None);
+        }
+        self.audit.start(self.setting.replica.store.snapshot(), self.mutual_scopes(), now)
+    }
+
+    /// What the peer has yet to hear of its batches.
+    pub fn next_acknowledgement(&mut self) -> Option<Body> {
+        if self.inflow.repair.take_if(|piece| matches!(piece.fate.get(), Some(Fate::Shown))).is_some() {
+            self.audit.repairs_shown += 1;
+            return Some(Body::Mended);
+        }
+        let now @ (batches, holds_back) = (self.inflow.shown, self.inflow.is_holding_back());
+        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown { batches, holds_back })
+    }
+
+    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them.
+    /// Says whether that is still to come.
+    pub fn hand_over(&self) -> Result<bool> {
+        let Setting { replica, view, .. } = &self.setting;
+        let snapshot = replica.store.snapshot();
+        let Some(outflow) = self.outflow.as_ref().filter(|_| !is_within(snapshot.holdings(), &view.reads)) else {
+            return Ok(false);
+        };
+        let undelivered = snapshot.scopes()?.into_iter().filter(|scope| !outflow.scopes.contains(*scope));
+        let keep = view.reads.union(&Holdings::only(undelivered));
+        if is_within(snapshot.holdings(), &keep) {
+            return Ok(false);
+        }
+        let is_delivered = outflow.shown_sequence.is_some_and(|shown| shown >= snapshot.sequence());
+        if is_delivered && replica.schedule.lock().to_drop.replace((keep, snapshot)).is_none() {
+            (replica.wake)();
+        }
+        Ok(true)
+    }
+
+    /// Whether both sides send each change as it happens.
+    pub fn is_live(&self) -> bool {
+        self.setting.follows && !self.inflow.is_stopped() && self.outflow.as_ref().is_none_or(Outflow::is_live)
+    }
+
+    /// Whether a new round would lose nothing that is on its way.
+    pub fn is_idle(&self) -> bool {
+        self.inflow.is_idle() && self.outflow.as_ref().is_some_and(Outflow::is_idle) && !self.audit.is_repairing()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.inflow.is_settled() && self.outflow.as_ref().is_some_and(Outflow::is_settled) && !self.audit.is_repairing()
+    }
+}
+
+fn guesses(replica: &Replica, scopes: &Holdings) -> Vec<Point> {
+    replica.store.recent_heads(scopes, GUESSES).into_iter().map(head_point).collect()
+}

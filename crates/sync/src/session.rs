@@ -1,0 +1,333 @@
+//! Sync with one peer, in both directions, for the life of one connection: a succession of rounds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use siding_store::{Holdings, NodeId};
+
+use crate::error::{Error, Result};
+use crate::frame::Frame;
+use crate::inflow::PATIENCE;
+use crate::message::{Body, Message};
+use crate::outflow::Outflow;
+use crate::piece::{Fate, Piece};
+use crate::questions::Ticket;
+use crate::replica::Replica;
+use crate::round::{Round, Setting, View};
+use crate::sets::is_within;
+use crate::upload::Job;
+
+/// A peer that does not read what it is sent must not make replies pile up.
+const MAX_UNSENT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Speaks first.
+    Dialler,
+    Listener,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Each side shows all that the other is known to have. Where one does not follow the other: as of the last round.
+    pub in_sync: bool,
+    /// The peer has published, durably, all that this store had at this sequence in the scopes that the peer reads.
+    pub peer_shows: Option<u64>,
+    /// The peer holds a batch of ours back.
+    pub peer_holds_back: bool,
+    /// The peer had writes of this very node that this folder lacked. `None` until its first batch has shown which.
+    pub returns_own_writes: Option<bool>,
+    /// The peer's first batch is published or held back.
+    pub caught_up: bool,
+    /// We hold a batch of the peer's back.
+    pub holding_back: bool,
+    pub rows_sent: u64,
+    pub rows_received: u64,
+    pub sending: Option<Progress>,
+    pub receiving: Option<Progress>,
+}
+
+/// How far a running transfer has come, in positions: about one for each row.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+/// Drop it when the connection ends. What it has staged stays.
+pub struct Session {
+    replica: Arc<Replica>,
+    /// Never held while rows are encoded or decoded, so that control messages do not wait for them.
+    state: Mutex<State>,
+}
+
+struct State {
+    replica: Arc<Replica>,
+    peer: NodeId,
+    role: Role,
+    round: Option<Round>,
+    unsent: VecDeque<Message>,
+    follows: bool,
+    /// The newest question and the store's sequence at the time, and the newest that is answered.
+    asked: (Ticket, u64),
+    answered: Ticket,
+    patience: Duration,
+    rows_sent: Arc<AtomicU64>,
+    /// Only what outlasts a round is kept up here.
+    status: Status,
+}
+
+impl Session {
+    pub fn new(replica: Arc<Replica>, peer: NodeId, role: Role) -> Session {
+        let (round, unsent, asked, answered, rows_sent, status) = Default::default();
+        let (follows, patience) = (true, PATIENCE);
+        let state = State {
+            replica: replica.clone(),
+            peer,
+            role,
+            round,
+            unsent,
+            follows,
+            asked,
+            answered,
+            patience,
+            rows_sent,
+            status,
+        };
+        Session { replica, state: Mutex::new(state) }
+    }
+
+    pub fn receive_control(&self, frame: &[u8], now: Instant) -> Result<()> {
+        let message = Message::decode(frame)?;
+        self.state.lock().receive(message, now)
+    }
+
+    pub fn next_control(&self, now: Instant) -> Result<Option<Bytes>> {
+        let mut state = self.state.lock();
+        if state.unsent.is_empty() {
+            state.advance(now)?;
+        }
+        Ok(state.unsent.pop_front().map(|message| message.encode()))
+    }
+
+    /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
+    pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
+        let staged = Frame::decode(bytes).and_then(|mut frame| {
+            let piece = self.state.lock().piece_for(&mut frame, now)?;
+            piece.map_or(Ok(()), |piece| self.stage(&piece, frame, bytes, now))
+        });
+        staged.inspect_err(|error| {
+            if let Some(piece) = self.state.lock().round.as_mut().and_then(|round| round.inflow.current.take()) {
+                self.replica.inbox.lock().resolve(piece.number, Fate::Failed(error.clone()));
+            }
+        })
+    }
+
+    fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
+        let is_last = frame.reach.is_none();
+        let addition = piece.add(&self.replica.store, frame, bytes)?.unwrap_or_default();
+        let mut state = self.state.lock();
+        state.status.rows_received += addition.items;
+        if addition.has_own_writes || (is_last && piece.manifest.mends.is_none()) {
+            *state.status.returns_own_writes.get_or_insert(false) |= addition.has_own_writes;
+        }
+        let mut inbox = self.replica.inbox.lock();
+        inbox.record(piece.number, addition, now);
+        inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
+        drop(inbox);
+        if let Some(round) = &mut state.round {
+            round.inflow.current.take_if(|current| is_last && Arc::ptr_eq(current, piece));
+        }
+        state.give_way(now);
+        Ok(())
+    }
+
+    /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run them in parallel; send
+    /// their frames in the order in which they were taken.
+    pub fn next_bulk(&self, now: Instant) -> Result<Option<Job>> {
+        let mut state = self.state.lock();
+        state.check_view(now)?;
+        let Some(Round { outflow: Some(outflow), inflow, .. }) = &mut state.round else { return Ok(None) };
+        let (before, job) =
+            ((outflow.shown_sequence, outflow.batches_started()), outflow.next_job(&mut inflow.offered, now)?);
+        // Questions, and the handing over of scopes, wait for either.
+        if outflow.has_lost_track || before != (outflow.shown_sequence, outflow.batches_started()) {
+            state.advance(now)?;
+        }
+        Ok(job)
+    }
+
+    /// When there will be something to send although nothing has happened.
+    pub fn deadline(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        let round = state.round.as_ref()?;
+        let resumption = round.inflow.resumption(state.patience).map(|(due, _)| due);
+        [round.audit.due, resumption, round.outflow.as_ref().and_then(Outflow::deadline)].into_iter().flatten().min()
+    }
+
+    /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends what
+    /// this node lacks once at the start, and again at each [`Session::ask`] of either side.
+    pub fn follow(&self, follows: bool) {
+        self.state.lock().follows = follows;
+    }
+
+    /// Asks that both sides come to show all that either has now.
+    pub fn ask(&self) -> Ticket {
+        let mut state = self.state.lock();
+        state.asked = (Ticket(state.asked.0.0 + 1), self.replica.store.snapshot().sequence());
+        state.asked.0
+    }
+
+    pub fn is_answered(&self, ticket: Ticket) -> bool {
+        ticket <= self.state.lock().answered
+    }
+
+    pub fn status(&self) -> Status {
+        let state = self.state.lock();
+        let status = Status { rows_sent: state.rows_sent.load(Ordering::Relaxed), ..state.status.clone() };
+        let Some(round @ Round { inflow, outflow, .. }) = &state.round else { return status };
+        Status {
+            in_sync: round.is_settled(),
+            peer_shows: outflow.as_ref().and_then(|outflow| outflow.shown_sequence),
+            peer_holds_back: outflow.as_ref().is_some_and(|outflow| outflow.is_held_back),
+            holding_back: inflow.is_holding_back(),
+            sending: outflow.as_ref().and_then(Outflow::progress),
+            receiving: inflow.progress(),
+            ..status
+        }
+    }
+}
+
+impl State {
+    fn send(&mut self, body: Option<Body>) {
+        let round = self.round.as_ref().map_or(0, |round| round.number);
+        self.unsent.extend(body.map(|body| Message { round, body }));
+    }
+
+    fn round_number(&self) -> u64 {
+        self.round.as_ref().map_or(0, |round| round.number)
+    }
+
+    fn enter_round(&mut self, number: u64, view: View, scopes: Holdings, now: Instant) -> Result<&mut Round> {
+        // First, so that what was arriving counts as staged.
+        self.round = None;
+        self.unsent.clear();
+        let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
+        let setting =
+            Setting { replica, peer: self.peer, view, follows: self.follows, ticket: self.asked.0, rows_sent };
+        let round = self.round.insert(Round::new(number, setting, scopes)?);
+        round.audit.due = (self.role == Role::Dialler).then_some(now);
+        Ok(round)
+    }
+
+    /// Opens a round later than `after`, on no more than the scopes `within`. The dialler's are odd and the listener's
+    /// even, so if both open one at once, both know which counts.
+    fn open_round(&mut self, after: u64, within: &Holdings, now: Instant) -> Result<()> {
+        let number = after + 1 + u64::from((after % 2 == 1) == (self.role == Role::Dialler));
+        let view = View::new(&self.replica, &self.peer)?;
+        let scopes = view.scopes.intersection(within);
+        let opening = self.enter_round(number, view, scopes, now)?.open()?;
+        self.send(Some(opening));
+        Ok(())
+    }
+
+    fn reopen(&mut self, now: Instant) -> Result<()> {
+        self.open_round(self.round_number(), &Holdings::Everything, now)
+    }
+
+    fn receive(&mut self, Message { round: number, body }: Message, now: Instant) -> Result<()> {
+        if number > self.round_number() {
+            let Body::Compare { terms: Some(terms), .. } = &body else {
+                return Err(Error::Malformed("it comes out of turn"));
+            };
+            if number > u64::from(u32::MAX) << 16 {
+                return Err(Error::Malformed("its round is out of range"));
+            }
+            let view = View::new(&self.replica, &self.peer)?;
+            if !is_within(&terms.scopes, &view.scopes) {
+                return self.open_round(number, &terms.scopes, now);
+            }
+            self.enter_round(number, view, terms.scopes.clone(), now)?;
+        } else {
+            self.check_view(now)?;
+        }
+        if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
+            let reply = round.receive(body)?;
+            self.send(reply);
+        }
+        if self.unsent.len() > MAX_UNSENT { Err(Error::Malformed("it asks and does not listen")) } else { Ok(()) }
+    }
+
+    /// Nothing is sent or taken in under rights that have changed.
+    fn check_view(&mut self, now: Instant) -> Result<()> {
+        match &self.round {
+            Some(round) if round.setting.view != View::new(&self.replica, &self.peer)? => self.reopen(now),
+            _ => Ok(()),
+        }
+    }
+
+    /// Queues whatever has become due.
+    fn advance(&mut self, now: Instant) -> Result<()> {
+        self.check_view(now)?;
+        self.renew_round(now)?;
+        let Some(round) = &mut self.round else { return Ok(()) };
+        let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
+        bodies.extend(round.next_audit(now)?);
+        self.status.caught_up |= round.inflow.shown > 0 || round.inflow.is_holding_back();
+        if self.status.caught_up {
+            self.status.returns_own_writes.get_or_insert(false);
+        }
+        round.questions.note(&round.inflow, self.replica.store.snapshot().sequence());
+        let (is_busy, is_live) = (round.hand_over()? || round.audit.is_repairing(), round.is_live());
+        if let Some(outflow) = round.outflow.as_ref().filter(|_| !is_busy) {
+            let (ticket, sequence) = if is_live { self.asked } else { (round.setting.ticket, 0) };
+            bodies.extend(round.questions.ask(ticket, sequence, outflow).filter(|_| ticket > self.answered));
+            bodies.extend(std::iter::from_fn(|| round.questions.next_answer(outflow)));
+            self.answered = self.answered.max(round.questions.take_answered(outflow).unwrap_or_default());
+        }
+        bodies.into_iter().for_each(|body| self.send(Some(body)));
+        Ok(())
+    }
+
+    /// Opens a new round if the present one cannot do what is wanted.
+    fn renew_round(&mut self, now: Instant) -> Result<()> {
+        let Some(round) = &mut self.round else {
+            return if self.role == Role::Dialler { self.reopen(now) } else { Ok(()) };
+        };
+        let is_broken =
+            !round.inflow.collect()? || round.outflow.as_ref().is_some_and(|outflow| outflow.has_lost_track);
+        let is_outdated = round.setting.follows != self.follows
+            || (!round.is_live()
+                && self.asked.0 > round.setting.ticket.max(self.answered)
+                && round.setting.ticket <= self.answered);
+        let resumption = round.inflow.resumption(self.patience).filter(|(due, _)| *due <= now);
+        if is_broken || resumption.is_some() || (is_outdated && round.is_idle()) {
+            self.reopen(now)?;
+        }
+        if let (Some((_, true)), Some(round)) = (resumption, &mut self.round) {
+            round.inflow.may_race = true;
+            self.patience = self.patience.saturating_mul(2).min(32 * PATIENCE);
+        }
+        Ok(())
+    }
+
+    /// The piece that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.
+    fn piece_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Arc<Piece>>> {
+        if let Some((number, manifest)) = frame.beginning.take() {
+            self.check_view(now)?;
+            let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
+            round.inflow.begin(manifest, now)?;
+            self.give_way(now);
+        }
+        Ok(self.round.as_ref().and_then(|round| round.inflow.current.clone()))
+    }
+
+    fn give_way(&mut self, now: Instant) {
+        let has_stopped = self.round.as_mut().is_some_and(|round| round.inflow.give_way(now));
+        self.send(has_stopped.then_some(Body::Stop));
+    }
+}

@@ -1,0 +1,163 @@
+//! Cutting one batch into jobs, each of which reads and encodes a frame without regard to the others.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use siding_store::{Error as StoreError, Head, Place, Snapshot};
+
+use crate::Progress;
+use crate::cache::Encoded;
+use crate::chunk::Builder;
+use crate::descent::Point;
+use crate::error::Result;
+use crate::frame::Frame;
+use crate::manifest::{Cursor, Manifest, Span};
+use crate::replica::Replica;
+
+/// Each head in a frame costs a signature check, and about 110 bytes.
+const MAX_SPANS_IN_A_JOB: usize = 1024;
+
+/// What all jobs of one batch share.
+pub(crate) struct Source {
+    pub replica: Arc<Replica>,
+    pub snapshot: Snapshot,
+    pub round: u64,
+    pub manifest: Manifest,
+    pub rows_sent: Arc<AtomicU64>,
+}
+
+/// A batch whose jobs have not all been taken.
+pub(crate) struct Upload {
+    source: Arc<Source>,
+    /// The items of a repair.
+    points: VecDeque<Point>,
+    cursor: Cursor,
+    has_begun: bool,
+    progress: Progress,
+}
+
+impl Upload {
+    pub fn new(source: Source, points: VecDeque<Point>) -> Self {
+        let progress = Progress { done: 0, total: source.manifest.positions() + points.len() as u64 };
+        Self { source: Arc::new(source), points, cursor: Cursor::default(), has_begun: false, progress }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub fn is_repair(&self) -> bool {
+        self.source.manifest.mends.is_some()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.has_begun && self.points.is_empty() && self.cursor == self.source.manifest.end()
+    }
+
+    pub fn next_job(&mut self) -> Job {
+        let config = self.source.replica.config();
+        let size = if self.has_begun { config.chunk_positions } else { config.first_chunk_positions() };
+        let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
+        let start = self.cursor;
+        self.progress.done += self.advance(size) + points.len() as u64;
+        let begins = !std::mem::replace(&mut self.has_begun, true);
+        Job { source: self.source.clone(), begins, ends: self.is_finished(), start, end: self.cursor, points }
+    }
+
+    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut at
+    /// multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
+    fn advance(&mut self, size: u64) -> u64 {
+        let (block, first, mut taken) = (self.source.replica.config().chunk_positions, self.cursor.span, 0);
+        while let Some(span) = self.source.manifest.spans.get(self.cursor.span) {
+            let from = span.from + self.cursor.positions;
+            let stretch = (span.to.min((from / block + 1) * block) - from).min(size);
+            let is_long = stretch > block / 4;
+            if taken > 0 && (is_long || taken + stretch > size || self.cursor.span - first >= MAX_SPANS_IN_A_JOB) {
+                break;
+            }
+            taken += stretch;
+            self.cursor = self.source.manifest.cursor_at(self.cursor.span, from + stretch);
+            if is_long {
+                break;
+            }
+        }
+        taken
+    }
+}
+
+/// A frame of the bulk stream that is yet to be read and encoded. Jobs may run in parallel.
+pub struct Job {
+    source: Arc<Source>,
+    begins: bool,
+    ends: bool,
+    start: Cursor,
+    end: Cursor,
+    points: Vec<Point>,
+}
+
+impl Job {
+    /// Returns the frame. Where rows are huge it also returns the rest of the job, whose frame is the next to send.
+    pub fn run(mut self) -> Result<(Bytes, Option<Job>)> {
+        let source = self.source.clone();
+        let Source { replica, snapshot, manifest, .. } = &*source;
+        let parts = Vec::from_iter(manifest.between(self.start, self.end).map(|(_, part)| part).take(2));
+        let encoded = match parts[..] {
+            _ if manifest.mends.is_some() => self.encode_points()?,
+            [part] if part.len() > replica.config().chunk_positions / 4 => {
+                replica.chunks.get(part, snapshot.sequence(), || self.encode_spans())?
+            }
+            _ => self.encode_spans()?,
+        };
+        source.rows_sent.fetch_add(encoded.items as u64, Ordering::Relaxed);
+        let reach = encoded.cut_short_at.unwrap_or(self.end);
+        let is_done = encoded.cut_short_at.is_none();
+        let heads =
+            manifest.begun_between(self.start, reach).map(|span| self.head(span)).collect::<Result<Vec<_>>>()?;
+        let beginning = self.begins.then_some((source.round, manifest));
+        let frame = Frame::encode(beginning, (!(is_done && self.ends)).then_some(reach), &heads, &encoded.chunk);
+        Ok((frame, (!is_done).then_some(Job { begins: false, start: reach, ..self })))
+    }
+
+    fn head(&self, Span { lane: (scope, writer), .. }: Span) -> Result<Head> {
+        let head = self.source.snapshot.head(scope, writer)?;
+        let mut head = head.ok_or_else(|| StoreError::Damaged("a head has vanished from a snapshot".into()))?;
+        self.source.replica.store.sign_head(scope, &mut head);
+        Ok(head)
+    }
+
+    fn encode_spans(&self) -> Result<Encoded> {
+        let (mut builder, manifest) = (Builder::default(), &self.source.manifest);
+        for (index, Span { lane: (scope, writer), from, to }) in manifest.between(self.start, self.end) {
+            for item in self.source.snapshot.items(scope, Place::new(writer, from + 1)..=Place::new(writer, to)) {
+                let item = item?;
+                if !builder.has_room_for(&item) {
+                    return finish(builder, Some(manifest.cursor_at(index, item.place.position - 1)));
+                }
+                builder.push(&item);
+            }
+        }
+        finish(builder, None)
+    }
+
+    /// Leaves the points that did not fit.
+    fn encode_points(&mut self) -> Result<Encoded> {
+        let mut builder = Builder::default();
+        for (index, Point { scope, place }) in self.points.iter().enumerate() {
+            let Some(item) = self.source.snapshot.items(*scope, *place..=*place).next().transpose()? else { continue };
+            if !builder.has_room_for(&item) {
+                self.points.drain(..index);
+                return finish(builder, Some(self.start));
+            }
+            builder.push(&item);
+        }
+        finish(builder, None)
+    }
+}
+
+fn finish(builder: Builder, cut_short_at: Option<Cursor>) -> Result<Encoded> {
+    let items = builder.len();
+    let chunk = if items == 0 { Bytes::new() } else { builder.finish()?.into() };
+    Ok(Encoded { chunk, items, cut_short_at })
+}
