@@ -1,3 +1,72 @@
-//! The Harrowgate data set, benchmarks and fault runs.
+//! The command line of the lab.
 
-fn main() {}
+use anyhow::Result;
+use clap::Parser;
+use siding_lab::bench::{self, FleetOptions, GroupOptions, Options, ReturnOptions};
+use siding_lab::harrowgate::{Dataset, Target};
+
+/// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
+#[derive(Parser)]
+#[command(name = "siding-lab", version)]
+enum Command {
+    /// Print Harrowgate Rail's schema.
+    Schema,
+    /// Load Harrowgate Rail's schema and rows into a running node.
+    Load {
+        /// Such as postgresql://siding:siding@127.0.0.1:5432/siding.
+        url: String,
+        /// Every seed makes new data.
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// How many regions there are.
+        #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+        regions: u32,
+        /// The rows that a tablet with one region holds.
+        #[arg(long, default_value_t = 10_000)]
+        rows: u64,
+        /// The database is PostgreSQL, so set no scopes.
+        #[arg(long)]
+        postgres: bool,
+    },
+    /// A tablet brings a week's work to its depot.
+    Return(Scenario<ReturnOptions>),
+    /// Two nodes with a long history reconnect.
+    Idle(Options),
+    /// A tablet finds and mends rows that it has lost.
+    Repair(Options),
+    /// An empty tablet joins.
+    Enrol(Options),
+    /// A group of tablets brings a shift each to one depot.
+    ShiftEnd(Scenario<GroupOptions>),
+    /// A group of tablets brings a week each to one depot.
+    WeekEnd(Scenario<GroupOptions>),
+    /// A whole fleet writes, is split, and heals.
+    Fleet(Scenario<FleetOptions>),
+}
+
+#[derive(clap::Args)]
+struct Scenario<Own: clap::Args> {
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    own: Own,
+}
+
+fn main() -> Result<()> {
+    siding_fleet::raise_open_file_limit()?;
+    match Command::parse() {
+        Command::Schema => Target::Siding.schema().iter().for_each(|statement| println!("{statement};")),
+        Command::Load { url, seed, regions, rows, postgres } => {
+            let dataset = Dataset::new(seed, regions, rows);
+            dataset.load(&url, if postgres { Target::Postgres } else { Target::Siding }, &dataset.regions())?;
+        }
+        Command::Return(Scenario { options, own }) => print!("{}", bench::tablet_return(&options, &own)?),
+        Command::Idle(options) => print!("{}", bench::idle(&options)?),
+        Command::Repair(options) => print!("{}", bench::repair(&options)?),
+        Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
+        Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),
+        Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),
+        Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
+    }
+    Ok(())
+}

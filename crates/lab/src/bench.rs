@@ -1,0 +1,70 @@
+//! The benchmarks. docs/benchmarks.md describes each scenario and its target.
+//!
+//! A scenario drives real processes over real sockets and disks, and fails unless every answer is right. A clock is
+//! stopped by a query, never by a node's own word, unless the figure's name says so.
+
+mod arrival;
+mod enrol;
+mod fleet;
+mod idle;
+mod logical_replication;
+mod repair;
+mod report;
+mod shift_end;
+mod site;
+mod steady_writer;
+mod tablet_return;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub use enrol::enrol;
+pub use fleet::{FleetOptions, fleet};
+pub use idle::idle;
+pub use repair::repair;
+pub use report::Report;
+pub use shift_end::{GroupOptions, shift_end, week_end};
+pub use tablet_return::{ReturnOptions, tablet_return};
+
+use crate::harrowgate::Dataset;
+
+/// At full size: the rows on a tablet, the regions on a depot, and the rows that a crew changes in a week.
+const TABLET_ROWS: u64 = 4_000_000;
+const REGIONS: u32 = 10;
+const WEEK: u64 = 300_000;
+
+/// How long any one step may take before the run fails.
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+/// What every scenario takes.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The node binary to measure.
+    #[arg(long, value_name = "PATH", default_value = "target/release/siding")]
+    pub binary: PathBuf,
+    /// Every seed makes new data.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The size, as a share of the full one.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// The size of the tables alone, if it is to differ from --scale.
+    #[arg(long, value_name = "SCALE")]
+    pub table_scale: Option<f64>,
+    /// Keep the loaded nodes in this folder, and start from copies of them whenever the seed and size are the same.
+    #[arg(long, value_name = "DIR")]
+    pub keep: Option<PathBuf>,
+    /// Let nodes use every core, rather than 8 for the depot and 2 for a tablet.
+    #[arg(long)]
+    pub no_pinning: bool,
+}
+
+impl Options {
+    fn scaled(&self, full_size: u64) -> u64 {
+        ((full_size as f64 * self.scale).round() as u64).max(1)
+    }
+
+    fn dataset(&self) -> Dataset {
+        Dataset::new(self.seed, REGIONS, (TABLET_ROWS as f64 * self.table_scale.unwrap_or(self.scale)) as u64)
+    }
+}

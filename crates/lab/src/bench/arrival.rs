@@ -1,0 +1,69 @@
+//! Stops the clock when a node's queries show everything.
+//!
+//! Reading every changed row takes too long to repeat until it succeeds. So a watcher asks only for each crew's last
+//! row. It keeps the snapshot in which it first saw them all, and every changed row is afterwards checked in that same
+//! snapshot. A node that showed the last rows early would fail, not win.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use postgres::Client;
+use siding_fleet::Node;
+
+use super::PATIENCE;
+use crate::harrowgate::{Dataset, Record, Region};
+use crate::parallel;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// With more nodes than this, each is asked less often, so that the questions do not become the load.
+const NODES_AT_FULL_RATE: usize = 100;
+
+pub(super) struct Watcher<'a> {
+    node: &'a Node,
+    regions: Vec<Region>,
+    client: Client,
+    queries: Vec<String>,
+}
+
+impl<'a> Watcher<'a> {
+    pub(super) fn new(node: &'a Node, regions: Vec<Region>, record: &Record) -> Result<Self> {
+        Ok(Self { node, client: node.connect()?, queries: record.arrival_queries(&regions), regions })
+    }
+
+    fn wait(&mut self, interval: Duration) -> Result<Instant> {
+        for query in &self.queries {
+            wait_for_row(&mut self.client, query, interval)?;
+        }
+        // The first query of the transaction takes its snapshot.
+        self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
+        Ok(Instant::now())
+    }
+}
+
+/// How long after `start` each node showed everything.
+pub(super) fn wait_for_all(watchers: &mut [Watcher], start: Instant) -> Result<Vec<Duration>> {
+    eprintln!("waiting until every node shows everything ...");
+    let (count, interval) = (watchers.len(), POLL_INTERVAL * watchers.len().div_ceil(NODES_AT_FULL_RATE) as u32);
+    parallel::map(watchers, count, |watcher| {
+        Ok(watcher.wait(interval).with_context(|| watcher.node.name().to_owned())? - start)
+    })
+}
+
+/// Checks `record` in the snapshots that stopped the clocks, but for the rows that `since` went on to change.
+pub(super) fn verify_all(watchers: Vec<Watcher>, dataset: &Dataset, record: &Record, since: &Record) -> Result<()> {
+    eprintln!("checking every changed row in the snapshots that stopped the clock ...");
+    parallel::map(watchers, parallel::connections(), |Watcher { node, regions, mut client, .. }| {
+        dataset.verify_changes(record, since, &mut client, &regions).with_context(|| node.name().to_owned())
+    })?;
+    Ok(())
+}
+
+/// Repeats a query that counts rows until it finds one.
+pub(super) fn wait_for_row(client: &mut Client, query: &str, interval: Duration) -> Result<()> {
+    let (start, statement) = (Instant::now(), client.prepare(query)?);
+    while client.query_one(&statement, &[])?.try_get::<_, i64>(0)? == 0 {
+        ensure!(start.elapsed() < PATIENCE, "still no row after {PATIENCE:?}: {query}");
+        std::thread::sleep(interval);
+    }
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! `enrol`: an empty tablet joins over the yard's wireless network.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use siding_fleet::{Direction, Profile};
+
+use super::site::Site;
+use super::{Options, Report};
+use crate::harrowgate::Record;
+
+/// A number that no tablet in a kept folder has.
+const NEWCOMER: usize = 9999;
+
+/// Runs `enrol`.
+pub fn enrol(options: &Options) -> Result<Report> {
+    let site = Site::start(options, 0, Profile::YARD)?;
+    let (link, invite) = (site.link(NEWCOMER, Profile::YARD)?, site.depot.invite(&["1"])?);
+    let depot_before = site.depot.usage()?;
+    eprintln!("enrolling ...");
+    let start = Instant::now();
+    let tablet = site.tablet(NEWCOMER).join(invite).peer(link.address()).start()?;
+    let mut client = tablet.connect()?;
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
+    let time = start.elapsed();
+
+    let (bytes, usage, rows) = (link.traffic(Direction::Down).bytes, tablet.usage()?, site.dataset.size(&[1]));
+    let mut report = Report::new(format!("enrol on yard, seed {}", options.seed));
+    report.count("tablet rows", rows);
+    report.seconds("tablet cpu", usage.cpu);
+    report.seconds("depot cpu", site.depot.usage()?.cpu - depot_before.cpu);
+    report.megabytes("tablet peak resident", usage.peak_resident);
+    report.count("bytes", link.bytes());
+    report.add("bytes for each row", link.bytes() as f64 / rows as f64, "");
+    report.seconds("link floor", Profile::YARD.time_to_send(bytes));
+    report.seconds("time", time);
+
+    eprintln!("checking every row in the first snapshot that the tablet gave ...");
+    site.dataset.verify_on(&Record::default(), &mut client, &[1])?;
+    Ok(report)
+}

@@ -1,0 +1,97 @@
+//! `idle`: two nodes with a long history reconnect, first when they agree and then when they differ by one row.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use postgres::Client;
+use siding_fleet::{Direction, Profile, wait_until};
+
+use super::site::{self, Site};
+use super::{Options, PATIENCE, Report, arrival};
+use crate::harrowgate::{Crew, Lane, Record, UNSCOPED};
+use crate::parallel;
+use crate::progress::Progress;
+
+const PAST_WRITERS: u64 = 100_000;
+/// `poor` without its loss, since one lost packet would double so short an exchange.
+const LINK: Profile = Profile { loss: 0.0, ..Profile::POOR };
+/// Bytes are counted for this long after the clock stops, to include the last acknowledgements.
+const AFTERMATH: Duration = Duration::from_secs(1);
+
+/// Runs `idle`.
+pub fn idle(options: &Options) -> Result<Report> {
+    let site = Site::start(options, 1, Profile::PERFECT)?;
+    let (tablet, writers) = (&site.tablets[0], options.scaled(PAST_WRITERS));
+    let mut record = make_history(&site, writers)?;
+    tablet.node.wait_for_sync()?;
+    tablet.link.set_profile(LINK);
+
+    let mut report = Report::new(format!("idle, seed {}", options.seed));
+    report.count("tablet rows", site.dataset.size(&[tablet.region]));
+    report.count("past writers", writers);
+
+    disconnect(&site)?;
+    let in_sync = "SELECT count(*) FROM siding.peers WHERE connected AND in_sync";
+    reconnect(&site, &mut tablet.node.connect()?, in_sync, "agreeing (by siding.peers)", &mut report)?;
+
+    disconnect(&site)?;
+    let mut crew = Crew::new(&site.dataset, 0, tablet.region, Lane::ONLY);
+    crew.plan_insert();
+    crew.commit(&mut tablet.node.connect()?)?;
+    let arrived = crew.latest_insert_query().context("a row was inserted")?;
+    reconnect(&site, &mut site.depot.connect()?, &arrived, "one row", &mut report)?;
+
+    record.add(crew.into_record());
+    site.verify(&record)?;
+    Ok(report)
+}
+
+/// A writer is one run of one node. So other tablets are started again and again, and insert one unscoped row each time.
+fn make_history(site: &Site, writers: u64) -> Result<Record> {
+    let progress = Progress::start("making past writers", writers);
+    let nodes = (2 * parallel::connections() as u64).min(writers);
+    let records = parallel::map(0..nodes, nodes as usize, |number| {
+        let depot = site.depot.sync_address();
+        let invite = site.depot.invite(&["none"])?;
+        let mut node =
+            site.fleet.node(&format!("past-{number}")).join(invite).peer(depot).patience(PATIENCE).start()?;
+        let mut crew = Crew::new(&site.dataset, 1 + number, UNSCOPED, Lane::ONLY);
+        node.set_peers(&[]);
+        for _ in 0..(writers + number) / nodes {
+            node.restart()?;
+            crew.plan_insert();
+            crew.commit(&mut node.connect()?)?;
+            progress.advance(1);
+        }
+        node.set_peers(&[depot]);
+        node.restart()?;
+        node.wait_for_sync()?;
+        Ok(crew.into_record())
+    })?;
+    Ok(records.into_iter().collect())
+}
+
+fn disconnect(site: &Site) -> Result<()> {
+    site.tablets[0].link.cut();
+    [&site.tablets[0].node, &site.depot].into_iter().try_for_each(site::wait_until_disconnected)
+}
+
+/// Round trips are counted from the first packet that gets through, and so leave out the wait for the next dial.
+fn reconnect(site: &Site, client: &mut Client, done: &str, name: &str, report: &mut Report) -> Result<()> {
+    let link = &site.tablets[0].link;
+    link.reset_traffic();
+    link.heal();
+    let healed = Instant::now();
+    let mut dialled = healed;
+    wait_until("the tablet dials", PATIENCE, || {
+        let (now, sent) = (Instant::now(), link.traffic(Direction::Up).packets > 0);
+        dialled = if sent { dialled } else { now };
+        Ok(sent)
+    })?;
+    arrival::wait_for_row(client, done, Duration::from_millis(2))?;
+    report.seconds(format!("{name}: time"), healed.elapsed());
+    report.add(format!("{name}: round trips"), dialled.elapsed().div_duration_f64(LINK.round_trip), "");
+    std::thread::sleep(AFTERMATH);
+    report.count(format!("{name}: bytes"), link.bytes());
+    Ok(())
+}

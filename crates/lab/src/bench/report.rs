@@ -1,0 +1,57 @@
+//! The figures of a run, one to a line, so that people and `grep` can both read them.
+
+use std::fmt;
+use std::time::Duration;
+
+/// A scenario's figures, in the order in which they are printed.
+pub struct Report {
+    title: String,
+    figures: Vec<(String, f64, &'static str)>,
+}
+
+impl Report {
+    pub(super) fn new(title: impl Into<String>) -> Self {
+        Self { title: title.into(), figures: Vec::new() }
+    }
+
+    /// The figure with this name.
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|(known, ..)| known == name).map(|&(_, value, _)| value)
+    }
+
+    pub(super) fn add(&mut self, name: impl Into<String>, value: f64, unit: &'static str) {
+        self.figures.push((name.into(), value, unit));
+    }
+
+    pub(super) fn count(&mut self, name: impl Into<String>, count: u64) {
+        self.add(name, count as f64, "");
+    }
+
+    pub(super) fn seconds(&mut self, name: impl Into<String>, time: Duration) {
+        self.add(name, time.as_secs_f64(), "s");
+    }
+
+    pub(super) fn megabytes(&mut self, name: impl Into<String>, bytes: u64) {
+        self.add(name, bytes as f64 / 1e6, "MB");
+    }
+
+    /// Adds the median, the 99th percentile and the maximum.
+    pub(super) fn latencies(&mut self, name: &str, mut times: Vec<Duration>) {
+        times.sort();
+        for (label, percent) in [("p50", 50), ("p99", 99), ("max", 100)] {
+            if let Some(time) = times.get((times.len() * percent).div_ceil(100).saturating_sub(1)) {
+                self.add(format!("{name} {label}"), time.as_secs_f64() * 1e3, "ms");
+            }
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(formatter, "{}: every answer was right", self.title)?;
+        self.figures.iter().try_for_each(|(name, value, unit)| {
+            let decimals = if value.fract() == 0.0 { 0 } else { 2 };
+            writeln!(formatter, "{}", format!("  {name:<40}{value:>12.decimals$} {unit}").trim_end())
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! `return`: a tablet brings a week's work to its depot, and is owed a third as much.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use siding_fleet::{Direction, Profile, Traffic, Usage};
+
+use super::arrival::{self, Watcher};
+use super::site::{self, CREWS, Site};
+use super::{Options, Report, WEEK, logical_replication, steady_writer};
+use crate::harrowgate::{Crew, Lane, Record};
+
+/// The variants of `return`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReturnOptions {
+    /// The link: poor, awful, flapping, yard, backbone or perfect.
+    #[arg(long, value_name = "PROFILE", default_value = "poor")]
+    pub link: Profile,
+    /// Commit 50 small transactions a second on both sides throughout, and report their latency.
+    #[arg(long)]
+    pub stall: bool,
+    /// Run the same difference against tables of a tenth of the size too, and report the ratios.
+    #[arg(long)]
+    pub tenfold: bool,
+    /// Send the same changes by PostgreSQL's logical replication too.
+    #[arg(long)]
+    pub postgres: bool,
+}
+
+/// What happened between link-up and the moment that both sides showed everything. Pairs are (tablet, depot).
+struct Resync {
+    times: Vec<Duration>,
+    traffic: [Traffic; 2],
+    before: [Usage; 2],
+    after: [Usage; 2],
+}
+
+/// Runs `return`.
+pub fn tablet_return(options: &Options, variant: &ReturnOptions) -> Result<Report> {
+    let mut report = run(options, variant)?;
+    if variant.tenfold {
+        let table_scale = Some(options.table_scale.unwrap_or(options.scale) / 10.0);
+        let small = run(&Options { table_scale, ..options.clone() }, variant)?;
+        eprintln!("with a tenth of the rows, {small}");
+        for name in ["bytes", "cpu", "time"] {
+            let ratio = report.figure(name).zip(small.figure(name)).map_or(f64::NAN, |(large, small)| large / small);
+            report.add(format!("tenfold {name}"), ratio, "x");
+        }
+    }
+    if variant.postgres {
+        logical_replication::compare(&options.dataset(), &turns(options), &mut report)?;
+    }
+    Ok(report)
+}
+
+/// The rows that the depot changes, and then the tablet.
+fn turns(options: &Options) -> [u64; 2] {
+    [options.scaled(WEEK / 3), options.scaled(WEEK)]
+}
+
+fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
+    let site = Site::start(options, 1, variant.link)?;
+    let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
+    let (nodes, region) = ([&tablet.node, depot], tablet.region);
+    tablet.link.cut();
+    let [owed_rows, brought_rows] = turns(options);
+    let owed = site::work(dataset, depot, 0, region, owed_rows)?;
+    let brought = site::work(dataset, &tablet.node, 1, region, brought_rows)?;
+    let mut record: Record = [owed.clone(), brought.clone()].into_iter().collect();
+    nodes.iter().try_for_each(|node| site::wait_until_disconnected(node).and_then(|()| site::settle(node)))?;
+
+    let mut report = Report::new(format!("return on {}, seed {}", variant.link.name, options.seed));
+    report.count("depot rows", dataset.size(&dataset.regions()));
+    report.count("tablet rows", dataset.size(&[region]));
+    report.count("changed rows", owed_rows + brought_rows);
+    report.count("row writes", record.writes);
+    report.count("transactions", record.transactions);
+
+    let crew = |number, earlier| Crew::new(dataset, 2 * CREWS + number, region, Lane { number, of: 2 }).after(earlier);
+    let writers = if variant.stall { vec![(nodes[0], crew(0, &brought)), (depot, crew(1, &owed))] } else { Vec::new() };
+    let mut watchers =
+        vec![Watcher::new(nodes[0], vec![region], &record)?, Watcher::new(depot, vec![region], &record)?];
+    let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
+        let before = [nodes[0].usage()?, depot.usage()?];
+        tablet.link.reset_traffic();
+        tablet.link.heal();
+        let times = arrival::wait_for_all(&mut watchers, Instant::now())?;
+        let traffic = [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
+        Ok(Resync { times, traffic, before, after: [nodes[0].usage()?, depot.usage()?] })
+    })?;
+    resync.report(variant.link, owed_rows + brought_rows + meanwhile.changed_rows(&[region]), &mut report);
+
+    arrival::verify_all(watchers, dataset, &record, &meanwhile)?;
+    record.add(meanwhile);
+    tablet.node.wait_for_sync()?;
+    site.verify(&record)?;
+    Ok(report)
+}
+
+impl Resync {
+    fn report(&self, link: Profile, changed_rows: u64, report: &mut Report) {
+        let [up, down] = self.traffic;
+        let cpu = [0, 1].map(|side| self.after[side].cpu - self.before[side].cpu);
+        report.seconds("tablet cpu", cpu[0]);
+        report.seconds("depot cpu", cpu[1]);
+        report.seconds("cpu", cpu[0] + cpu[1]);
+        report.megabytes("tablet peak resident", self.after[0].peak_resident);
+        report.megabytes("depot peak resident", self.after[1].peak_resident);
+        report.count("bytes up", up.bytes);
+        report.count("bytes down", down.bytes);
+        report.count("bytes refused by the link", up.refused_bytes + down.refused_bytes);
+        report.count("bytes", up.bytes + down.bytes);
+        report.add("bytes for each changed row", (up.bytes + down.bytes) as f64 / changed_rows as f64, "");
+        report.seconds("tablet shows all", self.times[0]);
+        report.seconds("depot shows all", self.times[1]);
+        report.seconds("link floor", link.time_to_send(up.bytes.max(down.bytes)));
+        report.seconds("time", self.times[0].max(self.times[1]));
+    }
+}

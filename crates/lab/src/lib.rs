@@ -1,0 +1,8 @@
+//! Measures and tests Siding from the outside, through real clients on real processes. None of this ships in a node.
+//!
+//! [`harrowgate`] is the data set and its workload, and [`mod@bench`] has the scenarios that use them.
+
+pub mod bench;
+pub mod harrowgate;
+mod parallel;
+mod progress;

@@ -1,0 +1,97 @@
+//! One node's commits, its folder, and the merge rule between two.
+
+use std::sync::Arc;
+
+use siding_store::*;
+
+use crate::node::*;
+
+#[test]
+fn commits_of_any_size_survive_a_restart() {
+    let node = Node::depot();
+    let keys = [node.insert(Location::GLOBAL, 3), node.insert(Location::GLOBAL, 5000)].concat();
+    node.set(&keys[..2], LEFT, 9);
+    node.delete(keys[2]);
+    node.create_index(RIGHT);
+    let (rows, fingerprint, writers) =
+        (node.rows(), node.store.snapshot().fingerprint().unwrap(), node.store.writers());
+
+    let node = node.restart();
+    assert_eq!((node.rows(), node.store.snapshot().fingerprint().unwrap()), (rows, fingerprint));
+    assert_eq!(index_len(&node.store.snapshot(), &RIGHT.0.to_be_bytes()), 5002);
+    assert!(node.store.writers().iter().all(|writer| !writers.contains(writer)));
+    assert!(node.insert(Location::GLOBAL, 1)[0] > keys[5002], "new rows sort after old ones");
+    node.assert_sound();
+}
+
+#[test]
+fn a_folder_in_use_or_of_a_newer_format_is_refused() {
+    let Node { store, folder } = Node::depot();
+    let open = || Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).err();
+    assert!(matches!(open(), Some(Error::InUse(_))));
+    drop(store);
+    std::fs::write(folder.path().join("FORMAT"), format!("{}\n", FORMAT + 1)).unwrap();
+    assert!(matches!(open(), Some(Error::Format { .. })));
+}
+
+#[test]
+fn columns_merge_one_by_one_and_a_delete_keeps_the_update_that_it_beat() {
+    let (one, other) = (Node::depot(), Node::depot());
+    let keys = one.insert(Location::GLOBAL, 2);
+    other.pull(&one);
+    one.set(&keys[..1], LEFT, 1);
+    one.delete(keys[1]);
+    other.set(&keys, RIGHT, 2);
+    one.pull(&other);
+    other.pull(&one);
+    for node in [&one, &other] {
+        assert_eq!(node.rows(), [(keys[0], (ScopeId::GLOBAL, 1, 2))].into());
+        let grave = node.store.snapshot().document(keys[1]).unwrap();
+        assert_eq!(grave.columns().filter(|cell| !cell.erased).map(|cell| cell.column).collect::<Vec<_>>(), [RIGHT]);
+        assert_eq!((number(&grave, LEFT), number(&grave, RIGHT)), (0, 2));
+        node.assert_sound();
+    }
+}
+
+#[test]
+fn a_range_summary_is_the_sum_of_its_items() {
+    let node = Node::depot();
+    let keys = node.insert(Location::GLOBAL, 40_000);
+    node.set(&keys[100..400], LEFT, 1);
+    node.set(&keys[100..400], RIGHT, 1);
+    let (snapshot, writer) = (node.store.snapshot(), node.store.writers()[1]);
+    let within = |first, last| Place::new(writer, first)..=Place::new(writer, last);
+    for places in [Place::MIN..=Place::MAX, within(1, 1), within(3, 39_000), within(256, 511), within(255, u64::MAX)] {
+        let items = snapshot.items(ScopeId::GLOBAL, places.clone()).map(|item| item.unwrap().summary(FLEET));
+        assert_eq!(snapshot.summary(ScopeId::GLOBAL, places).unwrap(), items.sum());
+    }
+}
+
+#[test]
+fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let notes = || node.store.snapshot().notes().map(|page| page.unwrap().notes().count()).sum::<usize>();
+    let key = node.insert(Location::GLOBAL, 1000)[0];
+    node.set(&[key], LEFT, 1);
+    assert_eq!(notes(), 0);
+    peer.insert(Location::GLOBAL, 2);
+    node.commit(|draft, snapshot| {
+        draft.update(key, &snapshot.document(key).unwrap(), Location::GLOBAL, [(LEFT, [0; 8])]).unwrap();
+        node.pull(&peer);
+        assert_eq!(notes(), 2);
+    });
+    assert_eq!(notes(), 3);
+}
+
+#[test]
+fn the_check_finds_a_missing_index_and_mending_builds_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let unindexed =
+        Node { store: Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap(), folder };
+    unindexed.insert(Location::GLOBAL, 700);
+    let node = unindexed.restart();
+    let mut missing = 0;
+    node.store.check(&node.store.snapshot(), |found| missing += usize::from(found.entry().is_some())).unwrap();
+    assert_eq!((missing, node.store.mend().unwrap()), (700, 700));
+    node.assert_sound();
+}

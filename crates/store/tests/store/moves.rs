@@ -1,0 +1,116 @@
+//! Rows that change scope.
+
+use rand::prelude::*;
+use siding_store::*;
+
+use crate::node::*;
+
+const SCOPES: [ScopeId; 3] = [ScopeId(1), ScopeId(2), ScopeId(3)];
+const A: ScopeId = SCOPES[0];
+const B: ScopeId = SCOPES[1];
+
+fn child_of(parent: RowKey, scope: ScopeId) -> Location {
+    Location { scope, parent: Some(parent) }
+}
+
+#[test]
+fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
+    for small_rows in [0, 512] {
+        let [depot, in_a, in_b] = [Holdings::Everything, Holdings::only([A]), Holdings::only([B])]
+            .map(|holdings| Node::new(holdings, small_rows));
+        let parent = depot.insert(Location::of(A), 1)[0];
+        let early = depot.insert(child_of(parent, A), 1)[0];
+        in_a.pull(&depot);
+        depot.relocate(parent, Location::of(B));
+        in_a.set(&[parent], LEFT, 5);
+        let late = in_a.insert(child_of(parent, A), 1)[0];
+        let grandchild = in_a.insert(child_of(late, A), 1)[0];
+
+        depot.pull(&in_a);
+        in_b.pull(&depot);
+        in_a.pull(&depot);
+        let expected = [(parent, (B, 5, 0)), (early, (B, 0, 0)), (late, (B, 0, 0)), (grandchild, (B, 0, 0))].into();
+        assert_eq!((depot.rows(), in_a.rows().len()), (expected, 0));
+        assert_eq!(in_b.rows(), depot.rows());
+        [depot, in_a, in_b].iter().for_each(Node::assert_sound);
+    }
+}
+
+#[test]
+fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
+    let (depot, tablet) = (Node::depot(), Node::new(Holdings::only([A, B]), 512));
+    let keys = [tablet.insert(Location::of(A), 1), tablet.insert(Location::of(B), 1)].concat();
+    let too_early = tablet.store.snapshot();
+    tablet.set(&keys, LEFT, 1);
+    assert!(matches!(tablet.store.drop_scopes(&Holdings::only([A]), &too_early), Err(Error::ScopeChanged)));
+    depot.pull(&tablet);
+    tablet.store.drop_scopes(&Holdings::only([A]), &tablet.store.snapshot()).unwrap();
+    assert_eq!((tablet.rows().len(), tablet.store.snapshot().scopes().unwrap()), (1, vec![A]));
+
+    let mut regain = Publication::default();
+    regain.gained = Some(Holdings::only([B]));
+    tablet.store.publish(regain).unwrap();
+    tablet.insert(Location::of(B), 1);
+    tablet.pull(&depot);
+    depot.pull(&tablet);
+    assert_eq!((tablet.rows().len(), tablet.rows()), (3, depot.rows()));
+    tablet.assert_sound();
+}
+
+/// Random inserts, edits, moves, changes of parent and deletes on nodes that hold different scopes.
+#[test]
+fn every_row_ends_in_one_scope_with_its_parent() {
+    std::thread::scope(|threads| (0..12).for_each(|seed| _ = threads.spawn(move || random_moves(seed))));
+}
+
+fn random_moves(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]].map(|scopes| Holdings::only(scopes.iter().copied()));
+    let holdings = [Holdings::Everything, Holdings::Everything].into_iter().chain(partial);
+    let nodes: Vec<_> = holdings.map(|held| Node::new(held, *[1, 512].choose(&mut random).unwrap())).collect();
+    let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
+    for step in 1..150 {
+        let node = nodes.choose(&mut random).unwrap();
+        let (snapshot, rows) = (node.store.snapshot(), node.rows());
+        let scope =
+            SCOPES.into_iter().filter(|scope| snapshot.holdings().contains(*scope)).choose(&mut random).unwrap();
+        let is_root = |key: &RowKey| snapshot.document(*key).unwrap().location().unwrap().parent.is_none();
+        let root = rows.keys().copied().filter(is_root).choose(&mut random);
+        match (random.random_range(0..20), rows.keys().copied().choose(&mut random).zip(root)) {
+            (0, _) | (_, None) => inserted.extend(node.insert(Location::of(scope), 1)),
+            (1..3, Some((key, _))) => inserted.extend(node.insert(child_of(key, rows[&key].0), 1)),
+            (3..7, Some((key, _))) => node.set(&[key], LEFT, step),
+            (7..11, Some((_, root))) => node.relocate(root, Location::of(scope)),
+            (11, Some((key, root))) if !is_root(&key) => node.relocate(key, child_of(root, rows[&root].0)),
+            (12, Some((key, _))) if step % 2 == 0 => {
+                node.delete(key);
+                deleted.push(key);
+            }
+            // Only from nodes that hold all that this one does, since nothing here holds a batch back.
+            _ => nodes[..2].choose(&mut random).map_or((), |depot| {
+                depot.pull(node);
+                node.pull(depot);
+            }),
+        }
+    }
+    for _ in 0..3 {
+        nodes.iter().for_each(|node| nodes[0].pull(node));
+        nodes.iter().for_each(|node| node.pull(&nodes[0]));
+    }
+    let (depot, all) = (nodes[0].store.snapshot(), nodes[0].rows());
+    assert!(inserted.iter().all(|key| all.contains_key(key) != deleted.contains(key)), "seed {seed}");
+    for (key, (scope, ..)) in &all {
+        let parent = depot.document(*key).unwrap().location().unwrap().parent;
+        assert!(parent.and_then(|parent| all.get(&parent)).is_none_or(|parent| parent.0 == *scope), "seed {seed}");
+    }
+    for node in &nodes {
+        let (snapshot, mut expected) = (node.store.snapshot(), all.clone());
+        expected.retain(|_, (scope, ..)| snapshot.holdings().contains(*scope));
+        assert_eq!(node.rows(), expected, "seed {seed}");
+        for scope in snapshot.scopes().unwrap() {
+            let summary = |snapshot: &Snapshot| snapshot.summary(scope, Place::MIN..=Place::MAX).unwrap();
+            assert_eq!(summary(&snapshot), summary(&depot), "seed {seed}");
+        }
+        node.assert_sound();
+    }
+}

@@ -1,0 +1,151 @@
+//! A store with a small schema, and the simplest possible sync.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use siding_store::*;
+use tempfile::TempDir;
+
+pub const FLEET: FleetId = FleetId([7; 32]);
+pub const TABLE: TableId = TableId(100);
+pub const LEFT: ColumnId = ColumnId(20);
+pub const RIGHT: ColumnId = ColumnId(21);
+/// A row of this table asks for an index on the column that its id names.
+const INDEXES: TableId = TableId(0);
+
+/// Indexes some columns of every user table, and notes every row that changes.
+struct Indexed(BTreeSet<ColumnId>);
+
+impl Schema for Indexed {
+    fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
+        for &column in self.0.iter().filter(|_| key.table >= TableId::FIRST_USER) {
+            let entry = |row: &Document| {
+                let value = row.value(column).filter(|_| row.is_visible())?;
+                Some([&column.0.to_be_bytes()[..], value, &key.to_bytes()].concat())
+            };
+            if entry(old) != entry(new) {
+                entry(old).inspect(|entry| out.delete(entry));
+                entry(new).inspect(|entry| out.put(entry, &[]));
+            }
+        }
+        out.note(&key.to_bytes());
+    }
+
+    fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
+        let mut columns = self.0.clone();
+        for (key, document) in changed {
+            let column = ColumnId(key.row.counter());
+            _ = if document.is_visible() { columns.insert(column) } else { columns.remove(&column) };
+        }
+        Some(Arc::new(Self(columns)))
+    }
+
+    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
+        vec![TABLE]
+    }
+}
+
+pub struct Node {
+    pub store: Store,
+    pub folder: TempDir,
+}
+
+impl Node {
+    /// With a low `small_rows`, even a few rows go through sorted files.
+    pub fn new(holdings: Holdings, small_rows: usize) -> Self {
+        let node = Self::open(tempfile::tempdir().unwrap(), small_rows);
+        node.store.enrol(FLEET, holdings).unwrap();
+        node
+    }
+
+    pub fn depot() -> Self {
+        Self::new(Holdings::Everything, 512)
+    }
+
+    pub fn restart(self) -> Self {
+        let small_rows = self.store.options().small_rows;
+        drop(self.store);
+        Self::open(self.folder, small_rows)
+    }
+
+    fn open(folder: TempDir, small_rows: usize) -> Self {
+        // So little memory that a few thousand rows spill.
+        let options = Options { cache_bytes: 1 << 20, threads: 3, small_rows, ..Options::default() };
+        Self { store: Store::open(folder.path(), options, Arc::new(Indexed([LEFT].into()))).unwrap(), folder }
+    }
+
+    pub fn commit(&self, write: impl FnOnce(&mut Draft, &Snapshot)) {
+        let snapshot = self.store.snapshot();
+        let mut draft = self.store.draft(&snapshot);
+        write(&mut draft, &snapshot);
+        self.store.commit(draft).unwrap();
+    }
+
+    pub fn insert(&self, location: Location, count: usize) -> Vec<RowKey> {
+        let keys: Vec<_> = (0..count).map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE))).collect();
+        let zeros = [LEFT, RIGHT].map(|column| (column, 0u64.to_be_bytes()));
+        self.commit(|draft, _| keys.iter().for_each(|key| draft.insert(*key, location, zeros).unwrap()));
+        keys
+    }
+
+    pub fn set(&self, keys: &[RowKey], column: ColumnId, value: u64) {
+        self.commit(|draft, snapshot| {
+            for (key, seen) in keys.iter().zip(snapshot.documents(keys).unwrap()) {
+                draft.update(*key, &seen, seen.location().unwrap(), [(column, value.to_be_bytes())]).unwrap();
+            }
+        });
+    }
+
+    pub fn relocate(&self, key: RowKey, to: Location) {
+        let nothing: [(ColumnId, &[u8]); 0] = [];
+        self.commit(|draft, snapshot| draft.update(key, &snapshot.document(key).unwrap(), to, nothing).unwrap());
+    }
+
+    pub fn delete(&self, key: RowKey) {
+        self.commit(|draft, snapshot| draft.delete(key, &snapshot.document(key).unwrap(), &[LEFT]).unwrap());
+    }
+
+    pub fn create_index(&self, column: ColumnId) {
+        let key = RowKey::new(INDEXES, RowId(column.0.into()));
+        self.commit(|draft, _| draft.insert(key, Location::GLOBAL, [(LEFT, [])]).unwrap());
+    }
+
+    /// Takes all that `peer` has past our heads, in the scopes that both hold.
+    pub fn pull(&self, peer: &Self) {
+        self.store.publish(self.fetch(peer)).unwrap();
+    }
+
+    pub fn fetch(&self, peer: &Self) -> Publication {
+        let (ours, theirs) = (self.store.snapshot(), peer.store.snapshot());
+        let (mut batch, mut heads) = (self.store.batch(), Heads::new());
+        for scope in theirs.scopes().unwrap().into_iter().filter(|scope| ours.holdings().contains(*scope)) {
+            for (writer, head) in theirs.heads(scope, WriterId::MIN..=WriterId::MAX).map(Result::unwrap) {
+                let covered = ours.head(scope, writer).unwrap().map_or(0, |head| head.position);
+                let tail = Place::new(writer, covered + 1)..=Place::new(writer, head.position);
+                theirs.items(scope, tail).for_each(|item| batch.add(item.unwrap()).unwrap());
+                heads.insert((scope, writer), head);
+            }
+        }
+        Publication::new(vec![batch], heads)
+    }
+
+    /// Each visible row's scope and its two values.
+    pub fn rows(&self) -> BTreeMap<RowKey, (ScopeId, u64, u64)> {
+        let rows = self.store.snapshot().rows(TABLE).documents().map(Result::unwrap);
+        rows.map(|(key, row)| (key, (row.location().unwrap().scope, number(&row, LEFT), number(&row, RIGHT)))).collect()
+    }
+
+    pub fn assert_sound(&self) {
+        let snapshot = self.store.snapshot();
+        self.store.check(&snapshot, |found| panic!("{found}: {found:?}")).unwrap();
+        assert_eq!(snapshot.row_count(TABLE), snapshot.rows(TABLE).documents().count() as u64);
+    }
+}
+
+pub fn number(row: &Document, column: ColumnId) -> u64 {
+    u64::from_be_bytes(row.value(column).unwrap().try_into().unwrap())
+}
+
+pub fn index_len(snapshot: &Snapshot, prefix: &[u8]) -> usize {
+    snapshot.entries(prefix, prefix_end(prefix).as_deref(), Direction::Forward).decoded(|_, _| Ok(())).count()
+}
