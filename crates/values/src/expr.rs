@@ -5,7 +5,9 @@
 //! is a file format: only ever append variants, and never reorder fields.
 
 mod build;
+mod coerce;
 mod eval;
+mod subscript;
 mod walk;
 
 use std::cmp::Ordering;

@@ -3,6 +3,7 @@
 
 mod call;
 mod library;
+mod polymorphism;
 mod resolve;
 
 use std::sync::Arc;
@@ -88,7 +89,7 @@ impl Function {
     }
 
     pub fn is_operator(&self) -> bool {
-        self.name.bytes().all(|byte| b"+-*/<>=~!@#%^&|`?".contains(&byte))
+        is_symbol(&self.name)
     }
 
     pub fn is_aggregate(&self) -> bool {
@@ -100,6 +101,10 @@ impl Function {
         (&self.name, &self.schema) == (&other.name, &other.schema)
             && self.arguments.iter().map(Type::oid).eq(other.arguments.iter().map(Type::oid))
     }
+}
+
+fn is_symbol(name: &str) -> bool {
+    name.bytes().all(|byte| b"+-*/<>=~!@#%^&|`?".contains(&byte))
 }
 
 impl PartialEq for Function {
@@ -115,19 +120,19 @@ impl std::fmt::Debug for Function {
 }
 
 /// A stored expression names a function by its signature, so functions can be added and reordered freely.
-type Stored = (u32, String, String, Vec<Type>, Type, Volatility, bool);
+type Stored = (u32, String, String, Vec<Type>, Type, Volatility, bool, bool);
 
 impl Serialize for Function {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.oid, &self.schema, &self.name, &self.arguments, &self.result, self.volatility, self.strict)
+        (self.oid, &self.schema, &self.name, &self.arguments, &self.result, self.volatility, self.strict, self.variadic)
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Function {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (oid, schema, name, arguments, result, volatility, strict) = Stored::deserialize(deserializer)?;
+        let (oid, schema, name, arguments, result, volatility, strict, variadic) = Stored::deserialize(deserializer)?;
         let stored = Self { volatility, strict, ..Self::host(oid, &schema, &name, arguments, result) };
-        Ok(builtins().find(&stored).map(Arc::as_ref).cloned().unwrap_or(stored))
+        Ok(Self { variadic, ..builtins().find(&stored).map(Arc::as_ref).cloned().unwrap_or(stored) })
     }
 }

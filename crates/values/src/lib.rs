@@ -1,22 +1,41 @@
 //! PostgreSQL's types, casts, operators and functions.
+//!
+//! A [`Value`] is data and a [`Type`] says how to read it. An [`Expr`] computes a value from a row: its constructors
+//! [`resolve`] calls against a [`Library`] of functions and add the casts, and it is evaluated in a [`Context`].
+//! Values are stored as a [`cell`] and indexed by a [`key`]. Nothing here knows of tables, transactions or SQL text.
 
+mod array;
+mod builtin;
+mod cast;
 mod context;
+mod datetime;
 mod encoding;
 mod error;
 mod expr;
+mod forms;
 mod function;
-mod pending;
+mod json;
+mod network;
+mod numeric;
+mod quote;
 mod types;
 mod value;
 
+pub use array::{Array, Dimension};
+pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
 pub use context::{Context, DateOrder, IntervalStyle, NoSession, Settings, TimeZone};
+pub use datetime::{Interval, TimeTz, parse_time_zone, timestamp_from_unix_micros, timestamp_now};
 pub use encoding::{cell, key, row};
 pub use error::{Error, ErrorFields, Result, SqlState};
 pub use expr::{Comparison, Constant, Expr, ExprKind, Subscript, Test};
+pub use forms::validate_utf8;
 pub use function::{
     Accumulator, Aggregate, Arguments, Body, Call, Declaration, Function, Library, Rows, Volatility, builtins, resolve,
 };
-pub use pending::*;
+pub use json::Json;
+pub use network::Inet;
+pub use numeric::Numeric;
+pub use quote::{quote_identifier, quote_literal};
 pub use types::{
     BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field, RecordType, Type,
     TypeName, oid,

@@ -147,6 +147,11 @@ impl Type {
         Self::defined(oid::RECORD, Definition::Record(RecordType { name: None, fields }))
     }
 
+    /// The type of `ROW(...)`, with fields named `f1`, `f2` and so on.
+    pub fn of_row(types: impl IntoIterator<Item = Type>) -> Self {
+        Self::new_record((1..).zip(types).map(|(number, ty)| Field::new(format!("f{number}"), ty)).collect())
+    }
+
     /// The array of this type, which keeps the modifier. An array is its own array type.
     pub fn array(&self) -> Result<Self> {
         if self.is_array() {

@@ -8,9 +8,10 @@ mod order;
 
 use std::sync::Arc;
 
+pub(crate) use order::{compare_floats, order_by_cmp};
 use smol_str::SmolStr;
 
-use crate::{Array, Bits, EnumLabel, Field, Inet, Interval, Json, Numeric, TimeTz, Type};
+use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Result, TimeTz, Type, bail};
 
 /// A string that is stored inline up to 23 bytes, and shared beyond that.
 pub type Text = SmolStr;
@@ -22,15 +23,16 @@ pub enum Value {
     #[default]
     Null,
     Bool(bool),
-    /// `smallint`, `integer`, `bigint`, `oid`, `xid`, and `regclass` with its kin.
+    /// `smallint`, `integer`, `bigint`, `oid`, `xid`, `tid`, `pg_lsn`, and `regclass` with its kin.
     Int(i64),
     Float4(f32),
     Float8(f64),
     Numeric(Numeric),
-    /// `text`, `varchar`, `name`, `"char"`, `json`, `unknown`, `pg_node_tree`, `aclitem` and `void`.
+    /// `text`, `varchar`, `name`, `"char"`, `json`, `unknown`, `pg_node_tree`, `aclitem` and `void`. Bit strings
+    /// too, as the characters 0 and 1.
     Text(Text),
     /// `character(n)`, whose trailing spaces do not count in comparisons.
-    Padded(Padded),
+    Padded(Arc<str>),
     /// `bytea` and `macaddr`.
     Bytes(Arc<[u8]>),
     Uuid([u8; 16]),
@@ -51,11 +53,27 @@ pub enum Value {
     Enum(Arc<EnumLabel>),
     /// `inet` and `cidr`.
     Inet(Inet),
-    Bits(Arc<Bits>),
 }
 
-/// The text of a `character(n)`. Only one variant of [`Value`] can be as large as [`Text`].
-pub type Padded = Arc<str>;
+/// The most bytes in one value. Functions that can make much from little check it before they allocate.
+pub(crate) const MAX_LENGTH: usize = 256 << 20;
+
+/// How deeply JSON documents and records may nest, so that recursion over them never overflows a stack.
+pub(crate) const MAX_DEPTH: usize = 1000;
+
+pub(crate) fn check_length(length: usize) -> Result<()> {
+    if length > MAX_LENGTH {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "requested length too large");
+    }
+    Ok(())
+}
+
+pub(crate) fn check_depth(depth: usize) -> Result<()> {
+    if depth > MAX_DEPTH {
+        bail!(STATEMENT_TOO_COMPLEX, "a value is nested more than {MAX_DEPTH} deep");
+    }
+    Ok(())
+}
 
 const _: () = assert!(size_of::<Value>() == 24);
 
@@ -134,6 +152,16 @@ impl Value {
         if let Self::Record(record) = self { Some(record) } else { None }
     }
 
+    /// How deeply arrays and records are nested within.
+    pub(crate) fn depth(&self) -> usize {
+        let deepest = |values: &[Value]| 1 + values.iter().map(Self::depth).max().unwrap_or(0);
+        match self {
+            Self::Array(array) => deepest(array.elements()),
+            Self::Record(record) => deepest(&record.values),
+            _ => 0,
+        }
+    }
+
     /// About how many bytes this takes, counting what it points to. For memory budgets.
     pub fn memory_size(&self) -> usize {
         let all = |values: &[Value]| 64 + values.iter().map(Self::memory_size).sum::<usize>();
@@ -146,7 +174,6 @@ impl Value {
                 Self::Jsonb(json) => json.memory_size(),
                 Self::Array(array) => all(array.elements()),
                 Self::Record(record) => all(&record.values),
-                Self::Bits(bits) => 48 + bits.bytes().len(),
                 _ => 0,
             }
     }
@@ -181,7 +208,6 @@ conversions! {
     Interval => |value| Self::Interval(value),
     TimeTz => |value| Self::TimeTz(value),
     Inet => |value| Self::Inet(value),
-    Bits => |value| Self::Bits(Arc::new(value)),
     Json => |value| Self::Jsonb(Arc::new(value)),
     Array => |value| Self::Array(Arc::new(value)),
 }

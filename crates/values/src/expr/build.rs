@@ -1,89 +1,173 @@
 //! Constructors that apply PostgreSQL's typing rules, so that a binder only has to resolve names.
-#![allow(unused_variables)]
-use crate::*;
+
+use std::sync::Arc;
+
+use super::{Comparison, Constant, Expr, ExprKind, Test};
+use crate::{Coercion, Context, Result, Type, Value, bail, builtins, common_type, error, resolve};
+
 impl Expr {
     pub fn new(kind: ExprKind, ty: Type) -> Self {
         Self { kind, ty }
     }
+
     pub fn constant(value: impl Into<Value>, ty: Type) -> Self {
         Self::new(ExprKind::Constant(Constant(value.into())), ty)
     }
+
     pub fn null(ty: Type) -> Self {
         Self::constant(Value::Null, ty)
     }
+
     pub fn boolean(value: bool) -> Self {
         Self::constant(value, Type::BOOL)
     }
+
     /// A quoted literal, of type `unknown` until its use gives it a type.
     pub fn string(text: &str) -> Self {
         Self::constant(text, Type::UNKNOWN)
     }
+
     /// A numeric literal: an `integer`, a `bigint` or a `numeric`, whichever first holds it.
     pub fn number(text: &str) -> Result<Self> {
-        todo!()
+        Ok(match text.parse::<i64>() {
+            Ok(number) => Self::constant(number, if i32::try_from(number).is_ok() { Type::INT4 } else { Type::INT8 }),
+            Err(_) => Self::constant(Value::Numeric(text.parse()?), Type::NUMERIC),
+        })
     }
+
     pub fn column(index: usize, ty: Type) -> Self {
         Self::new(ExprKind::Column(index), ty)
     }
+
     /// `$1` is index 0. If `ty` is `unknown`, [`Context::infer_parameter`] hears what it becomes.
     pub fn parameter(index: usize, ty: Type) -> Self {
         Self::new(ExprKind::Parameter(index), ty)
     }
-    /// Converts to `ty`, with its modifier and domain checks; 42846 if there is no such cast. See [`can_coerce`].
-    pub fn coerce(self, ty: &Type, coercion: Coercion, context: &dyn Context) -> Result<Self> {
-        todo!()
-    }
-    /// Converts for storing in a column; 42804 if there is no assignment cast.
-    pub fn assign_to(self, column: &str, ty: &Type, context: &dyn Context) -> Result<Self> {
-        todo!()
-    }
-    /// Converts the argument of a construct such as `WHERE` or `LIMIT`; 42804 if there is no assignment cast.
-    pub fn require(self, ty: &Type, construct: &str, context: &dyn Context) -> Result<Self> {
-        todo!()
-    }
-    /// Makes an expression of type `unknown` a `text`, as in a select list.
-    pub fn settle(self, context: &dyn Context) -> Result<Self> {
-        todo!()
-    }
-    /// Converts all to their [`common_type`].
-    pub fn unify(items: Vec<Expr>, construct: &str, context: &dyn Context) -> Result<(Vec<Expr>, Type)> {
-        todo!()
-    }
+
     /// Calls a built-in function. For others, and for named arguments, see [`resolve`].
     pub fn call(name: &str, arguments: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        resolve(name, builtins().named(name), arguments.into(), context)
     }
+
     /// A binary operator. Comparisons become [`ExprKind::Compare`], and two `Row`s are compared field by field.
     pub fn binary(symbol: &str, left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+        match (Comparison::from_symbol(symbol), &left.kind, &right.kind) {
+            (Some(comparison), ExprKind::Row(_), ExprKind::Row(_)) => {
+                compare_rows(comparison, pair_up(left, right)?, context)
+            }
+            (Some(_), ..) if left.ty.is_record() && right.ty.is_unknown() => {
+                let right = right.coerce(&left.ty, Coercion::Implicit, context)?;
+                Self::call(symbol, vec![left, right], context)
+            }
+            _ => Self::call(symbol, vec![left, right], context),
+        }
     }
+
     pub fn prefix(symbol: &str, operand: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+        Self::call(symbol, vec![operand], context)
     }
+
+    /// A comparison whose operator is resolved. That of arrays or records does not say that their parts compare.
+    pub(crate) fn compare(
+        comparison: Comparison,
+        mut left: Expr,
+        mut right: Expr,
+        context: &dyn Context,
+    ) -> Result<Self> {
+        if let Some(ty) = [&left.ty, &right.ty].into_iter().find(|ty| !ty.is_comparable()) {
+            bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+        }
+        match (&left.kind, &right.kind) {
+            (_, ExprKind::Row(_)) => right = right.coerce(&left.ty, Coercion::Implicit, context)?,
+            (ExprKind::Row(_), _) => left = left.coerce(&right.ty, Coercion::Implicit, context)?,
+            _ => {}
+        }
+        if let (Some(left), Some(right)) = (left.ty.fields(), right.ty.fields()) {
+            if left.len() != right.len() {
+                bail!(DATATYPE_MISMATCH, "cannot compare record types with different numbers of columns");
+            }
+            if let Some((left, right)) = left.iter().zip(right).find(|(left, right)| !left.ty.is(&right.ty)) {
+                bail!(DATATYPE_MISMATCH, "cannot compare dissimilar column types {} and {}", left.ty, right.ty);
+            }
+        }
+        Ok(Self::new(ExprKind::Compare { comparison, left: Box::new(left), right: Box::new(right) }, Type::BOOL))
+    }
+
     /// The operands must be booleans. None gives `true`, and one gives itself.
-    pub fn and(conditions: Vec<Expr>) -> Self {
-        todo!()
+    pub fn and(mut conditions: Vec<Expr>) -> Self {
+        match conditions.len() {
+            0 | 1 => conditions.pop().unwrap_or(Self::boolean(true)),
+            _ => Self::new(ExprKind::And(conditions), Type::BOOL),
+        }
     }
-    pub fn or(conditions: Vec<Expr>) -> Self {
-        todo!()
+
+    /// The operands must be booleans. None gives `false`, and one gives itself.
+    pub fn or(mut conditions: Vec<Expr>) -> Self {
+        match conditions.len() {
+            0 | 1 => conditions.pop().unwrap_or(Self::boolean(false)),
+            _ => Self::new(ExprKind::Or(conditions), Type::BOOL),
+        }
     }
+
     /// `NOT`.
     pub fn negate(self) -> Self {
-        todo!()
+        Self::new(ExprKind::Not(Box::new(self)), Type::BOOL)
     }
+
     pub fn is(self, test: Test, context: &dyn Context) -> Result<Self> {
-        todo!()
+        let operand = match test {
+            Test::Null | Test::NotNull => self,
+            Test::True | Test::NotTrue => self.require(&Type::BOOL, "IS TRUE", context)?,
+            Test::False | Test::NotFalse => self.require(&Type::BOOL, "IS FALSE", context)?,
+        };
+        Ok(Self::new(ExprKind::Is { operand: Box::new(operand), test }, Type::BOOL))
     }
+
+    /// `IS DISTINCT FROM`.
     pub fn distinct(left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+        if let (ExprKind::Row(_), ExprKind::Row(_)) = (&left.kind, &right.kind) {
+            let fields = pair_up(left, right)?.into_iter().map(|(left, right)| Self::distinct(left, right, context));
+            return fields.collect::<Result<_>>().map(Self::or);
+        }
+        if right == Self::null(Type::UNKNOWN) && !left.ty.is_record() {
+            return left.is(Test::NotNull, context);
+        }
+        let [left, right] = operands("=", left, right, context)?.map(Box::new);
+        Ok(Self::new(ExprKind::Distinct { left, right }, Type::BOOL))
     }
+
     pub fn in_list(operand: Expr, list: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        let common = common_type([&operand].into_iter().chain(&list).map(|item| &item.ty), "IN");
+        let Some(common) = common.ok().filter(|ty| list.len() > 1 && !ty.is_record()) else {
+            let tests = list.into_iter().map(|item| Self::binary("=", operand.clone(), item, context));
+            return tests.collect::<Result<_>>().map(Self::or);
+        };
+        let common = common.without_typmod();
+        let [operand, sample] = operands("=", operand, Self::null(common.clone()), context)?;
+        let cast = |item: Expr| {
+            item.coerce(&common, Coercion::Implicit, context)?.coerce(&sample.ty, Coercion::Implicit, context)
+        };
+        let list = list.into_iter().map(cast).collect::<Result<_>>()?;
+        Ok(Self::new(ExprKind::InList { operand: Box::new(operand), list }, Type::BOOL))
     }
+
     /// `operand symbol ANY (array)`, or `ALL`.
     pub fn quantified(symbol: &str, all: bool, operand: Expr, array: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+        let element = if array.ty.is_unknown() { Some(Type::UNKNOWN) } else { array.ty.element() };
+        let element =
+            element.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"))?;
+        let [operand, element] = operands(symbol, operand, Self::null(element), context)?;
+        let test = pair_test(symbol, &operand.ty, &element.ty, context)?;
+        if element.ty.is_array() {
+            bail!(UNDEFINED_OBJECT, "could not find array type for data type {}", element.ty);
+        }
+        if !test.ty.is(&Type::BOOL) {
+            bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        let array = Box::new(array.coerce(&element.ty.array()?, Coercion::Implicit, context)?);
+        Ok(Self::new(ExprKind::Quantified { all, operand: Box::new(operand), array, test }, Type::BOOL))
     }
+
     /// `CASE`, with or without an operand.
     pub fn case(
         operand: Option<Expr>,
@@ -91,36 +175,129 @@ impl Expr {
         otherwise: Option<Expr>,
         context: &dyn Context,
     ) -> Result<Self> {
-        todo!()
+        // The type of ELSE has the first say.
+        let (conditions, mut results): (Vec<_>, Vec<_>) = branches.into_iter().unzip();
+        results.insert(0, otherwise.unwrap_or(Self::null(Type::UNKNOWN)));
+        let (mut results, ty) = Self::unify(results, "CASE", context)?;
+        let otherwise = Box::new(results.remove(0));
+        let branches = conditions.into_iter().zip(results);
+        let Some(operand) = operand else {
+            let branches =
+                branches.map(|(condition, result)| Ok((condition.require(&Type::BOOL, "CASE/WHEN", context)?, result)));
+            return Ok(Self::new(ExprKind::Case { branches: branches.collect::<Result<_>>()?, otherwise }, ty));
+        };
+        let operand = Box::new(operand.settle(context)?);
+        let branches = branches.map(|(value, result)| {
+            let [_, value] = operands("=", Self::null(operand.ty.clone()), value, context)?;
+            let test = pair_test("=", &operand.ty, &value.ty, context)?;
+            Ok((value, test, result))
+        });
+        let branches = branches.collect::<Result<_>>()?;
+        Ok(Self::new(ExprKind::Switch { operand, branches, otherwise }, ty))
     }
+
     pub fn coalesce(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        Self::unify(items, "COALESCE", context).map(|(items, ty)| Self::new(ExprKind::Coalesce(items), ty))
     }
+
     pub fn greatest(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        Self::unify(items, "GREATEST", context).map(|(items, ty)| Self::new(ExprKind::Greatest(items), ty))
     }
+
     pub fn least(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        Self::unify(items, "LEAST", context).map(|(items, ty)| Self::new(ExprKind::Least(items), ty))
     }
+
     pub fn null_if(left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+        let [left, right] = operands("=", left, right, context)?.map(Box::new);
+        let ty = left.ty.clone();
+        Ok(Self::new(ExprKind::NullIf { left, right }, ty))
     }
+
     /// `ARRAY[...]`, or `ARRAY[...]::cast`, where the cast applies to each item.
     pub fn array(items: Vec<Expr>, cast: Option<&Type>, context: &dyn Context) -> Result<Self> {
-        todo!()
+        let Some((cast, element)) = cast.and_then(|cast| Some((cast, cast.element()?))) else {
+            if items.is_empty() {
+                return Err(error!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+                    .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
+            }
+            let (items, ty) = Self::unify(items, "ARRAY", context)?;
+            let array = Self::new(ExprKind::Array(items), ty.array()?);
+            return match cast {
+                Some(cast) => array.coerce(cast, Coercion::Explicit, context),
+                None => Ok(array),
+            };
+        };
+        let nested = element.element().is_none() && items.iter().any(|item| item.ty.is_array());
+        let target = if nested { cast.base() } else { &element };
+        let items =
+            items.into_iter().map(|item| item.coerce(target, Coercion::Explicit, context)).collect::<Result<_>>()?;
+        Self::new(ExprKind::Array(items), cast.base().clone()).coerce(cast, Coercion::Explicit, context)
     }
+
     /// `ROW(...)`, with fields named `f1`, `f2` and so on.
     pub fn row(items: Vec<Expr>) -> Self {
-        todo!()
+        let ty = Type::of_row(items.iter().map(|item| item.ty.clone()));
+        Self::new(ExprKind::Row(items), ty)
     }
+
     pub fn field(self, name: &str) -> Result<Self> {
-        todo!()
+        let (ty, fields) = (&self.ty, self.ty.fields().unwrap_or_default());
+        match fields.iter().position(|field| field.name == name) {
+            Some(index) => {
+                let ty = fields[index].ty.clone();
+                Ok(Self::new(ExprKind::Field { record: Box::new(self), index }, ty))
+            }
+            None if ty.is(&Type::RECORD) => {
+                bail!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record data type")
+            }
+            None if ty.is_record() => bail!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}"),
+            None => {
+                bail!(WRONG_OBJECT_TYPE, "column notation .{name} applied to type {ty}, which is not a composite type")
+            }
+        }
     }
-    pub fn subscript(self, subscripts: Vec<Subscript>, context: &dyn Context) -> Result<Self> {
-        todo!()
+}
+
+/// The operands as the operator would cast them.
+fn operands(symbol: &str, left: Expr, right: Expr, context: &dyn Context) -> Result<[Expr; 2]> {
+    match Expr::call(symbol, vec![left, right], context)?.kind {
+        ExprKind::Compare { left, right, .. } => Ok([*left, *right]),
+        ExprKind::Call { arguments, .. } => Ok(arguments.try_into().expect("the operator is binary")),
+        _ => unreachable!("an operator is a comparison or a call"),
     }
-    /// This array or `jsonb` with the subscripted part replaced by `value`.
-    pub fn assign_subscript(self, subscripts: Vec<Subscript>, value: Expr, context: &dyn Context) -> Result<Self> {
-        todo!()
+}
+
+/// The operator applied to a row of two columns.
+fn pair_test(symbol: &str, left: &Type, right: &Type, context: &dyn Context) -> Result<Arc<Expr>> {
+    Expr::binary(symbol, Expr::column(0, left.clone()), Expr::column(1, right.clone()), context).map(Arc::new)
+}
+
+fn pair_up(left: Expr, right: Expr) -> Result<Vec<(Expr, Expr)>> {
+    match (left.kind, right.kind) {
+        (ExprKind::Row(left), ExprKind::Row(right)) if left.len() == right.len() => {
+            Ok(left.into_iter().zip(right).collect())
+        }
+        _ => bail!(SYNTAX_ERROR, "unequal number of entries in row expressions"),
     }
+}
+
+/// Spells a comparison of rows out in comparisons of their fields, which a planner can use.
+fn compare_rows(comparison: Comparison, mut pairs: Vec<(Expr, Expr)>, context: &dyn Context) -> Result<Expr> {
+    let compare = |comparison: Comparison, (left, right)| Expr::binary(comparison.symbol(), left, right, context);
+    let Some(last) = pairs.pop() else { bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length") };
+    let (strict, loose) = match comparison {
+        Comparison::Less | Comparison::LessOrEqual => (Comparison::Less, Comparison::LessOrEqual),
+        Comparison::Greater | Comparison::GreaterOrEqual => (Comparison::Greater, Comparison::GreaterOrEqual),
+        _ => {
+            let fields =
+                pairs.into_iter().chain([last]).map(|pair| compare(comparison, pair)).collect::<Result<_>>()?;
+            return Ok(if comparison == Comparison::Equal { Expr::and(fields) } else { Expr::or(fields) });
+        }
+    };
+    // (a, b) < (c, d) is a <= c AND (a < c OR b < d). A NULL in a or c makes both NULL.
+    pairs.into_iter().try_rfold(compare(comparison, last)?, |rest, pair| {
+        let decided = Expr::or(vec![compare(strict, pair.clone())?, rest]);
+        Ok(Expr::and(vec![compare(loose, pair)?, decided]))
+    })
 }

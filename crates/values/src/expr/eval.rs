@@ -1,17 +1,229 @@
-//! Evaluation.
-use crate::*;
+//! Evaluation, by walking the tree. Columns and constants, which most operands are, are borrowed and not cloned.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use super::{Expr, ExprKind, Test, subscript};
+use crate::value::check_depth;
+use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast};
+
 impl Expr {
     /// The value of the expression for one row.
-    pub fn eval(&self, _row: &[Value], _context: &dyn Context) -> Result<Value> {
-        todo!()
+    pub fn eval(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
+        use ExprKind::*;
+        match &self.kind {
+            Constant(_) | Column(_) => self.borrow(row, context).map(Cow::into_owned),
+            Parameter(index) => context.parameter(*index),
+            Outer { depth, column } => context.outer(*depth, *column),
+            Relabel(operand) => operand.eval(row, context),
+            Cast { operand, explicit } => {
+                cast::convert(operand.eval(row, context)?, &operand.ty, &self.ty, *explicit, context)
+            }
+            Call { function, arguments } => match &arguments[..] {
+                [only] => self.invoke(function, arguments, &[only.eval(row, context)?], context),
+                [left, right] => {
+                    self.invoke(function, arguments, &[left.eval(row, context)?, right.eval(row, context)?], context)
+                }
+                _ => self.invoke(function, arguments, &eval_all(arguments, row, context)?, context),
+            },
+            Compare { .. }
+            | And(_)
+            | Or(_)
+            | Not(_)
+            | Is { .. }
+            | Distinct { .. }
+            | InList { .. }
+            | Quantified { .. } => self.truth(row, context).map(Value::from),
+            _ => self.eval_uncommon(row, context),
+        }
     }
+
     /// Whether a condition is true, and so neither false nor NULL.
-    pub fn test(&self, _row: &[Value], _context: &dyn Context) -> Result<bool> {
-        todo!()
+    #[inline]
+    pub fn test(&self, row: &[Value], context: &dyn Context) -> Result<bool> {
+        Ok(self.truth(row, context)? == Some(true))
     }
+
     /// The rows of a call to a set-returning function. Rows of several columns are [`Value::Record`]s. Any other
     /// expression gives one row.
-    pub fn eval_set(&self, _row: &[Value], _context: &dyn Context) -> Result<Rows> {
-        todo!()
+    pub fn eval_set(&self, row: &[Value], context: &dyn Context) -> Result<Rows> {
+        let (function, arguments) = match &self.kind {
+            ExprKind::Call { function, arguments } if function.returns_set => (function, arguments),
+            _ => return Ok(Box::new(std::iter::once(Ok(self.eval(row, context)?)))),
+        };
+        let values = eval_all(arguments, row, context)?;
+        let call = Call { function, values: &values, arguments, result: &self.ty, context };
+        match function.body {
+            _ if function.strict && values.iter().any(Value::is_null) => Ok(Box::new(std::iter::empty())),
+            Body::Set(body) => body(&call),
+            _ => call.rows(context.call_host(&call)?.as_array().map_or(&[][..], Array::elements).iter().cloned()),
+        }
+    }
+
+    #[inline]
+    fn borrow<'a>(&'a self, row: &'a [Value], context: &dyn Context) -> Result<Cow<'a, Value>> {
+        match &self.kind {
+            ExprKind::Constant(constant) => Ok(Cow::Borrowed(&constant.0)),
+            ExprKind::Column(column) => {
+                row.get(*column).map(Cow::Borrowed).ok_or_else(|| Error::internal("a column is missing"))
+            }
+            ExprKind::Relabel(operand) => operand.borrow(row, context),
+            _ => self.eval(row, context).map(Cow::Owned),
+        }
+    }
+
+    #[inline]
+    fn invoke(
+        &self,
+        function: &Function,
+        arguments: &[Expr],
+        values: &[Value],
+        context: &dyn Context,
+    ) -> Result<Value> {
+        let call = Call { function, values, arguments, result: &self.ty, context };
+        match function.body {
+            _ if function.returns_set => {
+                bail!(FEATURE_NOT_SUPPORTED, "set-valued function called in context that cannot accept a set")
+            }
+            _ if function.strict && values.iter().any(Value::is_null) => Ok(Value::Null),
+            Body::Scalar(body) => body(&call),
+            Body::Host => context.call_host(&call),
+            _ => Err(Error::internal(format_args!("{} cannot be called on its own", function.name))),
+        }
+    }
+
+    /// The value of a condition, where `None` is NULL.
+    fn truth(&self, row: &[Value], context: &dyn Context) -> Result<Option<bool>> {
+        Ok(match &self.kind {
+            ExprKind::Compare { comparison, left, right } => {
+                compare(&*left.borrow(row, context)?, &*right.borrow(row, context)?)
+                    .map(|ordering| comparison.holds(ordering))
+            }
+            ExprKind::And(items) => decide(false, items.iter().map(|item| item.truth(row, context)))?,
+            ExprKind::Or(items) => decide(true, items.iter().map(|item| item.truth(row, context)))?,
+            ExprKind::Not(operand) => operand.truth(row, context)?.map(|truth| !truth),
+            ExprKind::Is { operand, test } => Some(test.holds(&*operand.borrow(row, context)?)),
+            ExprKind::Distinct { left, right } => Some(left.borrow(row, context)? != right.borrow(row, context)?),
+            ExprKind::InList { operand, list } => {
+                let operand = operand.borrow(row, context)?;
+                decide(
+                    true,
+                    list.iter().map(|item| Ok(compare(&operand, &*item.borrow(row, context)?).map(Ordering::is_eq))),
+                )?
+            }
+            ExprKind::Quantified { all, operand, array, test } => {
+                let (operand, array) = (operand.borrow(row, context)?, array.borrow(row, context)?);
+                let Some(array) = array.as_array() else { return Ok(None) };
+                decide(!all, array.elements().iter().map(|element| test.truth_of_pair(&operand, element, context)))?
+            }
+            _ => self.borrow(row, context)?.as_bool(),
+        })
+    }
+
+    /// Evaluates the test of a `Quantified` or a `Switch`.
+    fn truth_of_pair(&self, first: &Value, second: &Value, context: &dyn Context) -> Result<Option<bool>> {
+        match &self.kind {
+            ExprKind::Compare { comparison, left, right }
+                if (left.as_column(), right.as_column()) == (Some(0), Some(1)) =>
+            {
+                Ok(compare(first, second).map(|ordering| comparison.holds(ordering)))
+            }
+            _ => self.truth(&[first.clone(), second.clone()], context),
+        }
+    }
+
+    /// The rest, kept apart so that the frame of `eval` stays small.
+    #[inline(never)]
+    fn eval_uncommon(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
+        let eval = |expr: &Expr| expr.eval(row, context);
+        let present =
+            |items| Ok::<_, Error>(eval_all(items, row, context)?.into_iter().filter(|value| !value.is_null()));
+        match &self.kind {
+            ExprKind::Case { branches, otherwise } => {
+                for (condition, result) in branches {
+                    if condition.test(row, context)? {
+                        return eval(result);
+                    }
+                }
+                eval(otherwise)
+            }
+            ExprKind::Switch { operand, branches, otherwise } => {
+                let operand = operand.borrow(row, context)?;
+                for (value, test, result) in branches {
+                    if test.truth_of_pair(&operand, &*value.borrow(row, context)?, context)? == Some(true) {
+                        return eval(result);
+                    }
+                }
+                eval(otherwise)
+            }
+            ExprKind::Coalesce(items) => {
+                items.iter().map(eval).find(|result| !matches!(result, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
+            }
+            ExprKind::NullIf { left, right } => {
+                let (left, right) = (eval(left)?, eval(right)?);
+                Ok(if left == right { Value::Null } else { left })
+            }
+            // Of equal values the first is kept, which shows when they are 1.0 and 1.00.
+            ExprKind::Greatest(items) => Ok(present(items)?.rev().max().unwrap_or_default()),
+            ExprKind::Least(items) => Ok(present(items)?.min().unwrap_or_default()),
+            ExprKind::Array(items) => match items.first().is_some_and(|item| item.ty.is_array()) {
+                true => Array::stack(&eval_all(items, row, context)?).map(Value::from),
+                false => Ok(Value::array(eval_all(items, row, context)?)),
+            },
+            ExprKind::Row(items) => {
+                let record = Value::record(self.ty.clone(), eval_all(items, row, context)?);
+                check_depth(record.depth()).map(|()| record)
+            }
+            ExprKind::Field { record, index } => {
+                let record = record.borrow(row, context)?;
+                Ok(record.as_record().and_then(|record| record.values.get(*index)).cloned().unwrap_or_default())
+            }
+            ExprKind::Subscript { container, subscripts } => {
+                subscript::read(&*container.borrow(row, context)?, subscripts, &eval)
+            }
+            ExprKind::Assign { container, subscripts, value } => {
+                subscript::assign(eval(container)?, &container.ty, subscripts, eval(value)?, &eval)
+            }
+            ExprKind::Subquery { id, arguments } => context.subquery(*id, &eval_all(arguments, row, context)?, row),
+            _ => Err(Error::internal("a placeholder was left in an expression")),
+        }
+    }
+}
+
+fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<Value>> {
+    items.iter().map(|item| item.eval(row, context)).collect()
+}
+
+#[inline]
+fn compare(left: &Value, right: &Value) -> Option<Ordering> {
+    (!left.is_null() && !right.is_null()).then(|| left.cmp(right))
+}
+
+/// `OR`, whose decisive value is true, or `AND`, whose is false. It stops at the first that is decisive.
+#[inline]
+fn decide(decisive: bool, truths: impl Iterator<Item = Result<Option<bool>>>) -> Result<Option<bool>> {
+    let mut result = Some(!decisive);
+    for truth in truths {
+        match truth? {
+            Some(truth) if truth == decisive => return Ok(Some(decisive)),
+            Some(_) => {}
+            None => result = None,
+        }
+    }
+    Ok(result)
+}
+
+impl Test {
+    fn holds(self, value: &Value) -> bool {
+        // A row is null if all its fields are, and not null if none is.
+        let fields = value.as_record().map_or(std::slice::from_ref(value), |record| &record.values);
+        match self {
+            Self::Null => fields.iter().all(Value::is_null),
+            Self::NotNull => !fields.iter().any(Value::is_null),
+            Self::True => value.as_bool() == Some(true),
+            Self::NotTrue => value.as_bool() != Some(true),
+            Self::False => value.as_bool() == Some(false),
+            Self::NotFalse => value.as_bool() != Some(false),
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use super::{Body, Function};
-use crate::{Array, Bits, Context, Error, Expr, Inet, Interval, Json, Numeric, Result, TimeTz, TimeZone, Type, Value};
+use crate::{Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Result, TimeTz, TimeZone, Type, Value};
 
 /// The rows of a set-returning function. Rows of several columns are [`Value::Record`]s.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send>;
@@ -50,7 +50,6 @@ impl<'a> Call<'a> {
         jsonb -> &'a Json: Value::Jsonb(value) => value;
         array -> &'a Array: Value::Array(value) => value;
         inet -> Inet: Value::Inet(value) => *value;
-        bits -> &'a Bits: Value::Bits(value) => value;
     }
 
     #[inline]
@@ -79,6 +78,18 @@ impl<'a> Call<'a> {
     /// The actual type of an argument.
     pub fn ty(&self, index: usize) -> &'a Type {
         &self.arguments[index].ty
+    }
+
+    /// The values of a `variadic any` argument, with their types, whether they were written one by one or as
+    /// `VARIADIC array`. `None` if that array is NULL.
+    pub fn variadic(&self) -> Option<Vec<(&'a Value, Type)>> {
+        let first = self.function.arguments.len().saturating_sub(1);
+        if self.function.variadic || self.values.is_empty() {
+            let types = self.arguments.iter().map(|argument| argument.ty.clone());
+            return Some(self.values.iter().zip(types).skip(first).collect());
+        }
+        let (array, ty) = (self.values[first].as_array()?, self.ty(first).element()?);
+        Some(array.elements().iter().map(|element| (element, ty.clone())).collect())
     }
 
     pub fn time_zone(&self) -> &'a TimeZone {

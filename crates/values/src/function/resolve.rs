@@ -1,6 +1,15 @@
-//! Choosing among overloads.
-use crate::*;
+//! Choosing among the functions or operators of one name, by the rules of PostgreSQL's manual ("Type Conversion").
+//!
+//! An exact match wins. Otherwise the candidates that the arguments can be cast to are narrowed, step by step, to
+//! those with the most exact matches, the most preferred types, and the best guess for each `unknown` literal.
+
 use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::polymorphism::Bindings;
+use super::{Body, Function};
+use crate::{Category, Coercion, Context, Error, Expr, ExprKind, Result, Type, can_coerce, error};
 
 /// The arguments of a call as they were written.
 #[derive(Clone, Debug, Default)]
@@ -18,15 +27,235 @@ impl From<Vec<Expr>> for Arguments {
     }
 }
 
+/// A function as this call would use it.
+struct Candidate<'a> {
+    function: &'a Arc<Function>,
+    /// For each value, the type that it must have and the argument that it goes to.
+    slots: SmallVec<[(Type, usize); 3]>,
+    /// Whether the last values are the elements of a variadic argument.
+    spreads: bool,
+}
+
 /// Picks the function that a call means, and gives an [`ExprKind::Call`] with its arguments cast and its result type
 /// known. The function may be an aggregate, a window function or set-returning: that is for the caller to check.
+/// A comparison gives an [`ExprKind::Compare`], and the name of a built-in type, as in `date(x)`, gives a cast.
 ///
 /// The candidates are all that have the name, in search path order: of two with one signature the first wins.
 pub fn resolve<'a>(
-    _name: &str,
-    _candidates: impl IntoIterator<Item = &'a Arc<Function>>,
-    _arguments: Arguments,
-    _context: &dyn Context,
+    name: &str,
+    candidates: impl IntoIterator<Item = &'a Arc<Function>>,
+    mut arguments: Arguments,
+    context: &dyn Context,
 ) -> Result<Expr> {
-    todo!()
+    let actual: SmallVec<[Type; 3]> = arguments.values.iter().map(|value| value.ty.clone()).collect();
+    let is_operator = super::is_symbol(name);
+    // An unknown operand is first taken to be of the other's type.
+    let assumed = match &actual[..] {
+        [left, right] if is_operator && left.is_unknown() => &[right.base().clone(), right.base().clone()],
+        [left, right] if is_operator && right.is_unknown() => &[left.base().clone(), left.base().clone()],
+        other => other,
+    };
+    let mut usable: Vec<Candidate> = Vec::new();
+    let mut candidates = candidates.into_iter().filter_map(|function| Candidate::new(function, &arguments));
+    let exact = candidates.find_map(|candidate| {
+        if !candidate.spreads && candidate.function.defaults.is_empty() && candidate.takes(assumed) {
+            return Some(candidate);
+        }
+        usable.push(candidate);
+        None
+    });
+    drop(candidates);
+    if let Some(candidate) = exact {
+        return candidate.bind(arguments, context);
+    }
+    usable.retain(|candidate| candidate.accepts(&actual));
+    if let ([value], Some(ty)) = (&actual[..], Type::from_name(name))
+        && can_coerce(value, &ty, Coercion::Explicit)
+        && !usable.iter().any(|candidate| candidate.takes(&actual))
+    {
+        return arguments.values.remove(0).coerce(&ty, Coercion::Explicit, context);
+    }
+    let found = !usable.is_empty();
+    match choose(without_hidden(usable), &actual) {
+        Some(candidate) => candidate.bind(arguments, context),
+        None => Err(failure(name, &arguments, found)),
+    }
+}
+
+/// Of candidates that would take the very same types, drops the variadic ones and those later in the search path.
+fn without_hidden(mut candidates: Vec<Candidate>) -> Vec<Candidate> {
+    candidates.sort_by_key(|candidate| candidate.spreads);
+    let mut visible: Vec<Candidate> = Vec::with_capacity(candidates.len());
+    for candidate in candidates {
+        let hides = |earlier: &Candidate| {
+            (earlier.spreads != candidate.spreads || earlier.function.schema != candidate.function.schema)
+                && earlier.types().map(Type::oid).eq(candidate.types().map(Type::oid))
+        };
+        if !visible.iter().any(hides) {
+            visible.push(candidate);
+        }
+    }
+    visible
+}
+
+fn choose<'a>(mut candidates: Vec<Candidate<'a>>, actual: &[Type]) -> Option<Candidate<'a>> {
+    let mut keep_best = |matches: fn(&Type, &Type) -> bool| {
+        let score = |candidate: &Candidate| {
+            candidate
+                .types()
+                .zip(actual)
+                .filter(|(wanted, given)| !given.is_unknown() && matches(wanted, given.base()))
+                .count()
+        };
+        let best = candidates.iter().map(score).max();
+        candidates.retain(|candidate| Some(score(candidate)) == best);
+    };
+    keep_best(Type::is);
+    keep_best(|wanted, given| wanted.is(given) || (wanted.is_preferred() && wanted.category() == given.category()));
+    if candidates.len() > 1 {
+        prefer_for_unknowns(&mut candidates, actual);
+    }
+    // The last resort: if all the known arguments are of one type, the unknown ones may be too.
+    let mut known = actual.iter().filter(|ty| !ty.is_unknown()).map(Type::base);
+    if candidates.len() > 1
+        && let Some(first) = known.next().filter(|first| known.all(|ty| ty.is(first)))
+    {
+        candidates.retain(|candidate| candidate.accepts(&vec![first.clone(); actual.len()]));
+    }
+    candidates.pop().filter(|_| candidates.is_empty())
+}
+
+/// Takes each unknown argument for a string if any candidate does, or else for whatever all of them take it for.
+fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
+    let mut guesses = Vec::new();
+    for position in (0..actual.len()).filter(|&position| actual[position].is_unknown()) {
+        let wanted = || candidates.iter().map(|candidate| &candidate.slots[position].0);
+        let category = match candidates[0].slots[position].0.category() {
+            _ if wanted().any(|ty| ty.category() == Category::String) => Category::String,
+            first if wanted().all(|ty| ty.category() == first) => first,
+            _ => return,
+        };
+        guesses.push((position, category, wanted().any(|ty| ty.category() == category && ty.is_preferred())));
+    }
+    let fits = |candidate: &Candidate| {
+        guesses.iter().all(|&(position, category, preferred)| {
+            let wanted = &candidate.slots[position].0;
+            wanted.category() == category && (wanted.is_preferred() || !preferred)
+        })
+    };
+    if candidates.iter().any(fits) {
+        candidates.retain(fits);
+    }
+}
+
+fn failure(name: &str, arguments: &Arguments, ambiguous: bool) -> Error {
+    let labels = std::iter::repeat_n(String::new(), arguments.values.len() - arguments.names.len())
+        .chain(arguments.names.iter().map(|name| format!("{name} => ")));
+    let types: Vec<_> = labels.zip(&arguments.values).map(|(label, value)| format!("{label}{}", value.ty)).collect();
+    let (kind, call) = match (super::is_symbol(name), &types[..]) {
+        (true, [left, right]) => ("operator", format!("{left} {name} {right}")),
+        (true, _) => ("operator", format!("{name} {}", types.concat())),
+        (false, _) => ("function", format!("{name}({})", types.join(", "))),
+    };
+    let problem = if ambiguous { "is not unique" } else { "does not exist" };
+    let message =
+        if kind == "operator" { format!("{kind} {problem}: {call}") } else { format!("{kind} {call} {problem}") };
+    let (error, reason) = match ambiguous {
+        true => (error!(AMBIGUOUS_FUNCTION, "{message}"), format!("Could not choose a best candidate {kind}.")),
+        false => {
+            (error!(UNDEFINED_FUNCTION, "{message}"), format!("No {kind} matches the given name and argument types."))
+        }
+    };
+    error.with_hint(reason + " You might need to add explicit type casts.")
+}
+
+impl<'a> Candidate<'a> {
+    /// `None` if the function cannot take this number of values, or these names.
+    fn new(function: &'a Arc<Function>, arguments: &Arguments) -> Option<Self> {
+        let (given, declared) = (arguments.values.len(), function.arguments.len());
+        let spreads = function.variadic && !arguments.variadic && arguments.names.is_empty() && given >= declared;
+        if !spreads && !(declared - function.defaults.len()..=declared).contains(&given) {
+            return None;
+        }
+        let mut slots: SmallVec<[(Type, usize); 3]> = SmallVec::new();
+        for position in 0..given - arguments.names.len() {
+            slots.push(match spreads && position + 1 >= declared {
+                true => (variadic_element(&function.arguments[declared - 1]), declared - 1),
+                false => (function.arguments[position].clone(), position),
+            });
+        }
+        for name in &arguments.names {
+            let position = function.argument_names.iter().position(|known| known == name)?;
+            if slots.iter().any(|(_, taken)| *taken == position) {
+                return None;
+            }
+            slots.push((function.arguments[position].clone(), position));
+        }
+        let complete =
+            (0..declared - function.defaults.len()).all(|needed| slots.iter().any(|(_, taken)| *taken == needed));
+        complete.then_some(Self { function, slots, spreads })
+    }
+
+    fn types(&self) -> impl Iterator<Item = &Type> + Clone {
+        self.slots.iter().map(|(ty, _)| ty)
+    }
+
+    fn takes(&self, actual: &[Type]) -> bool {
+        self.types().zip(actual).all(|(wanted, given)| wanted.is(given))
+    }
+
+    fn accepts(&self, actual: &[Type]) -> bool {
+        let castable = |(wanted, given): (&Type, &Type)| {
+            wanted.is_polymorphic() || wanted.is(&Type::ANY) || can_coerce(given, wanted, Coercion::Implicit)
+        };
+        self.types().zip(actual).all(castable) && Bindings::infer(self.types().zip(actual)).is_some()
+    }
+
+    fn bind(self, arguments: Arguments, context: &dyn Context) -> Result<Expr> {
+        let mut function = Arc::clone(self.function);
+        let declared = function.arguments.len();
+        let mut placed: Vec<_> = self.slots.into_iter().zip(arguments.values).collect();
+        for (position, default) in (declared - function.defaults.len()..).zip(&function.defaults) {
+            if !placed.iter().any(|((_, taken), _)| *taken == position) {
+                placed.push(((function.arguments[position].clone(), position), default.clone()));
+            }
+        }
+        placed.sort_by_key(|((_, position), _)| *position);
+        let bindings = Bindings::infer(placed.iter().map(|((wanted, _), value)| (wanted, &value.ty)));
+        let bindings = bindings.ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
+        let cast = |((wanted, _), value): ((Type, usize), Expr)| match wanted.is(&Type::ANY) {
+            true if value.as_constant().is_some() => Ok(value),
+            true => value.settle(context),
+            false => value.coerce(&bindings.apply(&wanted)?, Coercion::Implicit, context),
+        };
+        let mut values = placed.into_iter().map(cast).collect::<Result<Vec<_>>>()?;
+        match function.arguments.last().filter(|_| function.variadic) {
+            Some(ty) if self.spreads && !ty.is(&Type::ANY) => {
+                let elements = values.split_off(declared - 1);
+                values.push(Expr::new(ExprKind::Array(elements), bindings.apply(ty)?));
+            }
+            Some(ty) if !self.spreads && ty.is(&Type::ANY) => {
+                if values[declared - 1].ty.element().is_none() {
+                    return Err(error!(DATATYPE_MISMATCH, "VARIADIC argument must be an array"));
+                }
+                // This is how the body knows that the values came in one array: see `Call::variadic`.
+                Arc::make_mut(&mut function).variadic = false;
+            }
+            _ => {}
+        }
+        if let Body::Compare(comparison) = function.body {
+            let [left, right] = values.try_into().expect("a comparison has two operands");
+            return Expr::compare(comparison, left, right, context);
+        }
+        let ty = bindings.apply(&function.result)?;
+        Ok(Expr::new(ExprKind::Call { function, arguments: values }, ty))
+    }
+}
+
+fn variadic_element(array: &Type) -> Type {
+    match array.oid() {
+        crate::oid::ANYARRAY => Type::ANYELEMENT,
+        crate::oid::ANYCOMPATIBLEARRAY => Type::ANYCOMPATIBLE,
+        _ => array.element().unwrap_or(Type::ANY),
+    }
 }

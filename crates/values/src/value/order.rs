@@ -55,7 +55,6 @@ impl Value {
             Self::Record(_) => 16,
             Self::Enum(_) => 17,
             Self::Inet(_) => 18,
-            Self::Bits(_) => 19,
             Self::Null => u8::MAX,
         }
     }
@@ -78,7 +77,6 @@ impl Value {
             (Record(left), Record(right)) => left.values.cmp(&right.values),
             (Enum(left), Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
             (Inet(left), Inet(right)) => left.cmp(right),
-            (Bits(left), Bits(right)) => left.cmp(right),
             _ => match (self.as_float(), other.as_float()) {
                 (Some(left), Some(right)) => compare_floats(left, right),
                 _ => self.rank().cmp(&other.rank()),
@@ -98,21 +96,29 @@ impl Ord for Value {
     }
 }
 
-impl PartialOrd for Value {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
+/// Derives the other comparison traits from a type's `Ord`.
+macro_rules! order_by_cmp {
+    ($ty:ty) => {
+        impl PartialOrd for $ty {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
-impl PartialEq for Value {
-    #[inline]
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
+        impl PartialEq for $ty {
+            #[inline]
+            fn eq(&self, other: &Self) -> bool {
+                self.cmp(other).is_eq()
+            }
+        }
 
-impl Eq for Value {}
+        impl Eq for $ty {}
+    };
+}
+pub(crate) use order_by_cmp;
+
+order_by_cmp!(Value);
 
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -123,7 +129,7 @@ impl Hash for Value {
             Self::Text(text) => text.as_str().hash(state),
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
-            // Equal values have equal keys, so the rules of equality are written only once more, not twice.
+            // Equal values have equal keys, which saves writing the rules of equality a third time.
             _ => {
                 let mut key = Vec::with_capacity(32);
                 crate::key::encode(self, crate::key::Order::ASCENDING, &mut key);

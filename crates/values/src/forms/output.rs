@@ -1,0 +1,128 @@
+//! Writing values as text.
+
+use std::fmt::{Display, LowerExp};
+use std::io::Write;
+
+use super::compound;
+use crate::datetime::{Style, write_date, write_offset, write_time, write_timestamp};
+use crate::{Context, Type, Value, oid};
+
+fn put(out: &mut Vec<u8>, text: impl Display) {
+    write!(out, "{text}").expect("writing to memory cannot fail");
+}
+
+impl Value {
+    /// Appends the text form, which is UTF-8. NULL appends nothing.
+    pub fn write_text(&self, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
+        let ty = ty.base();
+        match self {
+            Self::Null => {}
+            Self::Bool(value) => out.push(if *value { b't' } else { b'f' }),
+            Self::Int(number) => write_integer(*number, ty, context, out),
+            Self::Float4(number) => write_float(*number, f32::DIGITS, context, out),
+            Self::Float8(number) => write_float(*number, f64::DIGITS, context, out),
+            Self::Numeric(number) => put(out, number),
+            Self::Text(text) if ty.is(&Type::CHAR) && !text.is_ascii() => {
+                put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
+            }
+            Self::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Padded(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Bytes(bytes) if ty.is(&Type::MACADDR) => {
+                put(out, bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(":"))
+            }
+            Self::Bytes(bytes) if context.settings().escape_bytea => write_escaped_bytes(bytes, b' '..=b'~', out),
+            Self::Bytes(bytes) => {
+                out.extend_from_slice(b"\\x");
+                write_hex(bytes, out);
+            }
+            Self::Uuid(bytes) => put(out, uuid::Uuid::from_bytes(*bytes)),
+            Self::Date(date) => write_date(*date, out),
+            Self::Time(micros) => write_time(*micros, out),
+            Self::TimeTz(time) => {
+                write_time(time.micros, out);
+                write_offset(time.offset, false, out);
+            }
+            Self::Timestamp(micros) => write_timestamp(*micros, None, Style::Sql, out),
+            Self::TimestampTz(micros) => write_timestamp(*micros, Some(&context.settings().time_zone), Style::Sql, out),
+            Self::Interval(interval) => interval.write(context.settings().interval_style, out),
+            Self::Jsonb(json) => put(out, json),
+            Self::Array(array) => compound::write_array(array, ty, context, out),
+            Self::Record(record) => compound::write_record(record, context, out),
+            Self::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
+            Self::Inet(inet) => put(out, inet.to_text(ty.is(&Type::CIDR))),
+        }
+    }
+
+    /// The text form. That of NULL is empty.
+    pub fn to_text(&self, ty: &Type, context: &dyn Context) -> String {
+        let mut out = Vec::new();
+        self.write_text(ty, context, &mut out);
+        String::from_utf8(out).expect("text forms are UTF-8")
+    }
+}
+
+fn write_integer(number: i64, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
+    match ty.oid() {
+        oid::TID => put(out, format_args!("({},{})", number >> 16, number as u16)),
+        oid::PG_LSN => put(out, format_args!("{:X}/{:X}", ((number ^ i64::MIN) >> 32) as u32, number as u32)),
+        _ if ty.is_object_name() && number == 0 => out.push(b'-'),
+        _ if ty.is_object_name() => {
+            put(out, context.object_name(ty, number as u32).unwrap_or_else(|| number.to_string()))
+        }
+        _ => out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
+    }
+}
+
+/// `digits` is how many the type can be trusted with, and where the notation turns scientific.
+fn write_float<F: Display + LowerExp + Into<f64> + Copy>(
+    number: F,
+    digits: u32,
+    context: &dyn Context,
+    out: &mut Vec<u8>,
+) {
+    let (wide, extra) = (number.into(), context.settings().extra_float_digits);
+    if !wide.is_finite() {
+        return put(
+            out,
+            if wide.is_nan() {
+                "NaN"
+            } else if wide < 0.0 {
+                "-Infinity"
+            } else {
+                "Infinity"
+            },
+        );
+    }
+    if extra > 0 && (wide == 0.0 || (1e-3..1e5).contains(&wide.abs())) {
+        return put(out, number);
+    }
+    let digits = (digits as i32 + i32::from(extra.min(0))).max(1);
+    let scientific = if extra > 0 { format!("{number:e}") } else { format!("{number:.*e}", digits as usize - 1) };
+    let (mantissa, exponent) = scientific.split_once('e').expect("the notation is scientific");
+    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+    let shortest = |text: &str| text.parse::<f64>().expect("a float was just written");
+    if (-4..digits).contains(&exponent) {
+        put(out, shortest(&scientific));
+    } else {
+        let mantissa =
+            if mantissa.contains('.') { mantissa.trim_end_matches('0').trim_end_matches('.') } else { mantissa };
+        put(out, format_args!("{mantissa}e{exponent:+03}"));
+    }
+}
+
+pub(crate) fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
+    out.extend(
+        bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| b"0123456789abcdef"[usize::from(digit)]),
+    );
+}
+
+/// Writes the `plain` bytes as they are, and the rest in octal.
+pub(crate) fn write_escaped_bytes(bytes: &[u8], plain: std::ops::RangeInclusive<u8>, out: &mut Vec<u8>) {
+    for &byte in bytes {
+        match byte {
+            b'\\' => out.extend_from_slice(b"\\\\"),
+            _ if plain.contains(&byte) => out.push(byte),
+            _ => put(out, format_args!("\\{byte:03o}")),
+        }
+    }
+}
