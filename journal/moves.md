@@ -28,3 +28,18 @@ cannot know the next position. Large publishes therefore have a writer of their 
 be renumbered while a child is added under the old number, and the index would then miss the child.
 
 **Known limit.** The children that a publish drags are listed in memory, 32 bytes each.
+
+## A move is a way into another scope
+
+Found by reading, while asking what a stolen tablet could do. Sync stops it from writing outside its scopes, but it could write a
+fragment *in its own scope* for a row that lives in another. A depot would then forward those cells into the real row, or, if the
+fragment claimed the newest location, forward the real row to the thief.
+
+- *Putting the scope of birth into the row id* would give every node the same answer, but a node that lacks that scope has nothing
+  to check against, and the id has no spare bits.
+- *Judging by the location cell* fails on honest races: a -> c can overwrite the only trace of a -> b.
+- **Links** (`smuggling.rs`): a move leaves a cell in each fragment that names the other, and is never overwritten. A new fragment
+  from a sender that does not hold everything is believed only if what is already stored links to it. And since a row that does
+  not exist yet has no links to check, row ids are now made from a secret for each run and scope, so they cannot be foretold.
+
+What remains: a tablet can edit, or fetch back, a row that once lived in its scope. That is exactly what an honest late edit does.

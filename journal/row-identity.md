@@ -14,7 +14,7 @@ is unique.
 | random UUID | random, and every insert lands on a random page | 16 bytes |
 | writer, counter | insertion order until a restart, then shuffled | about 3 bytes |
 | time of the insert, writer | insertion order across all nodes | about 5 bytes: times are sparse |
-| **start of the run, writer, counter** | insertion order on a lone node, for good | about 3 bytes |
+| **start of the run, a secret of the run and scope, counter** | insertion order on a lone node, for good, within each scope | about 3 bytes |
 
 Applications lean on insertion order more than they should, and 45% of a week's changes are updates, whose id is a large part of
 what is sent. The last form serves both. Counters are handed to tables in blocks of 1,024, so one table's ids are nearly dense.

@@ -53,7 +53,7 @@ fn insert(store: &Store, count: usize, random: &mut StdRng) -> Result<Vec<RowKey
     let (mut draft, mut keys) = (store.draft(&store.snapshot()), Vec::new());
     for _ in 0..count {
         let table = TableId(TableId::FIRST_USER.0 + random.random_range(0..TABLES));
-        keys.push(RowKey::new(table, store.new_row_id(table)));
+        keys.push(RowKey::new(table, store.new_row_id(table, ScopeId::GLOBAL)));
         draft.insert(keys[keys.len() - 1], Location::GLOBAL, (0..10).map(|number| value(number, random)))?;
     }
     store.commit(draft).map(|_| keys)

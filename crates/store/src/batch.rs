@@ -10,9 +10,16 @@ use crate::{ColumnId, Document, Error, Heads, Holdings, Item, Location, Result, 
 pub struct Batch {
     pub(crate) changes: Changes,
     pub(crate) scopes: BTreeSet<ScopeId>,
+    pub(crate) is_doubted: bool,
 }
 
 impl Batch {
+    /// Says that the sender does not hold everything, so that its word alone does not move a row between scopes. This must
+    /// not be said of a batch that is published before its needs are met, which would lack the proof of its moves.
+    pub fn doubt(&mut self) {
+        self.is_doubted = true;
+    }
+
     /// Items may come in any order and more than once. Whether the sender had the right is for the caller to check.
     pub fn add(&mut self, item: Item) -> Result<()> {
         let Item { key, scope, place, mut cells } = item;

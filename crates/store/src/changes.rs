@@ -1,5 +1,7 @@
 //! Changes to rows that wait to be applied: in a list while they are few, sorted on disk once they are many.
 
+use std::collections::BTreeMap;
+
 use crate::bytes::Reader;
 use crate::keys::Sink;
 use crate::run::{Merge, Run, put_entry, read_entry};
@@ -81,6 +83,13 @@ impl Changes {
         change.encode(&mut self.buffer);
         self.sorter.put(&key.to_bytes(), &self.buffer);
     }
+}
+
+/// One change for each row. A move is two items, and neither makes sense without the other.
+pub(crate) fn join_rows(changes: impl Iterator<Item = (RowKey, Document)>) -> ChangeList {
+    let mut rows = BTreeMap::<RowKey, Document>::new();
+    changes.for_each(|(key, change)| _ = rows.entry(key).or_default().join(change));
+    rows.into_iter().collect()
 }
 
 pub(crate) fn value_bytes(document: &Document) -> usize {

@@ -135,7 +135,7 @@ impl Document {
     pub fn columns(&self) -> impl Iterator<Item = &Cell> {
         let single = !self.has_fragments();
         let wins = move |cell: &Cell| single || self.cell(cell.column).is_some_and(|best| std::ptr::eq(best, cell));
-        self.cells.iter().filter(move |cell| cell.column >= ColumnId::FIRST_USER && wins(cell))
+        self.cells.iter().filter(move |cell| cell.column.is_user() && wins(cell))
     }
 
     /// Where the row lives, which may be a scope that this node does not hold.

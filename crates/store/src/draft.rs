@@ -89,7 +89,7 @@ impl Draft {
             cells.push(self.cell(seen, location.scope, ColumnId::LOCATION, location.encode()));
         }
         for (column, value) in values {
-            assert!(column >= ColumnId::FIRST_USER, "the lowest columns are the store's own");
+            assert!(column.is_user(), "the other columns are the store's own");
             cells.push(self.cell(seen, location.scope, column, CellValue::from_slice(value.as_ref())));
         }
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {

@@ -100,7 +100,7 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
         wants_notes |= terms.wants_notes(facts.last_merge);
         terms.begin(&mut placer);
         for (key, change) in changes {
-            round.merge(key, change, &mut placer)?;
+            round.admit(key, change, &terms.doubted, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Receipt { reach: placer.end_transaction(&now, now.holdings())?, sequence: facts.sequence }));

@@ -35,10 +35,11 @@ impl TableId {
 /// A row's hidden identity. The primary key is only an index: two inserts of one key are two rows.
 ///
 /// ```text
-/// | start of the run, in seconds: 32 bits | writer: 64 bits | counter: 32 bits |
+/// | start of the run, in seconds: 32 bits | writer and scope: 64 bits | counter: 32 bits |
 /// ```
 ///
-/// The start comes first so that a lone node's rows sort as they were inserted. Catalog rows use hashes instead.
+/// The start comes first so that a lone node's rows of one scope sort as they were inserted. The middle is a secret of the
+/// scope in which the row was made, so nobody outside it can name a row before it exists. Catalog rows use hashes instead.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowId(pub u128);
 
@@ -52,7 +53,7 @@ impl RowId {
         Self(u128::from_be_bytes(digest("row", parts)))
     }
 
-    /// The upper 96 bits, which all rows inserted by one run share.
+    /// The upper 96 bits, which all rows that one run inserted in one scope share.
     pub fn series(self) -> u128 {
         self.0 >> 32
     }
@@ -97,7 +98,7 @@ impl RowKey {
     }
 }
 
-/// A column of a document. Ids below [`ColumnId::FIRST_USER`] are the store's own registers.
+/// A column of a document. Users' columns are from [`ColumnId::FIRST_USER`] up to 2³¹; the rest are the store's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnId(pub u32);
 
@@ -107,6 +108,21 @@ impl ColumnId {
     /// Present, and empty, once the row is deleted. Nothing undoes it.
     pub const DELETED: Self = Self(1);
     pub const FIRST_USER: Self = Self(16);
+    const FIRST_LINK: Self = Self(1 << 31);
+
+    #[inline]
+    pub fn is_user(self) -> bool {
+        (Self::FIRST_USER..Self::FIRST_LINK).contains(&self)
+    }
+
+    /// Says that the row has also lived in `scope`; see `smuggling.rs`.
+    pub(crate) fn link(scope: ScopeId) -> Self {
+        Self(Self::FIRST_LINK.0 | scope.0 as u32)
+    }
+
+    pub(crate) fn is_link(self) -> bool {
+        self >= Self::FIRST_LINK
+    }
 }
 
 /// A part of the data that a node holds either entirely or not at all.

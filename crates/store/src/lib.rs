@@ -18,6 +18,7 @@ mod location;
 mod record;
 mod schema;
 mod seal;
+mod smuggling;
 mod stamp;
 mod summary;
 
@@ -44,6 +45,7 @@ mod placer;
 mod publish;
 mod rewrite;
 mod round;
+mod row_ids;
 mod run;
 mod sorter;
 mod staged;

@@ -16,6 +16,7 @@
 
 use smallvec::SmallVec;
 
+use crate::smuggling::link;
 use crate::{Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeId, Version};
 
 /// The value of the [`ColumnId::LOCATION`] cell.
@@ -78,7 +79,7 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         return sources;
     }
     let mut copies = Vec::new();
-    for cell in document.cells() {
+    for cell in document.cells().iter().filter(|cell| !cell.column.is_link()) {
         if !document.cell(cell.column).is_some_and(|winner| std::ptr::eq(winner, cell)) {
             continue;
         }
@@ -94,6 +95,12 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         }
     }
     document.join(Document::from_cells(copies));
+    let scopes: Vec<_> = document.fragments().map(|fragment| fragment[0].scope).collect();
+    for (&scope, &other) in scopes.iter().flat_map(|scope| scopes.iter().map(move |other| (scope, other))) {
+        if scope != other && document.join_cell(link(scope, other)) {
+            sources.push((other, Place::PENDING));
+        }
+    }
     sources
 }
 
@@ -106,6 +113,10 @@ pub(crate) fn has_wandered(document: &Document) -> bool {
 pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
     let (from, to) = (child.location()?, parent.location()?);
     if from.scope == to.scope || !child.is_here() || !parent.is_here() {
+        return None;
+    }
+    // Otherwise naming any row as its parent would put a child into that row's scope.
+    if !child.fragments().any(|fragment| parent.cell_in(fragment[0].scope, ColumnId::LOCATION).is_some()) {
         return None;
     }
     let (current, leader) = (child.cell(ColumnId::LOCATION)?, parent.cell(ColumnId::LOCATION)?);

@@ -28,6 +28,7 @@ use crate::placer::Placer;
 use crate::rewrite::{Rewriter, Totals};
 use crate::round::{Follow, Round};
 use crate::run::{Merge, Run};
+use crate::smuggling::confiscate;
 use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
 use crate::store::{CommitLock, Shared, Terms};
 use crate::{ColumnId, Document, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
@@ -276,7 +277,8 @@ fn merge_chunk(
 ) -> Result<()> {
     let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
     let mut merged: Vec<(RowKey, Document, Document, Sources)> = Vec::with_capacity(changes.len());
-    for ((key, change), old) in changes.into_iter().zip(stored) {
+    for ((key, mut change), old) in changes.into_iter().zip(stored) {
+        confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
         let mut new = old.clone();
         if new.join(change) | plan.strip(key, &mut new) {
             let sources = forward(&mut new, &plan.holdings);

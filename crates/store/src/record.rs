@@ -89,7 +89,7 @@ impl Record<'_> {
         }
         while !cells.is_empty() {
             let cell = RawCell::read(&mut cells).ok_or_else(damaged)?;
-            if cell.column >= ColumnId::FIRST_USER {
+            if cell.column.is_user() {
                 visit(cell.column, cell.value)?;
             }
         }

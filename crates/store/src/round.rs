@@ -3,15 +3,17 @@
 //! A group commit is one round. A large publish uses rounds too, on top of what it has [`Staged`]: to merge again the
 //! rows that were written while it worked, and to move children.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use crate::keys::{self, Sink};
 use crate::location::{drag, forward, has_wandered};
 use crate::placer::Placer;
 use crate::rewrite::Rewriter;
+use crate::smuggling::confiscate;
 use crate::snapshot::row_key;
 use crate::staged::{Prepared, Staged};
-use crate::{ColumnId, Document, Holdings, Result, RowKey, Snapshot};
+use crate::{ColumnId, Document, Holdings, Result, RowKey, ScopeId, Snapshot};
 
 /// A parent and child that may be in different scopes.
 #[derive(Clone, Copy)]
@@ -51,8 +53,21 @@ impl<'a> Round<'a> {
         Self { now, staged, rows: BTreeMap::new(), new_children: BTreeMap::new(), has_wanderers, to_follow: Vec::new() }
     }
 
+    /// Merges a change whose moves in the scopes `doubted` need proof.
+    pub(crate) fn admit(
+        &mut self,
+        key: RowKey,
+        mut change: Document,
+        doubted: &BTreeSet<ScopeId>,
+        placer: &mut Placer,
+    ) -> Result<()> {
+        let holdings = self.holdings();
+        confiscate(key, &self.load(key)?.new, &mut change, doubted, holdings);
+        self.merge(key, change, placer)
+    }
+
     /// Merges `change` into the row `key`.
-    pub(crate) fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
+    fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
         let holdings = self.holdings();
         let document = &mut self.load(key)?.new;
         let location = document.cell(ColumnId::LOCATION).map(|cell| (cell.version, cell.value.clone()));

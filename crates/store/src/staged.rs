@@ -16,7 +16,7 @@ use crate::run::{Merge, Run, split_keys};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Document, Holdings, Result, RowKey, Schema, Snapshot, TableId, prefix_end};
+use crate::{Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId, prefix_end};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 4 << 20;
@@ -30,6 +30,8 @@ pub(crate) struct Plan {
     pub(crate) holdings: Holdings,
     /// Rows that are taken away altogether.
     pub(crate) lost: BTreeSet<RowKey>,
+    /// The scopes in which moves need proof.
+    pub(crate) doubted: BTreeSet<ScopeId>,
 }
 
 /// The tables whose every row has its keys written anew.
@@ -42,7 +44,7 @@ impl Plan {
     /// The plan that changes nothing.
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
-        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost: BTreeSet::new() }
+        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost: BTreeSet::new(), doubted: BTreeSet::new() }
     }
 
     /// Takes from `document` what the node is not to keep, and tells whether there was any.

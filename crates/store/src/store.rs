@@ -4,7 +4,7 @@
 //! or the scopes, is prepared to the side (`publish.rs`). Each path has a writer of its own, so each can hand out positions
 //! without waiting for the other.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::changes::{Changes, stamp};
+use crate::changes::{Changes, join_rows, stamp};
 use crate::draft::LocalWrites;
 use crate::engine::{Engine, Writes};
 use crate::folder::Folder;
@@ -22,14 +22,12 @@ use crate::keys::{self, Sink};
 use crate::placer::Placer;
 use crate::publish::Publisher;
 use crate::recent::Recent;
+use crate::row_ids::RowIds;
 use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
 use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
 use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
-
-/// Each table takes row ids in blocks of this many, so that its ids are dense and cheap to send.
-const ROW_ID_BLOCK: u64 = 1024;
 
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
 
@@ -45,6 +43,8 @@ pub(crate) struct CommitLock {
 pub(crate) struct Terms {
     source: Source,
     scopes: BTreeSet<ScopeId>,
+    /// The scopes in which a [doubted](Batch::doubt) batch has items.
+    pub(crate) doubted: BTreeSet<ScopeId>,
     pub(crate) local: LocalWrites,
 }
 
@@ -142,10 +142,7 @@ pub struct Store {
     key: NodeKey,
     queue: Queue,
     clock: Mutex<Clock>,
-    /// What this run's row ids start with.
-    series: (u32, WriterId),
-    /// The counters handed out so far in blocks, and each table's next one.
-    row_ids: Mutex<(u64, HashMap<TableId, u64>)>,
+    row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
 }
 
@@ -171,8 +168,8 @@ impl Store {
             recent: Mutex::new(recent),
             listeners: RwLock::default(),
         });
-        let (queue, clock, row_ids, gate) = Default::default();
-        Ok(Self { shared, key, queue, clock, series: (epoch, writers.ids[0]), row_ids, gate })
+        let (queue, clock, gate) = Default::default();
+        Ok(Self { shared, key, queue, clock, row_ids: Mutex::new(RowIds::new(epoch, random.random())), gate })
     }
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
@@ -254,16 +251,10 @@ impl Store {
         }
     }
 
-    /// An id that no row has had on any node, and that is greater than those that this node gave `table` before.
-    pub fn new_row_id(&self, table: TableId) -> RowId {
-        let (taken, next) = &mut *self.row_ids.lock();
-        let next = next.entry(table).or_default();
-        if *next % ROW_ID_BLOCK == 0 {
-            *next = *taken;
-            *taken += ROW_ID_BLOCK;
-        }
-        let number = std::mem::replace(next, *next + 1);
-        RowId::new(self.series.0.wrapping_add((number >> 32) as u32), self.series.1, number as u32)
+    /// An id that no row has had on any node, for a row that starts in `scope`. It is greater than those that this node gave
+    /// to earlier rows of the table and scope.
+    pub fn new_row_id(&self, table: TableId, scope: ScopeId) -> RowId {
+        self.row_ids.lock().next(table, scope)
     }
 
     /// Starts a transaction's writes. `checked` is the oldest snapshot against which it checked a constraint.
@@ -301,7 +292,7 @@ impl Store {
             .map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs }))
             .transpose()?;
 
-        let terms = Terms { source: Source::Local { checked_at }, scopes, local };
+        let terms = Terms { source: Source::Local { checked_at }, scopes, doubted: BTreeSet::new(), local };
         let receipt = if runs.is_empty() {
             self.queue.submit(&self.shared, listed, terms)?
         } else {
@@ -315,7 +306,7 @@ impl Store {
     }
 
     pub fn batch(&self) -> Batch {
-        Batch { changes: Changes::new(&self.shared), scopes: BTreeSet::new() }
+        Batch { changes: Changes::new(&self.shared), scopes: BTreeSet::new(), is_doubted: false }
     }
 
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
@@ -327,11 +318,13 @@ impl Store {
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
         scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
         let size = heads.len().max(batches.iter().map(Batch::len).sum());
-        let terms = Terms { source: Source::Peer { heads }, scopes, local };
+        let doubted =
+            batches.iter().filter(|batch| batch.is_doubted).flat_map(|batch| &batch.scopes).copied().collect();
+        let terms = Terms { source: Source::Peer { heads }, scopes, doubted, local };
 
         let changes = batches.into_iter().map(|batch| batch.changes).collect::<Vec<_>>();
         if gained.is_none() && size <= self.shared.options.small_rows && changes.iter().all(Changes::are_small) {
-            let listed = changes.into_iter().flat_map(Changes::into_list).collect();
+            let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
             return self.queue.submit(&self.shared, listed, terms).map(drop);
         }
         let mut runs = Vec::new();
@@ -342,6 +335,7 @@ impl Store {
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }
+        publisher.staged.plan.doubted.clone_from(&terms.doubted);
         publisher.merge(&runs, Version::PENDING)?;
         drop(runs);
         publisher.finish(terms, |_, _| Ok(())).map(drop)

@@ -60,10 +60,22 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
 /// Random inserts, edits, moves, changes of parent and deletes on nodes that hold different scopes.
 #[test]
 fn every_row_ends_in_one_scope_with_its_parent() {
-    std::thread::scope(|threads| (0..12).for_each(|seed| _ = threads.spawn(move || random_moves(seed))));
+    std::thread::scope(|threads| {
+        (0..12).for_each(|seed| {
+            threads.spawn(move || random_moves(seed, false));
+            threads.spawn(move || random_moves(seed, true));
+        })
+    });
 }
 
-fn random_moves(seed: u64) {
+fn pull_in_doubt(depot: &Node, tablet: &Node) {
+    let mut publication = depot.fetch(tablet);
+    publication.batches.iter_mut().for_each(Batch::doubt);
+    depot.store.publish(publication).unwrap();
+}
+
+/// With `doubt`, honest moves must all get past the check on invented ones.
+fn random_moves(seed: u64, doubt: bool) {
     let mut random = StdRng::seed_from_u64(seed);
     let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]].map(|scopes| Holdings::only(scopes.iter().copied()));
     let holdings = [Holdings::Everything, Holdings::Everything].into_iter().chain(partial);
@@ -86,9 +98,14 @@ fn random_moves(seed: u64) {
                 node.delete(key);
                 deleted.push(key);
             }
-            // Only from nodes that hold all that this one does, since nothing here holds a batch back.
+            // Nothing here holds a batch back. A doubted one must have its needs met, so the depots meet first.
             _ => nodes[..2].choose(&mut random).map_or((), |depot| {
-                depot.pull(node);
+                if doubt {
+                    nodes[..2].iter().for_each(|other| depot.pull(other));
+                    pull_in_doubt(depot, node);
+                } else {
+                    depot.pull(node);
+                }
                 node.pull(depot);
             }),
         }
@@ -112,5 +129,37 @@ fn random_moves(seed: u64) {
             assert_eq!(summary(&snapshot), summary(&depot), "seed {seed}");
         }
         node.assert_sound();
+    }
+}
+
+#[test]
+fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
+    for small_rows in [0, 512] {
+        let (depot, tablet) = (Node::new(Holdings::Everything, small_rows), Node::new(Holdings::only([A]), 512));
+        let theirs = depot.insert(Location::of(B), 3);
+        let own = tablet.insert(Location::of(A), 1)[0];
+        depot.pull(&tablet);
+        let before = depot.rows();
+
+        let writer = tablet.store.writers()[0];
+        let forged = [
+            (theirs[0], LEFT, 9u64.to_be_bytes().as_slice().into()),
+            (theirs[1], ColumnId::LOCATION, Location::of(A).encode()),
+            (own, ColumnId::LOCATION, Location::of(B).encode()),
+        ];
+        let mut batch = depot.store.batch();
+        batch.doubt();
+        for (position, (key, column, value)) in (2..).zip(forged) {
+            let (version, place) =
+                (Version { time: Time { era: 9, micros: 9 }, author: writer }, Place::new(writer, position));
+            let cell = Cell { scope: A, column, version, place, erased: false, value, seal: None };
+            batch.add(Item { key, scope: A, place, cells: vec![cell] }).unwrap();
+        }
+        depot.store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+        assert_eq!(depot.rows(), before);
+
+        let impostor = tablet.insert(child_of(theirs[2], A), 1)[0];
+        pull_in_doubt(&depot, &tablet);
+        assert_eq!(depot.rows()[&impostor].0, A);
     }
 }

@@ -82,7 +82,8 @@ impl Node {
     }
 
     pub fn insert(&self, location: Location, count: usize) -> Vec<RowKey> {
-        let keys: Vec<_> = (0..count).map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE))).collect();
+        let keys: Vec<_> =
+            (0..count).map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE, location.scope))).collect();
         let zeros = [LEFT, RIGHT].map(|column| (column, 0u64.to_be_bytes()));
         self.commit(|draft, _| keys.iter().for_each(|key| draft.insert(*key, location, zeros).unwrap()));
         keys
