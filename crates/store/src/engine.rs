@@ -1,54 +1,96 @@
-//! RocksDB, and how it is set up. Only this file and `snapshot.rs` call it.
+//! RocksDB, and how it is set up. Only this file, `snapshot.rs` and `wreck.rs` call it.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
-use rocksdb::{MergeOperands, SstFileWriter, WriteBatch, WriteOptions};
+use rocksdb::{DBRecoveryMode, ErrorKind, MergeOperands, SstFileWriter, WriteBatch, WriteOptions};
 use tempfile::TempPath;
 
 use crate::folder::Folder;
 use crate::keys::{self, Sink};
-use crate::{Options, Result, Summary};
+use crate::{Error, Options, Result, Summary};
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
 const LEVEL_0_FILES_MAX: u64 = 40;
+const MERGE_OPERATOR: &str = "siding.summary";
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
+
+/// An open database, with the options that its files are written by.
+pub(crate) struct Database(DB, rocksdb::Options);
+
+type DamageListener = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Engine {
     pub(crate) db: DB,
     options: rocksdb::Options,
+    /// Whether damage was found, and who is still to hear of it.
+    damage: Mutex<(bool, Option<DamageListener>)>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
 
 impl Engine {
-    pub(crate) fn open(folder: Folder, settings: &Options) -> Result<Self> {
-        let options = engine_options(settings)?;
-        // Naming the one column family gives us the handle that batched reads need.
-        let families = [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
-        let db = DB::open_cf_with_opts(&options, folder.rows(), families)?;
+    pub(crate) fn open_database(folder: &Folder, settings: &Options) -> Result<Database> {
+        let (mut options, path) = (engine_options(settings)?, folder.rows());
+        let mut open = |mode| {
+            options.set_wal_recovery_mode(mode);
+            // Naming the one column family gives us the handle that batched reads need.
+            DB::open_cf_with_opts(&options, &path, [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())])
+        };
+        // By default RocksDB stops at a bad record in its log and silently drops the commits after it. That is right only if
+        // there are none, which is what a power cut in the middle of a write leaves.
+        let last_write =
+            |mode| Some(DB::open_for_read_only(&reading_options(mode), &path, false).ok()?.latest_sequence_number());
+        let is_torn_tail = || {
+            let before_damage = last_write(DBRecoveryMode::PointInTime);
+            before_damage.is_some() && before_damage == last_write(DBRecoveryMode::SkipAnyCorruptedRecord)
+        };
+        let db = match open(DBRecoveryMode::TolerateCorruptedTailRecords) {
+            Err(error) if error.kind() == ErrorKind::Corruption && is_torn_tail() => open(DBRecoveryMode::PointInTime),
+            opened => opened,
+        }?;
         folder.sync()?;
-        Ok(Self { db, options, folder })
+        Ok(Database(db, options))
+    }
+
+    pub(crate) fn new(Database(db, options): Database, folder: Folder) -> Self {
+        Self { db, options, damage: Mutex::default(), folder }
+    }
+
+    pub(crate) fn on_damage(&self, listener: DamageListener) {
+        let mut damage = self.damage.lock();
+        if damage.0 { listener() } else { damage.1 = Some(listener) }
+    }
+
+    /// Converts an error of the database, and takes notice if it means damage.
+    pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
+        if error.kind() == ErrorKind::Corruption {
+            let (_, listener) = std::mem::replace(&mut *self.damage.lock(), (true, None));
+            listener.into_iter().for_each(|listener| listener());
+        }
+        error.into()
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
     pub(crate) fn write(&self, writes: Writes) -> Result<()> {
         let mut options = WriteOptions::default();
         options.set_sync(true);
-        Ok(self.db.write_opt(writes.0, &options)?)
+        self.db.write_opt(writes.0, &options).map_err(|error| self.failure(error))
     }
 
     /// Applies `files` atomically and durably. Where they overlap, later files win.
     pub(crate) fn ingest(&self, files: &[TempPath]) -> Result<()> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        Ok(self.db.ingest_external_file_opts(&options, files.iter().map(|file| file.to_path_buf()).collect())?)
+        let paths = files.iter().map(|file| file.to_path_buf()).collect();
+        self.db.ingest_external_file_opts(&options, paths).map_err(|error| self.failure(error))
     }
 
     /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
     pub(crate) fn flush(&self) -> Result<()> {
-        Ok(self.db.flush()?)
+        self.db.flush().map_err(|error| self.failure(error))
     }
 
     /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
@@ -143,7 +185,7 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     options.set_avoid_unnecessary_blocking_io(true);
     options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
 
-    options.set_merge_operator_associative("siding.summary", add_summaries);
+    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
     // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
     options.set_max_successive_merges(32);
 
@@ -152,6 +194,14 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     Ok(options)
+}
+
+/// For looking into a database that may be damaged.
+pub(crate) fn reading_options(mode: DBRecoveryMode) -> rocksdb::Options {
+    let mut options = rocksdb::Options::default();
+    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
+    options.set_wal_recovery_mode(mode);
+    options
 }
 
 fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {

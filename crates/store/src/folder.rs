@@ -8,7 +8,7 @@
 //! scratch/   files that a publish is working on; emptied at every start
 //! ```
 //!
-//! The layers above keep files of their own beside these.
+//! The layers above keep files of their own beside these, and so does `salvage.rs`.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -77,7 +77,7 @@ impl Folder {
     }
 
     /// A new file appears whole or not at all, and only its owner may read it.
-    fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
+    pub(crate) fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
         match fs::read(self.path.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             read => return Ok(read?),

@@ -18,6 +18,7 @@
 //!
 //! Integers are big-endian, so keys sort as their parts do. Graves are apart so that a scan never wades through them.
 
+use crate::bytes::Reader;
 use crate::{Document, Place, RowKey, ScopeId, TableId, WriterId};
 
 pub(crate) const CHILD: u8 = b'c';
@@ -27,6 +28,7 @@ pub(crate) const GRAVE: u8 = b'g';
 pub(crate) const HEAD: u8 = b'h';
 pub(crate) const ITEM: u8 = b'i';
 pub(crate) const LOCAL: u8 = b'l';
+pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
@@ -83,6 +85,11 @@ pub(crate) fn head(scope: ScopeId, writer: WriterId) -> [u8; 17] {
 
 pub(crate) fn item(scope: ScopeId, place: Place) -> [u8; 25] {
     join(ITEM, &[&scope.0.to_be_bytes(), &place.to_number().to_be_bytes()])
+}
+
+pub(crate) fn split_item(key: &[u8]) -> Option<(ScopeId, Place)> {
+    let mut reader = Reader(key.get(1..)?);
+    Some((ScopeId(reader.u64()?), Place::from_number(u128::from_be_bytes(reader.array()?))))
 }
 
 pub(crate) fn note(number: u64) -> [u8; 9] {

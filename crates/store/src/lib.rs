@@ -28,9 +28,11 @@ mod folder;
 mod options;
 mod ranges;
 mod recent;
+mod salvage;
 mod snapshot;
 mod start;
 mod store;
+mod wreck;
 
 // Writing.
 mod batch;
@@ -64,6 +66,7 @@ pub use location::Location;
 pub use options::Options;
 pub use ranges::Items;
 pub use record::Record;
+pub use salvage::Salvaged;
 pub use schema::{Derived, Schema, Unindexed};
 pub use seal::{NodeKey, Origin, Seal, Signature};
 pub use snapshot::{Cursor, Direction, NotePage, Rows, Snapshot};

@@ -183,6 +183,6 @@ pub(crate) fn head_key(key: &[u8]) -> Result<(ScopeId, WriterId)> {
 }
 
 fn decode_item_key(key: &[u8], value: &[u8]) -> Result<(Place, RowKey)> {
-    let number = key.last_chunk().ok_or_else(|| Error::damaged("an item's key"))?;
-    Ok((Place::from_number(u128::from_be_bytes(*number)), row_key(value)?))
+    let (_, place) = keys::split_item(key).ok_or_else(|| Error::damaged("an item's key"))?;
+    Ok((place, row_key(value)?))
 }

@@ -96,7 +96,7 @@ impl Snapshot {
 
     /// [`Snapshot::document`] for many rows at once, which is quicker.
     pub fn documents(&self, rows: &[RowKey]) -> Result<Vec<Document>> {
-        let db = &self.0.0.borrow_owner().db;
+        let db = &self.engine().db;
         let family = db.cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME).expect("the engine opens the default family");
         let mut documents = vec![Document::default(); rows.len()];
         let mut missing: Vec<usize> = (0..rows.len()).collect();
@@ -104,7 +104,7 @@ impl Snapshot {
             let wanted: Vec<_> = missing.iter().map(|index| keys::row(space, rows[*index])).collect();
             let found = db.batched_multi_get_cf_opt(&family, &wanted, false, &self.read_options());
             for (index, bytes) in std::mem::take(&mut missing).into_iter().zip(found) {
-                match bytes? {
+                match bytes.map_err(|error| self.engine().failure(error))? {
                     Some(bytes) => documents[index] = Document::decode(&bytes)?,
                     None => missing.push(index),
                 }
@@ -153,7 +153,8 @@ impl Snapshot {
     }
 
     pub(crate) fn read<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
-        Ok(self.0.0.borrow_owner().db.get_pinned_opt(key, &self.read_options())?.map(|bytes| read(&bytes)))
+        let found = self.engine().db.get_pinned_opt(key, &self.read_options());
+        Ok(found.map_err(|error| self.engine().failure(error))?.map(|bytes| read(&bytes)))
     }
 
     pub(crate) fn scan_prefix(&self, prefix: &[u8], hidden: usize) -> Cursor {
@@ -176,8 +177,12 @@ impl Snapshot {
         let mut options = self.read_options();
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
-        let position = Position::new(self.clone(), |this| this.0.0.borrow_owner().db.raw_iterator_opt(options));
+        let position = Position::new(self.clone(), |this| this.engine().db.raw_iterator_opt(options));
         Cursor { position, direction, progress, hidden }
+    }
+
+    fn engine(&self) -> &Engine {
+        self.0.0.borrow_owner()
     }
 
     fn read_options(&self) -> ReadOptions {
@@ -225,7 +230,10 @@ impl Cursor {
         let iterator = self.position.borrow_dependent();
         let Some((key, value)) = iterator.item() else {
             self.progress = Progress::Finished;
-            return Ok(iterator.status().map(|()| None)?);
+            return iterator
+                .status()
+                .map(|()| None)
+                .map_err(|error| self.position.borrow_owner().engine().failure(error));
         };
         self.progress = Progress::Started;
         Ok(Some((&key[self.hidden..], value)))

@@ -23,6 +23,7 @@ use crate::placer::Placer;
 use crate::publish::Publisher;
 use crate::recent::Recent;
 use crate::row_ids::RowIds;
+use crate::salvage;
 use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
@@ -150,10 +151,24 @@ impl Store {
     /// Opens or creates the store in `folder`. `schema` is the schema of no documents, and evolves with the stored ones.
     /// A new store holds everything, in a fleet of its own.
     pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
+        match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
+            Err(Error::Damaged(reason)) => {
+                let folder = Folder::open(folder)?;
+                // If it is the key that is damaged, the node could not fetch a new copy.
+                folder.key(rand::random())?;
+                tracing::error!(%reason, "the database is too damaged to start, and is being set aside");
+                salvage::condemn(&folder)?;
+            }
+            opened => return opened,
+        }
+        Self::open_as_it_is(folder, options, schema)
+    }
+
+    fn open_as_it_is(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
         let mut random = options.seed.map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
         let folder = Folder::open(folder)?;
         let key = folder.key(random.random())?;
-        let engine = Arc::new(Engine::open(folder, &options)?);
+        let engine = Arc::new(salvage::open_or_replace(folder, &options)?);
         let Loaded { facts, recent, epoch, next_note } =
             start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
         let writers = Writers::new(key.id(), random.random());

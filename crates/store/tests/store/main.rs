@@ -1,6 +1,7 @@
 //! The store through its public interface, on real folders.
 
 mod commits;
+mod damage;
 mod moves;
 mod node;
 mod publishing;

@@ -63,8 +63,14 @@ impl Node {
     }
 
     pub fn restart(self) -> Self {
+        self.restart_after(|_| ())
+    }
+
+    /// Stops the node, lets `meddle` at its database's folder, and starts it again.
+    pub fn restart_after(self, meddle: impl FnOnce(&std::path::Path)) -> Self {
         let small_rows = self.store.options().small_rows;
         drop(self.store);
+        meddle(&self.folder.path().join("rows"));
         Self::open(self.folder, small_rows)
     }
 

@@ -1,0 +1,144 @@
+//! Getting over a damaged file.
+//!
+//! RocksDB's checksums keep damage from being read as data, but a store with a hole in it cannot be patched in place: its heads
+//! would vouch for rows that it lacks. So the damaged database is set aside, and the node starts again with an empty one, the
+//! same key and the same local data. It takes a first copy from a peer like any new node. Then [`Store::salvage`] commits every
+//! readable cell that the copy does not cover, which is the node's own unsynced work, under its original version.
+//!
+//! ```text
+//! CONDEMNED     asks the next start to set rows/ aside
+//! damaged/      set aside, and not yet salvaged
+//! salvaged-N/   salvaged. It is left for the operator to delete, since it may hold what could not be read.
+//! ```
+
+use std::collections::HashMap;
+use std::fs;
+
+use crate::engine::{Engine, Writes};
+use crate::folder::Folder;
+use crate::keys::{self, Sink};
+use crate::snapshot::row_key;
+use crate::wreck::Wreck;
+use crate::{Document, Options, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, WriterId};
+
+const CONDEMNED: &str = "CONDEMNED";
+const DAMAGED: &str = "damaged";
+
+/// What [`Store::salvage`] came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Salvaged {
+    /// Rows with writes that no peer had, and that were saved.
+    pub rows: u64,
+    /// Such rows that are known to be lost. There can be more, if all trace of them was damaged.
+    pub unreadable: u64,
+}
+
+/// Opens the folder's database, or an empty one in its place if it has been condemned.
+pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engine> {
+    let (marker, damaged) = (folder.path().join(CONDEMNED), folder.path().join(DAMAGED));
+    if !marker.exists() {
+        return Ok(Engine::new(Engine::open_database(&folder, options)?, folder));
+    }
+    // The marker stays until the new database has its settings, so a crash on the way only starts this again. If there is
+    // a wreck already then rows/ never became more than a copy of a peer's.
+    if folder.rows().exists() {
+        if damaged.exists() { fs::remove_dir_all(folder.rows()) } else { fs::rename(folder.rows(), &damaged) }?;
+    }
+    let engine = Engine::new(Engine::open_database(&folder, options)?, folder);
+    let (wreck, mut writes) = (Wreck::open(&damaged)?, Writes::default());
+    for space in [keys::LOCAL, keys::SETTING] {
+        wreck.scan(space, |key, value| {
+            writes.put(key, value);
+            Ok(())
+        })?;
+    }
+    engine.write(writes)?;
+    fs::remove_file(marker)?;
+    engine.folder.sync()?;
+    Ok(engine)
+}
+
+pub(crate) fn condemn(folder: &Folder) -> Result<()> {
+    folder.read_or_create(CONDEMNED, b"").map(drop)
+}
+
+impl Store {
+    /// Calls `listener` once, when a read or write first finds the database damaged.
+    pub fn on_damage(&self, listener: impl FnOnce() + Send + 'static) {
+        self.shared.engine.on_damage(Box::new(listener));
+    }
+
+    /// Has the next start set the database aside. Only worth doing when a peer can supply a new copy.
+    pub fn condemn(&self) -> Result<()> {
+        condemn(&self.shared.engine.folder)
+    }
+
+    /// Whether a damaged database was set aside and awaits [`Store::salvage`]. Until then the node must not answer queries.
+    pub fn needs_salvage(&self) -> bool {
+        self.folder().join(DAMAGED).exists()
+    }
+
+    /// Commits, as one transaction, all that can be read of the damaged database and that this one does not cover.
+    /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
+    pub fn salvage(&self) -> Result<Salvaged> {
+        let damaged = self.folder().join(DAMAGED);
+        let (wreck, snapshot) = (Wreck::open(&damaged)?, self.snapshot());
+        let (mut coverage, mut draft) =
+            (Coverage { snapshot: &snapshot, known: HashMap::new() }, self.draft(&snapshot));
+        draft.skip_gate();
+        let mut outcome = Salvaged::default();
+        let mut adopt = |coverage: &mut Coverage<'_>, key: RowKey, document: Document| {
+            let mut cells = Vec::new();
+            for cell in document.into_cells() {
+                cells.extend(coverage.lacks(cell.scope, cell.place)?.then_some(cell));
+            }
+            let is_news = !cells.is_empty();
+            draft.adopt(key, Document::from_cells(cells)).map(|()| is_news)
+        };
+
+        // Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            wreck.scan(space, |key, value| {
+                if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
+                    outcome.rows += u64::from(adopt(&mut coverage, key, document)?);
+                }
+                Ok(())
+            })?;
+        }
+        wreck.scan(keys::ITEM, |key, value| {
+            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else { return Ok(()) };
+            if coverage.lacks(scope, place)? {
+                let stored =
+                    [keys::DOCUMENT, keys::GRAVE].into_iter().find_map(|space| wreck.get(&keys::row(space, key)));
+                match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
+                    Some(document) => _ = adopt(&mut coverage, key, document)?,
+                    None => outcome.unreadable += 1,
+                }
+            }
+            Ok(())
+        })?;
+
+        self.commit(draft)?;
+        drop(wreck);
+        let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
+        fs::rename(damaged, kept.expect("some number is free"))?;
+        self.shared.engine.folder.sync()?;
+        Ok(outcome)
+    }
+}
+
+struct Coverage<'a> {
+    snapshot: &'a Snapshot,
+    known: HashMap<(ScopeId, WriterId), Position>,
+}
+
+impl Coverage<'_> {
+    fn lacks(&mut self, scope: ScopeId, place: Place) -> Result<bool> {
+        let covered = match self.known.get(&(scope, place.writer)) {
+            Some(covered) => *covered,
+            None => self.snapshot.head(scope, place.writer)?.map_or(0, |head| head.position),
+        };
+        self.known.insert((scope, place.writer), covered);
+        Ok(place.position > covered && self.snapshot.holdings().contains(scope))
+    }
+}

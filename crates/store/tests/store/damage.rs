@@ -1,0 +1,93 @@
+//! Files that are damaged on disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use siding_store::*;
+
+use crate::node::*;
+
+fn largest(folder: &Path, matches: impl Fn(&str) -> bool) -> PathBuf {
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = files.filter(|path| matches(path.file_name().unwrap().to_str().unwrap()));
+    files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
+/// Changes the byte that is `percent` of the way through the file.
+fn spoil(file: &Path, percent: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    let at = (bytes.len() - 1) * percent / 100;
+    bytes[at] ^= 0x55;
+    fs::write(file, bytes).unwrap();
+}
+
+/// A depot, and a tablet with a copy of its rows and writes of its own to every hundredth.
+fn pair() -> (Node, Node, Vec<RowKey>) {
+    let (depot, tablet) = (Node::depot(), Node::depot());
+    let keys = depot.insert(Location::GLOBAL, 10_000);
+    tablet.pull(&depot);
+    keys.iter().step_by(100).for_each(|key| tablet.set(&[*key], RIGHT, 7));
+    tablet.delete(keys[1]);
+    tablet.commit(|draft, _| draft.put_local(b"login", b"kept"));
+    (depot, tablet, keys)
+}
+
+fn recover(tablet: &Node, depot: &Node) {
+    assert!(tablet.store.needs_salvage() && tablet.rows().is_empty());
+    tablet.pull(depot);
+    tablet.store.salvage().unwrap();
+    assert!(!tablet.store.needs_salvage());
+    assert_eq!(tablet.store.snapshot().local(b"login").unwrap().as_deref(), Some(&b"kept"[..]));
+    depot.pull(tablet);
+    assert_eq!(tablet.rows(), depot.rows());
+    tablet.assert_sound();
+}
+
+#[test]
+fn a_damaged_block_is_noticed_and_costs_no_unsynced_write_outside_it() {
+    for percent in [2, 15, 30, 60] {
+        let (depot, tablet, _) = pair();
+        let expected = tablet.rows();
+        let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), percent));
+        // Unless the start itself ran into it.
+        if !tablet.store.needs_salvage() {
+            let (noticed, notice) = mpsc::channel();
+            tablet.store.on_damage(move || noticed.send(()).unwrap());
+            assert!(matches!(tablet.store.check(&tablet.store.snapshot(), |_| ()), Err(Error::Damaged(_))));
+            notice.try_recv().unwrap();
+            tablet.store.condemn().unwrap();
+        }
+        let tablet = tablet.restart();
+        recover(&tablet, &depot);
+        assert_eq!(tablet.rows(), expected);
+    }
+}
+
+#[test]
+fn a_damaged_list_of_files_loses_nothing() {
+    let (depot, tablet, _) = pair();
+    let expected = tablet.rows();
+    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.starts_with("MANIFEST")), 10));
+    recover(&tablet, &depot);
+    assert_eq!(tablet.rows(), expected);
+}
+
+#[test]
+fn commits_after_a_damaged_one_in_the_log_are_not_dropped() {
+    let (depot, tablet, keys) = pair();
+    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 10));
+    recover(&tablet, &depot);
+    let rows = tablet.rows();
+    assert!(rows[&keys[9_900]].2 == 7 && !rows.contains_key(&keys[1]));
+}
+
+#[test]
+fn a_half_written_last_commit_is_not_damage() {
+    let (_, tablet, keys) = pair();
+    let expected = tablet.rows();
+    tablet.set(&keys[2..3], LEFT, 1);
+    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
+    assert!(!tablet.store.needs_salvage());
+    assert_eq!(tablet.rows(), expected);
+}
