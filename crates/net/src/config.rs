@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::{Error, Result};
+
 /// It has no `Debug`, so that the invite stays out of logs.
 #[derive(Clone)]
 pub struct Config {
@@ -36,6 +38,20 @@ impl Config {
             staging_folder: staging_folder.into(),
             staging_bytes_per_peer: 16 << 30,
             cache_bytes: 32 << 20,
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let has_port = |peer: &&String| peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(peer) = self.peers.iter().find(|peer| !has_port(peer)) {
+            return Err(Error::Options(format!("--peer {peer} is not of the form HOST:PORT")));
+        }
+        match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {
+            Some(_) if self.peers.is_empty() => Err(Error::Options("--strict needs at least one --peer".to_owned())),
+            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => {
+                Err(Error::Options(format!("--strict-quorum must be from 1 to the number of peers, {}", self.peers.len())))
+            }
+            _ => Ok(()),
         }
     }
 }

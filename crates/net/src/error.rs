@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 
+use crate::greeting::Rejection;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -13,10 +15,14 @@ pub enum Error {
     Listen(SocketAddr, io::Error),
     #[error("could not start networking: {0}")]
     Start(#[from] io::Error),
+    #[error("the transaction cannot be settled that way: {0}")]
+    Unsettled(&'static str),
     #[error(transparent)]
     Members(#[from] siding_members::Error),
     #[error(transparent)]
     Store(#[from] siding_store::Error),
+    #[error(transparent)]
+    Sync(#[from] siding_sync::Error),
 }
 
 impl Error {
@@ -24,9 +30,71 @@ impl Error {
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::Options(_) => "22023",
-            Self::Listen(..) | Self::Start(_) => "58000",
+            Self::Unsettled(_) => "55000",
+            Self::Listen(..) | Self::Start(_) | Self::Sync(_) => "58000",
             Self::Members(error) => error.sqlstate(),
             Self::Store(error) => error.sqlstate(),
         }
+    }
+}
+
+/// Why a connection ended, or never began. The text is `last_error` in `siding.peers`.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Trouble {
+    #[error("{0}")]
+    Link(String),
+    #[error("the peer refused this node: {0}")]
+    Rejected(Rejection),
+    #[error("this node refused the peer: {0}")]
+    Rejecting(Rejection),
+    #[error("{0}")]
+    Failed(String),
+    #[error("the peer reports: {0}")]
+    PeerFailed(String),
+}
+
+impl Trouble {
+    /// Whether it is no longer worth showing once the two nodes are in sync again.
+    pub fn passes(&self) -> bool {
+        !matches!(self, Self::Failed(_) | Self::PeerFailed(_))
+    }
+
+    /// Whether the connection merely gave way to another.
+    pub fn is_duplicate(&self) -> bool {
+        matches!(self, Self::Rejected(Rejection::Duplicate) | Self::Rejecting(Rejection::Duplicate))
+    }
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Failed(error.to_string()),
+            io::ErrorKind::TimedOut => Self::Link("the peer fell silent".to_owned()),
+            _ => Self::Link("the connection was closed".to_owned()),
+        }
+    }
+}
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+impl From<siding_store::Error> for Trouble {
+    fn from(error: siding_store::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+impl From<siding_sync::Error> for Trouble {
+    fn from(error: siding_sync::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+impl From<tokio::task::JoinError> for Trouble {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Failed(format!("internal error: {error}"))
     }
 }

@@ -12,15 +12,30 @@
 //! 4. `connection` drives a sync session until something fails. Only that connection ends; then back to 1.
 //!
 //! `partners` keeps a mesh from sending everything many times, and `catching_up` decides when a node may answer queries.
+//! [`strict`] holds commits back until peers have them.
 
+mod authority;
+mod barrier;
+mod calls;
+mod catching_up;
 mod config;
+mod connection;
 mod error;
 pub mod greeting;
+mod housekeeping;
+mod local;
 mod network;
+mod node;
+mod partners;
+mod peers;
 mod report;
+mod signal;
+pub mod strict;
 pub mod transport;
 
 pub use config::{Config, Strict};
 pub use error::{Error, Result};
 pub use network::Network;
-pub use report::{InDoubt, PeerReport, Progress};
+pub use report::PeerReport;
+pub use siding_sync::Progress;
+pub use strict::InDoubt;

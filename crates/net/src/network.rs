@@ -1,71 +1,136 @@
 //! The blocking surface that the rest of the node uses.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use siding_members::Membership;
 use siding_store::Store;
+use tokio::runtime::{Builder, Runtime};
 
-use crate::{Config, InDoubt, PeerReport, Result};
+use crate::calls::{self, Diallers};
+use crate::error::Trouble;
+use crate::node::Node;
+use crate::strict::StrictGate;
+use crate::transport::Listener;
+use crate::{Config, Error, InDoubt, PeerReport, Result, housekeeping};
+
+/// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
+const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
 
 /// A node's part in its fleet. Dropping it shuts it down.
 pub struct Network {
-    membership: Membership,
+    node: Arc<Node>,
+    local_address: Option<SocketAddr>,
+    runtime: Mutex<Option<Runtime>>,
 }
 
 impl Network {
     /// Founds or joins a fleet if the store is in none, and starts listening and dialling. It does not wait for peers.
     pub fn start(store: Arc<Store>, config: Config) -> Result<Self> {
-        let membership = Membership::new(store);
-        if membership.roster().local()?.is_none() {
-            membership.found(&config.name)?;
+        config.check()?;
+        let bind = |address| UdpSocket::bind(address).map_err(|error| Error::Listen(address, error));
+        let socket = config.listen.map(bind).transpose()?;
+        let local_address = socket.as_ref().map(UdpSocket::local_addr).transpose()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(if socket.is_some() { store.options().threads.clamp(1, 4) } else { 1 })
+            .thread_keep_alive(Duration::from_secs(3))
+            .thread_name("net")
+            .enable_all()
+            .build()?;
+        let node = Arc::new(Node::open(store, config)?);
+        node.review()?;
+        if let Some(strict) = node.strict {
+            node.store.set_gate(Some(Arc::new(StrictGate::new(&node, strict))));
         }
-        Ok(Self { membership })
+
+        let _inside = runtime.enter();
+        if let Some(socket) = socket {
+            let listener = Listener::new(socket, &node.store.key().to_pkcs8())?;
+            tokio::spawn(calls::keep_listening(node.clone(), listener));
+        }
+        let (diallers, dials) = (Arc::<Diallers>::default(), node.peers.lock().dials.len());
+        for index in 0..dials {
+            tokio::spawn(calls::keep_dialling(node.clone(), diallers.clone(), index));
+        }
+        housekeeping::start(&node);
+        Ok(Self { node, local_address, runtime: Mutex::new(Some(runtime)) })
     }
 
     /// For inviting, revoking, changing scopes and listing members.
     pub fn membership(&self) -> &Membership {
-        &self.membership
+        &self.node.membership
     }
 
     /// Where peers reach this node.
     pub fn local_address(&self) -> Option<SocketAddr> {
-        None
+        self.local_address
     }
 
     /// Fails, with a message for the client, while the node is catching up.
     pub fn readiness(&self) -> Result<(), String> {
-        Ok(())
+        self.node.catch_up.waiting().map_or(Ok(()), |reason| Err(format!("the node is catching up: {reason}")))
     }
 
     /// Calls `give_up` with the reason if this node's invite turns out to be no good, so that it can never be ready.
-    pub fn on_failed_join(&self, _give_up: impl FnOnce(String) + Send + 'static) {}
+    pub fn on_failed_join(&self, give_up: impl FnOnce(String) + Send + 'static) {
+        let mut failure = self.node.failed_join.subscribe();
+        if let Some(runtime) = &*self.runtime.lock() {
+            runtime.spawn(async move {
+                if let Some(reason) = failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone()) {
+                    give_up(reason);
+                }
+            });
+        }
+    }
 
     /// Waits until this node and every configured peer (with none: every connected peer) show all that either had at
     /// the call. It is false at the time-out, or soon after `cancelled` first returns true.
-    pub fn wait_for_sync(&self, _timeout: Duration, _cancelled: &dyn Fn() -> bool) -> bool {
-        true
+    pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
+        self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
     }
 
+    /// The rows of `siding.peers`.
     pub fn peers(&self) -> Vec<PeerReport> {
-        Vec::new()
+        self.node.reports()
     }
 
     /// Gives up waiting for what the named peer's held-back batches lack. Tells whether there were any.
     pub fn release(&self, name: &str) -> Result<bool> {
-        Ok(self.membership.release(name, |_| Vec::new())?)
+        let was_held = self.node.membership.release(name, |peer| self.node.replica.awaited(&peer))?;
+        self.node.wakers.wake_all();
+        Ok(was_held)
     }
 
+    /// Strict writers' transactions that are stored here and whose outcome is not known.
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
-        Ok(Vec::new())
+        self.node.in_doubt()
     }
 
     /// Commits or discards a transaction that is in doubt. Tells whether there was one with this id.
-    pub fn settle(&self, _id: &str, _commit: bool) -> Result<bool> {
-        Ok(false)
+    pub fn settle(&self, id: &str, commit: bool) -> Result<bool> {
+        self.node.settle(id, commit)
     }
 
     /// Says goodbye to the peers and stops all threads. Waiting calls return.
-    pub fn shutdown(&self) {}
+    pub fn shutdown(&self) {
+        let Some(runtime) = self.runtime.lock().take() else { return };
+        self.node.is_stopping.store(true, Ordering::Relaxed);
+        let connections = self.node.connections();
+        connections.iter().for_each(|connection| connection.end(Trouble::Link("this node is stopping".to_owned())));
+        if !connections.is_empty() {
+            // Time for the closes to leave, which spare the peers a wait for silence.
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        runtime.shutdown_timeout(LONGEST_SHUTDOWN);
+        self.node.peers.lock().met.clear();
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
 }

@@ -2,6 +2,13 @@
 
 use std::time::SystemTime;
 
+use siding_store::NodeId;
+use siding_sync::Progress;
+
+use crate::error::Trouble;
+use crate::node::Node;
+use crate::peers::{Peer, Totals};
+
 /// How sync with one peer stands. Counts are since this node started.
 #[derive(Clone, Debug)]
 pub struct PeerReport {
@@ -27,20 +34,61 @@ pub struct PeerReport {
     pub clock_skew_micros: Option<i64>,
 }
 
-/// How far a running transfer has come: about one for each row.
-#[derive(Clone, Copy, Debug)]
-pub struct Progress {
-    pub done: u64,
-    pub total: u64,
-}
+const HOLDING: &str = "a batch from this peer is held back until the rest of a transaction arrives from another node; \
+                       if that is lost for good, see siding.release";
+const HELD: &str = "this peer holds a batch of ours back until the rest of a transaction arrives from another node";
 
-/// A strict writer's transaction that is stored here, unseen, and whose outcome this node has not heard.
-#[derive(Clone, Debug)]
-pub struct InDoubt {
-    /// For [`Network::settle`](crate::Network::settle).
-    pub id: String,
-    /// The name of the node that wrote it.
-    pub writer: String,
-    pub written_at: SystemTime,
-    pub rows: u64,
+impl Node {
+    /// The configured peers in their order, then all others that have called.
+    pub fn reports(&self) -> Vec<PeerReport> {
+        let mut rows = Vec::new();
+        {
+            let peers = self.peers.lock();
+            for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
+                let peer = dial.node.and_then(|node| peers.met.get(&node)).cloned().unwrap_or_default();
+                rows.push((dial.node, dial.address.clone(), peer, dial.trouble.clone()));
+            }
+            for (node, peer) in &peers.met {
+                if let Some(address) = peer.address.filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node))) {
+                    rows.push((Some(*node), address.to_string(), peer.clone(), None));
+                }
+            }
+        }
+        rows.into_iter().map(|(node, address, peer, trouble)| self.report(node, address, &peer, trouble)).collect()
+    }
+
+    fn report(&self, node: Option<NodeId>, address: String, peer: &Peer, dialling: Option<Trouble>) -> PeerReport {
+        let live = peer.connections.last().filter(|connection| !connection.line.is_lost());
+        let status = live.map(|connection| connection.fresh_status()).unwrap_or_default();
+        let mut totals: Totals = peer.totals;
+        peer.connections.iter().for_each(|connection| totals.add(connection));
+        let synced = peer.connections.iter().map(|connection| connection.last_synced_at());
+        let held_back = node.is_some_and(|node| !self.replica.awaited(&node).is_empty());
+        // A failure says more than the silence that follows it.
+        let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
+        let absence = dialling.filter(|trouble| !trouble.is_duplicate()).or_else(|| peer.trouble.clone());
+        let trouble = match (live, absence) {
+            (Some(_), _) => failure,
+            (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),
+            (None, absence) => failure.or(absence),
+        };
+        let waiting = held_back.then_some(HOLDING).or(status.peer_holds_back.then_some(HELD));
+        PeerReport {
+            name: node.and_then(|node| self.authority.member(node)).map(|member| member.name.clone()),
+            address,
+            connected: live.is_some(),
+            in_sync: status.in_sync,
+            last_synced_at: synced.fold(peer.last_synced_at, Option::max),
+            bytes_sent: totals.bytes_sent,
+            bytes_received: totals.bytes_received,
+            rows_sent: totals.rows_sent,
+            rows_received: totals.rows_received,
+            last_error: waiting.map(str::to_owned).or(trouble.map(|trouble| trouble.to_string())),
+            sending: status.sending,
+            receiving: status.receiving,
+            held_back,
+            round_trip_micros: live.map(|connection| connection.line.reading().round_trip.as_micros() as i64),
+            clock_skew_micros: live.map(|connection| connection.clock_skew_micros),
+        }
+    }
 }

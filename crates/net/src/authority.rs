@@ -1,0 +1,99 @@
+//! Answers sync's questions about rights from the membership.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_members::{Credential, Member, Review, Roster};
+use siding_store::{Head, Item, Need, NodeId, ScopeId, Store};
+use siding_sync::Rights;
+
+/// Knows the members that this node deals with, as the newest snapshot has them.
+pub(crate) struct Authority {
+    store: Arc<Store>,
+    /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
+    credentials: Mutex<HashMap<NodeId, Credential>>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// Of the snapshot at which `members` were last known to be right.
+    sequence: u64,
+    members: HashMap<NodeId, Arc<Member>>,
+}
+
+impl Authority {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self { store, credentials: Mutex::default(), cache: Mutex::default() }
+    }
+
+    pub fn introduce(&self, node: NodeId, credential: Credential) {
+        self.credentials.lock().insert(node, credential);
+        self.forget(node);
+    }
+
+    /// For a change that the roster does not show: a new credential.
+    pub fn forget(&self, node: NodeId) {
+        self.cache.lock().members.remove(&node);
+    }
+
+    /// A node, this one included. One whose record cannot be read counts as a stranger.
+    pub fn member(&self, node: NodeId) -> Option<Arc<Member>> {
+        let mut cache = self.cache.lock();
+        let snapshot = self.store.snapshot();
+        if cache.sequence != snapshot.sequence() {
+            let changed = self.store.changed_heads(cache.sequence);
+            if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL)) {
+                cache.members.clear();
+            }
+            cache.sequence = snapshot.sequence();
+        }
+        if let Some(member) = cache.members.get(&node) {
+            return Some(member.clone());
+        }
+        let roster = Roster::new(&snapshot);
+        let found = match self.credentials.lock().get(&node) {
+            _ if node == self.store.node() => roster.local(),
+            Some(credential) => roster.bearer(credential).map(Some),
+            None => roster.member(node),
+        };
+        let member = Arc::new(found.inspect_err(|error| tracing::error!(%node, %error, "cannot read a member")).ok()??);
+        cache.members.insert(node, member.clone());
+        Some(member)
+    }
+}
+
+impl siding_sync::Authority for Authority {
+    fn rights(&self, node: &NodeId) -> Option<Rights> {
+        // This node goes on holding its data when it is revoked.
+        let member = self.member(*node).filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
+        Some(Rights { read: member.holdings.clone(), write: member.ever_held.clone() })
+    }
+
+    fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
+        Arc::new(Verdicts(Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), arriving)))
+    }
+}
+
+struct Verdicts(siding_members::Result<Review>);
+
+impl Verdicts {
+    fn ask<T>(&self, question: impl FnOnce(&Review) -> siding_members::Result<T>) -> Result<T, String> {
+        self.0.as_ref().map_err(Clone::clone).and_then(question).map_err(|error| error.to_string())
+    }
+}
+
+impl siding_sync::Review for Verdicts {
+    fn check_item(&self, item: &Item) -> Result<(), String> {
+        self.ask(|review| review.check_item(item))
+    }
+
+    fn check_head(&self, scope: ScopeId, head: &Head) -> Result<(), String> {
+        self.ask(|review| review.check_writer(head.origin.node, scope))
+    }
+
+    fn is_released(&self, need: &Need) -> bool {
+        self.ask(|review| review.roster().is_released(need)).unwrap_or(false)
+    }
+}

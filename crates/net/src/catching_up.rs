@@ -1,0 +1,188 @@
+//! When a node may answer queries.
+//!
+//! An empty folder waits for its first copy. Any other may have been put back from an old copy, and cannot tell that
+//! by itself, so at each start it gives its peers a moment to say so. They know in two ways:
+//!
+//! - A folder counts its starts, and peers remember the count. A copy that is put back shows a count that they have
+//!   already seen, with another run's id.
+//! - Sync finds that a peer has writes of this very node that the folder lacks.
+//!
+//! An old folder catches up with that peer first. If nobody answers, or that peer goes away again, the node answers from
+//! what it has, because working offline is its job. Only a strict node waits on for its peers.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_store::{NodeId, Store};
+
+use crate::connection::Connection;
+use crate::error::Trouble;
+use crate::greeting::Run;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::{Result, local};
+
+/// How long a peer has to answer a starting node.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// How long an old folder waits for a peer that it had begun to catch up with.
+const RETURN_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a connected peer has to say whether it has writes that this folder lost, besides three round trips. It may
+/// not know until it has sent all that it owes, and a node that is merely a week behind must not wait for that.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
+/// However slow its peers are, a node that is not known to be old answers after this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+
+/// What a node knows of its own state from one run to the next.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Saved {
+    runs: u64,
+    /// Known to be an old folder, and not caught up yet.
+    behind: bool,
+}
+
+pub(crate) struct CatchUp {
+    pub run: Run,
+    started: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    saved: Saved,
+    has_first_copy: bool,
+    /// Why queries are not answered yet. Once this is `None`, it stays so.
+    waiting: Option<String>,
+    /// When this node was last in contact with a peer that it was catching up with.
+    contact: Option<Instant>,
+    /// The peers that know of a later state than this folder's, and that it has not caught up with.
+    ahead: Vec<NodeId>,
+}
+
+impl CatchUp {
+    /// Counts this start.
+    pub fn start(store: &Store, has_first_copy: bool) -> Result<Self> {
+        let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+        saved.runs += 1;
+        local::write(store, local::SELF, &saved)?;
+        let state = State { saved, has_first_copy, waiting: Some("it is starting".to_owned()), contact: None, ahead: Vec::new() };
+        Ok(Self { run: Run { number: saved.runs, id: rand::random() }, started: Instant::now(), state: state.into() })
+    }
+
+    pub fn is_joining(&self) -> bool {
+        !self.state.lock().has_first_copy
+    }
+
+    pub fn waiting(&self) -> Option<String> {
+        self.state.lock().waiting.clone()
+    }
+
+    /// Whether the node has not yet answered queries, or is known to lack some of what it once had.
+    pub fn is_catching_up(&self) -> bool {
+        let state = self.state.lock();
+        state.waiting.is_some() || !state.ahead.is_empty()
+    }
+
+    /// Takes in the latest of this node's runs that `peer` remembers.
+    pub fn compare_runs(&self, store: &Store, peer: NodeId, remembered: Option<Run>) -> Result<()> {
+        let Some(later) = remembered.filter(|run| run.number >= self.run.number && *run != self.run) else {
+            return Ok(());
+        };
+        let mut state = self.state.lock();
+        // So that the next start is not taken for an old one too. A peer cannot make the count overflow.
+        state.saved.runs = state.saved.runs.max(later.number.min(u64::MAX / 2));
+        if state.waiting.is_some() {
+            state.saved.behind = true;
+            state.ahead.push(peer);
+        }
+        local::write(store, local::SELF, &state.saved)
+    }
+}
+
+impl Node {
+    /// Decides again whether to answer queries. Called whenever a connection has got further.
+    pub fn review_catch_up(&self) -> Result<()> {
+        let mut state = self.catch_up.state.lock();
+        if state.waiting.is_none() && !state.saved.behind {
+            return Ok(());
+        }
+        let connections = self.connections();
+        let caught_up: Vec<_> = connections.iter().filter(|it| !it.peer_joining && it.status().caught_up).collect();
+        let before = state.saved;
+        if !state.has_first_copy {
+            state.has_first_copy = !caught_up.is_empty() && self.membership.roster().member(self.id)?.is_some();
+        }
+        let is_source = |connection: &Connection| {
+            let status = connection.status();
+            let is_ahead = state.ahead.contains(&connection.peer) || status.returns_own_writes == Some(true);
+            !status.caught_up && (is_ahead || (before.behind && state.ahead.is_empty()))
+        };
+        let source = connections.iter().find(|connection| is_source(connection));
+        if source.is_some() {
+            state.contact = Some(Instant::now());
+        }
+        state.ahead.retain(|peer| caught_up.iter().all(|connection| connection.peer != *peer));
+        let expects_return = state.saved.behind && state.contact.is_some_and(|at| at.elapsed() < RETURN_PATIENCE);
+        if !expects_return {
+            state.ahead.retain(|peer| connections.iter().any(|connection| connection.peer == *peer));
+        }
+        state.saved.behind = source.is_some() || !state.ahead.is_empty() || (before.behind && caught_up.is_empty());
+        if before.behind != state.saved.behind {
+            local::write(&self.store, local::SELF, &state.saved)?;
+        }
+
+        if state.waiting.is_some() {
+            state.waiting = if !state.has_first_copy {
+                Some(format!("it is joining the fleet: {}", self.describe_join()))
+            } else if let Some(source) = source {
+                Some(format!("its folder is older than what it once had: {}", source.describe_progress()))
+            } else if expects_return && state.saved.behind {
+                Some("its folder is older than what it once had, and it is redialling".to_owned())
+            } else {
+                self.unanswered()
+            };
+            if state.waiting.is_none() {
+                tracing::info!("ready for queries");
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_join(&self) -> String {
+        let peers = self.peers.lock();
+        let troubles = peers.dials.iter().filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
+        let progress = peers.connections().next().map(|connection| connection.describe_progress());
+        progress.or(troubles.reduce(|all, next| format!("{all}; {next}"))).unwrap_or_else(|| "calling".to_owned())
+    }
+
+    /// Who may still tell this node that its folder is old, if anyone.
+    fn unanswered(&self) -> Option<String> {
+        let elapsed = self.catch_up.started.elapsed();
+        let peers = self.peers.lock();
+        let has_answered = |connection: &Connection| {
+            let status = connection.status();
+            let patience = VERDICT_PATIENCE + 3 * connection.line.reading().round_trip;
+            status.returns_own_writes.is_some() || status.caught_up || connection.age() > patience
+        };
+        let is_deciding = peers.connections().any(|connection| !has_answered(connection) && !connection.line.is_lost());
+        let dials: Vec<_> = peers.dials.iter().filter(|dial| !dial.is_itself()).collect();
+        let absent: Vec<_> = dials.iter().filter(|dial| peers.connection_for(dial).is_none()).collect();
+        if let Some(strict) = &self.strict
+            && dials.len() - absent.len() < strict.quorum.unwrap_or(dials.len())
+        {
+            let addresses: Vec<_> = absent.iter().map(|dial| dial.address.as_str()).collect();
+            return Some(format!("it is strict, and waits for {}", addresses.join(", ")));
+        }
+        let may_answer = absent.iter().any(|dial| match dial.trouble {
+            Some(Trouble::Rejected(_) | Trouble::Rejecting(_)) => false,
+            _ => dial.greeting || elapsed < PATIENCE,
+        });
+        // A node with no peers of its own can only be told by those that call it.
+        let may_call = dials.is_empty() && elapsed < PATIENCE && self.listens && self.has_absent_members(&peers);
+        let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
+        (is_asking || may_call).then(|| "it is asking its peers whether its folder is up to date".to_owned())
+    }
+
+    fn has_absent_members(&self, peers: &Peers) -> bool {
+        self.membership.roster().is_larger_than(1 + peers.connections().count())
+    }
+}

@@ -1,0 +1,352 @@
+//! Drives the sync session of one admitted peer.
+//!
+//! A connection is a handful of loops, one for each end of each lane, and the first to fail ends them all. They share one
+//! task and only wait; whatever reads the disk goes to a blocking thread. A loop that hands a frame to the session does
+//! not read the next until that is done, so a slow disk holds the peer back instead of filling memory.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use siding_store::NodeId;
+use siding_sync::{Job, MAX_FRAME_BYTES, Role, Session, Status};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinHandle;
+
+use crate::calls::say_last;
+use crate::error::Trouble;
+use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
+use crate::node::Node;
+use crate::partners::RESTING_INTERVAL;
+use crate::peers::Acquaintance;
+use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
+use crate::{local, strict};
+
+/// How many frames of rows are encoded ahead of the link, side by side.
+const JOBS_AHEAD: usize = 3;
+/// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
+const SMALL_FRAME: usize = 8 << 10;
+/// Clocks further apart than this are worth a warning.
+const NOTABLE_SKEW: Duration = Duration::from_secs(5);
+const LONGEST_FAILURE: usize = 500;
+
+/// What a loop of a connection returns, since it only ever ends by failing.
+pub(crate) type Ending = Result<Infallible, Trouble>;
+type Encoding = JoinHandle<Result<(Bytes, Option<Job>), Trouble>>;
+
+/// A link whose greeting is done.
+pub(crate) struct Opened {
+    pub link: Link,
+    pub ours: Lanes<FrameWriter>,
+    pub theirs: Lanes<FrameReader>,
+}
+
+pub(crate) struct Connection {
+    pub peer: NodeId,
+    pub name: String,
+    pub run: Run,
+    pub peer_joining: bool,
+    pub clock_skew_micros: i64,
+    pub line: Line,
+    pub session: Session,
+    pub strict: strict::Channel,
+    started: Instant,
+    woken: Notify,
+    /// Why the connection is to end.
+    ending: watch::Sender<Option<Trouble>>,
+    /// Why it did, once it is off the table of peers.
+    ended: watch::Sender<Option<Trouble>>,
+    /// The session's status when it last did something, and when it was last in sync before that.
+    status: Mutex<(Status, Option<SystemTime>)>,
+    our_neighbours: watch::Sender<Vec<u64>>,
+    their_neighbours: Mutex<BTreeSet<u64>>,
+    is_resting: AtomicBool,
+}
+
+impl Connection {
+    pub fn new(node: &Node, line: Line, name: String, hello: &Hello, clock_skew_micros: i64) -> Arc<Self> {
+        let (peer, started) = (NodeId(line.peer_key), Instant::now());
+        // The listener is the first to know both credentials, so it is the one to open the session.
+        let role = if line.dialled { Role::Listener } else { Role::Dialler };
+        Arc::new(Self {
+            peer,
+            name,
+            run: hello.run,
+            peer_joining: hello.joining,
+            clock_skew_micros,
+            line,
+            session: Session::new(node.replica.clone(), peer, role),
+            strict: strict::Channel::default(),
+            started,
+            woken: Notify::new(),
+            ending: watch::Sender::new(None),
+            ended: watch::Sender::new(None),
+            status: Mutex::default(),
+            our_neighbours: watch::Sender::default(),
+            their_neighbours: Mutex::default(),
+            is_resting: AtomicBool::new(false),
+        })
+    }
+
+    /// Has the connection ask its session whether there is anything to send.
+    pub fn wake(&self) {
+        self.woken.notify_one();
+        self.strict.wake();
+    }
+
+    pub fn end(&self, reason: Trouble) {
+        self.ending.send_replace(Some(reason));
+    }
+
+    /// Waits until the connection is off the table of peers, and tells why.
+    pub async fn ended(&self) -> Trouble {
+        reason_in(&self.ended).await
+    }
+
+    pub fn age(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// The status as it was a moment ago. Unlike [`Connection::fresh_status`], this never waits.
+    pub fn status(&self) -> Status {
+        self.status.lock().0.clone()
+    }
+
+    pub fn fresh_status(&self) -> Status {
+        let mut known = self.status.lock();
+        let status = self.session.status();
+        if known.0.in_sync {
+            known.1 = Some(self.last_heard());
+        }
+        known.0 = status.clone();
+        status
+    }
+
+    pub fn last_synced_at(&self) -> Option<SystemTime> {
+        let known = self.status.lock();
+        if known.0.in_sync { Some(self.last_heard()) } else { known.1 }
+    }
+
+    fn last_heard(&self) -> SystemTime {
+        SystemTime::now() - self.line.reading().heard_at.elapsed()
+    }
+
+    pub fn describe_progress(&self) -> String {
+        match self.status().receiving {
+            Some(progress) => format!("{} of about {} rows have come from {}", progress.done, progress.total, self.name),
+            None => format!("syncing with {}", self.name),
+        }
+    }
+
+    pub fn neighbours(&self) -> BTreeSet<u64> {
+        self.their_neighbours.lock().clone()
+    }
+
+    pub fn announce_neighbours(&self, neighbours: Vec<u64>) {
+        self.our_neighbours.send_if_modified(|told| std::mem::replace(told, neighbours) != *told);
+    }
+
+    pub fn set_resting(&self, rest: bool) {
+        if self.is_resting.swap(rest, Ordering::Relaxed) != rest {
+            self.session.follow(!rest);
+            self.wake();
+        }
+    }
+}
+
+async fn reason_in(channel: &watch::Sender<Option<Trouble>>) -> Trouble {
+    let reason = channel.subscribe().wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
+    reason.expect("the sender is borrowed, so the wait ends only with a reason")
+}
+
+/// Runs a connection that is on the table of peers, and takes it off at its end. `reply` is the listener's hello.
+pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opened, reply: Option<Bytes>) {
+    let (node, Opened { link, mut ours, mut theirs }) = (node.clone(), opened);
+    tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
+    let skew = Duration::from_micros(connection.clock_skew_micros.unsigned_abs());
+    if skew > NOTABLE_SKEW {
+        tracing::warn!(peer = connection.name, "the clocks differ by {skew:.0?}, so a later write may lose a merge");
+    }
+    node.note_connections_changed();
+    tokio::spawn(async move {
+        let driver = Driver { node: &node, connection: &connection };
+        let Err(trouble) = driver.run(&mut ours, &mut theirs, reply).await;
+        tracing::info!(peer = connection.name, "disconnected: {trouble}");
+        node.peers.lock().remove(&connection, trouble.clone());
+        connection.ended.send_replace(Some(trouble.clone()));
+        node.note_connections_changed();
+        let peer = connection.peer;
+        drop(connection);
+        _ = node.blocking(move |node| node.remember(peer)).await;
+        match trouble {
+            Trouble::Failed(text) => say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await,
+            Trouble::Rejecting(why) => say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await,
+            _ => {}
+        }
+        link.line.close();
+    });
+}
+
+#[derive(Clone, Copy)]
+struct Driver<'a> {
+    node: &'a Arc<Node>,
+    connection: &'a Arc<Connection>,
+}
+
+impl Driver<'_> {
+    async fn run(self, ours: &mut Lanes<FrameWriter>, theirs: &mut Lanes<FrameReader>, reply: Option<Bytes>) -> Ending {
+        if let Some(reply) = reply {
+            ours.greeting.write(reply).await?;
+        }
+        let (jobs, encodings) = mpsc::channel(JOBS_AHEAD);
+        tokio::select! {
+            // A farewell says more than the errors that follow it.
+            biased;
+            reason = reason_in(&self.connection.ending) => Err(reason),
+            ending = self.hear_notices(&mut theirs.greeting) => ending,
+            silence = self.connection.line.watch() => Err(silence.into()),
+            ending = self.hear_control(&mut theirs.control) => ending,
+            ending = self.speak(&mut ours.control, jobs) => ending,
+            ending = strict::serve(self.node, self.connection, &mut ours.strict, &mut theirs.strict) => ending,
+            ending = self.send_rows(&mut ours.bulk, encodings) => ending,
+            ending = self.hear_rows(&mut theirs.bulk) => ending,
+            ending = self.send_notices(&mut ours.greeting) => ending,
+            ending = self.sync_while_resting() => ending,
+        }
+    }
+
+    /// Asks the session what it has to say whenever it may have something, and starts its jobs.
+    async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<Encoding>) -> Ending {
+        loop {
+            let (connection, room) = (self.connection.clone(), jobs.capacity());
+            let turn = self.node.blocking(move |node| take_turn(node, &connection, room)).await?;
+            for job in turn.jobs {
+                _ = jobs.try_send(tokio::spawn(encode_rows(self.node.clone(), job)));
+            }
+            for frame in turn.frames {
+                lane.write(frame).await?;
+            }
+            match turn.deadline {
+                Some(deadline) => _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified()).await,
+                None => self.connection.woken.notified().await,
+            }
+        }
+    }
+
+    async fn send_rows(self, lane: &mut FrameWriter, mut encodings: mpsc::Receiver<Encoding>) -> Ending {
+        loop {
+            let encoding = encodings.recv().await.expect("the sender lives as long as this loop");
+            let (mut frame, mut rest) = encoding.await??;
+            while let Some(job) = rest {
+                lane.write(frame).await?;
+                (frame, rest) = encode_rows(self.node.clone(), job).await?;
+            }
+            lane.write(frame).await?;
+            self.connection.woken.notify_one();
+        }
+    }
+
+    async fn hear_control(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let (frame, connection) = (lane.read(MAX_FRAME_BYTES).await?, self.connection.clone());
+            self.node.blocking(move |_| connection.session.receive_control(&frame, Instant::now())).await?;
+            self.follow_up();
+        }
+    }
+
+    async fn hear_rows(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let (frame, connection) = (lane.read(MAX_FRAME_BYTES).await?, self.connection.clone());
+            let _turn = if frame.len() > SMALL_FRAME { self.node.decoders.acquire().await.ok() } else { None };
+            self.node.blocking(move |_| connection.session.receive_bulk(&frame, Instant::now())).await?;
+            self.follow_up();
+        }
+    }
+
+    fn follow_up(self) {
+        self.connection.wake();
+        self.node.wakers.publications.notify_one();
+    }
+
+    async fn hear_notices(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let notice = postcard::from_bytes(&lane.read(LARGEST_FRAME).await?);
+            match notice.map_err(|_| Trouble::Failed("the peer sent a malformed notice".to_owned()))? {
+                Notice::Neighbours(neighbours) => {
+                    *self.connection.their_neighbours.lock() = BTreeSet::from_iter(neighbours);
+                    self.node.wakers.review.notify_one();
+                }
+                Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
+                Notice::Failure(text) => {
+                    let printable = text.chars().filter(|character| !character.is_control());
+                    return Err(Trouble::PeerFailed(printable.take(LONGEST_FAILURE).collect()));
+                }
+            }
+        }
+    }
+
+    async fn send_notices(self, lane: &mut FrameWriter) -> Ending {
+        let (mut neighbours, mut told) = (self.connection.our_neighbours.subscribe(), Vec::new());
+        loop {
+            told = neighbours.wait_for(|now| *now != told).await.map(|now| now.clone()).unwrap_or_default();
+            lane.write(encode(&Notice::Neighbours(told.clone()))).await?;
+        }
+    }
+
+    async fn sync_while_resting(self) -> Ending {
+        loop {
+            tokio::time::sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            if self.connection.line.dialled && self.connection.is_resting.load(Ordering::Relaxed) {
+                let connection = self.connection.clone();
+                tokio::task::spawn_blocking(move || connection.session.ask()).await?;
+                self.connection.wake();
+            }
+        }
+    }
+}
+
+/// What a session has to send for now.
+struct Turn {
+    frames: Vec<Bytes>,
+    jobs: Vec<Job>,
+    deadline: Option<Instant>,
+}
+
+fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
+    if let Some(refusal) = node.authority.member(connection.peer).and_then(|member| member.shut_out) {
+        return Err(Trouble::Rejecting(Rejection::Membership(refusal)));
+    }
+    let (session, now) = (&connection.session, Instant::now());
+    let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
+    let jobs = std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
+    let (before, after) = (connection.status(), connection.fresh_status());
+    let stage = |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
+    if stage(&before) != stage(&after) {
+        // At once, so that a node is ready by the time that it is in sync.
+        node.review_catch_up()?;
+        node.wakers.review.notify_one();
+    }
+    node.progress.raise();
+    Ok(Turn { frames, jobs, deadline: session.deadline() })
+}
+
+async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {
+    let _turn = node.encoders.acquire().await;
+    node.blocking(|_| job.run()).await
+}
+
+impl Node {
+    /// Keeps who a configured peer is and when it was last in sync, for `siding.peers` after a restart.
+    fn remember(&self, node: NodeId) -> crate::Result<()> {
+        let peers = self.peers.lock();
+        let last_synced_at = peers.met.get(&node).and_then(|peer| peer.last_synced_at);
+        let dials = peers.dials.iter().filter(|dial| dial.node == Some(node));
+        let keys: Vec<_> = dials.map(|dial| local::dial_key(&dial.address)).collect();
+        drop(peers);
+        keys.iter().try_for_each(|key| local::write(&self.store, key, &Acquaintance { node, last_synced_at }))
+    }
+}

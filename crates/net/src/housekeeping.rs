@@ -1,0 +1,113 @@
+//! The tasks that serve the node rather than one connection.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, SystemTime};
+
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::{Result, local};
+
+/// The pause after passing a change on, for each connection. One peer hears of a commit at once; a hundred peers hear of
+/// many commits together, rather than costing a hundred exchanges for each.
+const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
+/// How often a node with nothing to do looks for abandoned staging.
+const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// A node that has just started is likely to have a week to sync, and the scrub can wait for that.
+const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(3600);
+
+pub(crate) fn start(node: &Arc<Node>) {
+    tokio::spawn(wake_sessions(node.clone()));
+    tokio::spawn(publish(node.clone()));
+    tokio::spawn(review(node.clone()));
+    tokio::spawn(scrub(node.clone()));
+}
+
+async fn wake_sessions(node: Arc<Node>) {
+    loop {
+        node.wakers.sessions.notified().await;
+        let connections = node.connections();
+        connections.iter().for_each(|connection| connection.wake());
+        let count = connections.len() as u32;
+        drop(connections);
+        if count > 4 {
+            sleep(PAUSE_PER_CONNECTION * count).await;
+        }
+    }
+}
+
+/// Runs each publication on a thread of its own, as soon as the replica offers it.
+async fn publish(node: Arc<Node>) {
+    loop {
+        let next = node.clone();
+        let (taken, was_taken) = tokio::sync::oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let Some(publication) = next.replica.next_publication(Instant::now()) else { return };
+            _ = taken.send(());
+            if let Err(error) = publication.run() {
+                tracing::warn!(%error, "could not publish what a peer sent");
+            }
+            next.wakers.wake_all();
+        });
+        if was_taken.await.is_err() {
+            _ = timeout(IDLE_INTERVAL, node.wakers.publications.notified()).await;
+        }
+    }
+}
+
+async fn review(node: Arc<Node>) {
+    loop {
+        let reviewed = node.blocking(|node| node.review()).await;
+        let connections = reviewed.inspect_err(|error| tracing::error!(%error, "could not review the peers"));
+        // Catching up has time limits, and a choice of partners must notice silence.
+        let interval = match connections {
+            _ if node.catch_up.waiting().is_some() => Duration::from_millis(50),
+            Ok(0 | 1) => IDLE_INTERVAL,
+            _ => Duration::from_millis(500),
+        };
+        sleep(Duration::from_millis(20) + 2 * PAUSE_PER_CONNECTION * connections.unwrap_or(0) as u32).await;
+        _ = timeout(interval, node.wakers.review.notified()).await;
+    }
+}
+
+/// Recomputes the fingerprints from the rows once a day, so that damage shows as a difference, which sync then repairs.
+async fn scrub(node: Arc<Node>) {
+    loop {
+        sleep(FIRST_SCRUB_DELAY).await;
+        if let Err(error) = node.blocking(|node| node.scrub_if_due()).await {
+            tracing::error!(%error, "could not check the store");
+        }
+    }
+}
+
+impl Node {
+    /// Returns the number of connections.
+    pub fn review(&self) -> Result<usize> {
+        let connections = self.connections();
+        self.review_catch_up()?;
+        self.choose_partners(&connections);
+        Ok(connections.len())
+    }
+
+    pub fn note_connections_changed(&self) {
+        let peers = self.peers.lock();
+        self.wakers.is_connected.store(peers.connections().next().is_some(), Ordering::SeqCst);
+        drop(peers);
+        self.wakers.wake_all();
+        self.progress.raise();
+    }
+
+    fn scrub_if_due(&self) -> Result<()> {
+        let last: Option<SystemTime> = local::read(&self.store, local::SCRUBBED)?;
+        if last.is_some_and(|last| last.elapsed().is_ok_and(|elapsed| elapsed < SCRUB_INTERVAL)) {
+            return Ok(());
+        }
+        match self.store.mend()? {
+            0 => tracing::info!("checked every row, index entry and fingerprint"),
+            keys => tracing::warn!(keys, "mended index entries or fingerprints that disagreed with the rows"),
+        }
+        local::write(&self.store, local::SCRUBBED, &SystemTime::now())
+    }
+}

@@ -1,0 +1,41 @@
+//! The little that this crate keeps on disk, in the store's local key space.
+//!
+//! ```text
+//! net/self                 what this node knows of its own state        catching_up::Saved
+//! net/scrubbed             when the store was last checked and mended    SystemTime
+//! net/run/ | node          the latest run of that node that we met      Run
+//! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
+//! net/doubt/ | ...         strict writers' undecided transactions       see strict/copies.rs
+//! ```
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use siding_store::{NodeId, Store};
+
+use crate::Result;
+use crate::greeting::encode;
+
+pub(crate) const SELF: &[u8] = b"net/self";
+pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
+pub(crate) const DOUBT: &[u8] = b"net/doubt/";
+
+pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
+    [b"net/run/", &node.0[..]].concat()
+}
+
+pub(crate) fn dial_key(address: &str) -> Vec<u8> {
+    [b"net/dial/", address.as_bytes()].concat()
+}
+
+pub(crate) fn read<T: DeserializeOwned>(store: &Store, key: &[u8]) -> Result<Option<T>> {
+    let damaged = |_| siding_store::Error::Damaged("a record about peers cannot be read".to_owned());
+    Ok(store.snapshot().local(key)?.map(|bytes| postcard::from_bytes(&bytes).map_err(damaged)).transpose()?)
+}
+
+/// Returns once the value is on disk.
+pub(crate) fn write(store: &Store, key: &[u8], value: &impl Serialize) -> Result<()> {
+    let mut draft = store.draft(&store.snapshot());
+    draft.put_local(key, &encode(value));
+    store.commit(draft)?;
+    Ok(())
+}

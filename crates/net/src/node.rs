@@ -1,0 +1,164 @@
+//! What all of a node's connections and tasks share, and how it is set up from the options.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use siding_members::{Invite, Membership};
+use siding_store::{NodeId, Store};
+use siding_sync::Replica;
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::authority::Authority;
+use crate::catching_up::CatchUp;
+use crate::connection::Connection;
+use crate::error::Trouble;
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::strict::Undecided;
+use crate::{Config, Error, Result, Strict, local};
+
+/// The reasons for the tasks of `housekeeping` to run.
+#[derive(Default)]
+pub(crate) struct Wakers {
+    /// Sessions may have something to say.
+    pub sessions: Notify,
+    /// A batch may be ready to publish.
+    pub publications: Notify,
+    /// A connection has come, gone or got further, or the membership may have changed.
+    pub review: Notify,
+    /// While it is false, commits wake nobody, and so cost a lone node nothing.
+    pub is_connected: AtomicBool,
+}
+
+impl Wakers {
+    pub fn wake_all(&self) {
+        [&self.sessions, &self.publications, &self.review].into_iter().for_each(Notify::notify_one);
+    }
+}
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub store: Arc<Store>,
+    pub membership: Membership,
+    pub authority: Arc<Authority>,
+    pub replica: Arc<Replica>,
+    /// Never held while waiting for `catch_up`.
+    pub peers: Mutex<Peers>,
+    pub catch_up: CatchUp,
+    pub listens: bool,
+    pub strict: Option<Strict>,
+    pub undecided: Undecided,
+    pub staging_bytes_per_peer: u64,
+    pub wakers: Arc<Wakers>,
+    /// Raised whenever a connection has come or got further.
+    pub progress: Signal,
+    /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
+    pub encoders: Semaphore,
+    pub decoders: Semaphore,
+    /// Why this node can never join, once that is known.
+    pub failed_join: watch::Sender<Option<String>>,
+    pub is_stopping: AtomicBool,
+    /// The invite and name of the options, to fall back on if this node turns out to be revoked.
+    spare: Option<(Invite, String)>,
+}
+
+impl Node {
+    pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
+        let membership = Membership::new(store.clone());
+        enrol(&membership, store.node(), &config)?;
+        let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
+        let mut peers = Peers::new(store.node());
+        for address in &config.peers {
+            if peers.dials.iter().all(|dial| dial.address != *address) {
+                peers.add_dial(address.clone(), local::read(&store, &local::dial_key(address))?);
+            }
+        }
+
+        let wakers = Arc::<Wakers>::default();
+        let (for_store, for_sync) = (wakers.clone(), wakers.clone());
+        store.listen(move |_| {
+            if for_store.is_connected.load(Ordering::SeqCst) {
+                for_store.wake_all();
+            }
+        });
+        let authority = Arc::new(Authority::new(store.clone()));
+        let sync_config = siding_sync::Config {
+            staging_bytes_per_peer: config.staging_bytes_per_peer,
+            chunk_cache_bytes: config.cache_bytes,
+            ..siding_sync::Config::new(config.staging_folder)
+        };
+        let wake = Box::new(move || for_sync.wake_all());
+        let replica = Replica::open(store.clone(), authority.clone(), sync_config, wake, Instant::now())?;
+
+        Ok(Self {
+            id: store.node(),
+            membership,
+            authority,
+            replica,
+            peers: Mutex::new(peers),
+            catch_up,
+            listens: config.listen.is_some(),
+            strict: config.strict,
+            undecided: Undecided::default(),
+            staging_bytes_per_peer: config.staging_bytes_per_peer,
+            wakers,
+            progress: Signal::default(),
+            encoders: Semaphore::new(store.options().threads),
+            decoders: Semaphore::new(store.options().threads),
+            failed_join: watch::Sender::new(None),
+            is_stopping: AtomicBool::new(false),
+            spare: config.join.and_then(|text| Some((text.parse().ok()?, config.name))),
+            store,
+        })
+    }
+
+    pub fn connections(&self) -> Vec<Arc<Connection>> {
+        self.peers.lock().connections().cloned().collect()
+    }
+
+    /// Takes up the invite of the options, now that this node is known to be shut out. Tells whether there was one.
+    pub fn join_again(&self) -> Result<bool> {
+        let Some((invite, name)) = &self.spare else { return Ok(false) };
+        let is_new = self.membership.join(invite, name)?;
+        if is_new {
+            tracing::info!("this node was shut out of the fleet, and is joining again with its new invite");
+            self.authority.forget(self.id);
+        }
+        Ok(is_new)
+    }
+
+    /// Runs `work`, which may read the disk, on a blocking thread. A panic there costs only the caller's connection.
+    pub async fn blocking<T: Send + 'static, E: Into<Trouble>>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Arc<Self>) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, Trouble> {
+        let node = self.clone();
+        tokio::task::spawn_blocking(move || work(&node).map_err(Into::into)).await?
+    }
+}
+
+/// Founds a fleet, or starts to join one, if the store is in none.
+fn enrol(membership: &Membership, node: NodeId, config: &Config) -> Result<()> {
+    let roster = membership.roster();
+    let invite = || config.join.as_deref().map(str::parse::<Invite>).transpose();
+    if roster.member(node)?.is_some() {
+        let is_shut_out = roster.local()?.is_some_and(|own| own.shut_out.is_some());
+        if is_shut_out && let Some(invite) = invite()? {
+            membership.join(&invite, &config.name)?;
+        }
+        return Ok(());
+    }
+    let refuse = |message: &str| Err(Error::Options(message.to_owned()));
+    match (invite()?, roster.local()?) {
+        (None, None) if config.peers.is_empty() => Ok(membership.found(&config.name)?),
+        (None, None) => refuse(
+            "this folder is in no fleet yet; give --join an invite from siding.create_invite(), \
+             or leave out --peer to found a new fleet",
+        ),
+        _ if config.peers.is_empty() && config.listen.is_none() => refuse("joining a fleet needs a --peer to join through"),
+        (Some(invite), _) => Ok(membership.join(&invite, &config.name).map(drop)?),
+        (None, Some(_)) => Ok(()),
+    }
+}
