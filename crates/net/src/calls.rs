@@ -9,9 +9,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_members::{Caller, Refusal, Witness};
 use siding_store::NodeId;
+use siding_sync::{Role, Session};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
@@ -163,7 +165,11 @@ async fn within_limits<T>(line: &Line, greeting: impl Future<Output = Result<T, 
 async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<(), Trouble> {
     let (line, peer) = (link.line.clone(), NodeId(link.line.peer_key));
     let mut ours = link.open_lanes().await?;
-    ours.greeting.write(encode_opening(&node.blocking(move |node| node.hello(peer, None)).await?)).await?;
+    let (hello, session, opening) = node.blocking(move |node| node.first_words(peer)).await?;
+    ours.greeting.write(encode_opening(&hello)).await?;
+    if let Some(opening) = opening {
+        ours.control.write(opening).await?;
+    }
     let mut theirs = link.accept_lanes().await?;
     let answer = decode_opening::<Result<Hello, Rejection>>(&theirs.greeting.read(LARGEST_FRAME).await?);
     if let Ok(Err(Rejection::Duplicate)) = answer {
@@ -171,8 +177,7 @@ async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<(), Trou
         node.peers.lock().dials[index].node = Some(peer);
     }
     let hello = answer.map_err(Trouble::Rejecting)?.map_err(Trouble::Rejected)?;
-    let delay = line.reading().round_trip / 2;
-    let admitted = node.blocking(move |node| node.admit(line, &hello, delay)).await?;
+    let admitted = node.blocking(move |node| node.admit(line, session, &hello)).await?;
     if admitted.is_ok() {
         node.peers.lock().dials[index].node = Some(peer);
     }
@@ -193,9 +198,11 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
     let line = link.line.clone();
     let mut theirs = link.accept_lanes().await?;
     let mut ours = link.open_lanes().await?;
-    let delay = line.reading().round_trip / 2;
     let admitted = match decode_opening::<Hello>(&theirs.greeting.read(LARGEST_FRAME).await?) {
-        Ok(hello) => node.blocking(move |node| node.admit(line, &hello, delay)).await?,
+        Ok(hello) => {
+            let session = Session::new(node.replica.clone(), NodeId(line.peer_key), Role::Listener);
+            node.blocking(move |node| node.admit(line, session, &hello)).await?
+        }
         Err(rejection) => Err(rejection),
     };
     match admitted.and_then(|(connection, reply)| node.peers.lock().add(&connection).map(|()| (connection, reply))) {
@@ -212,7 +219,7 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
 }
 
 /// Gives a last frame a fair chance to arrive before the connection is closed.
-pub(crate) async fn say_last(lane: &mut FrameWriter, frame: bytes::Bytes) {
+pub(crate) async fn say_last(lane: &mut FrameWriter, frame: Bytes) {
     let send = async { lane.write(frame).await.and(lane.flush().await) };
     if let Ok(Ok(())) = timeout(Duration::from_secs(2), send).await {
         // The peer's QUIC has it, but would throw it away unread if the close came hard on its heels.
@@ -232,10 +239,18 @@ impl Node {
         })
     }
 
-    /// Judges a hello that took about `delay` to arrive. For a peer that is let in, returns our own hello too.
-    fn admit(&self, line: Line, hello: &Hello, delay: Duration) -> Result<Result<(Arc<Connection>, Hello), Rejection>> {
+    /// Where the roster vouches for the peer's key, sync starts in the same flight as the hello, which saves a round trip.
+    fn first_words(&self, peer: NodeId) -> Result<(Hello, Session, Option<Bytes>)> {
+        let session = Session::new(self.replica.clone(), peer, Role::Dialler);
+        let is_known = self.authority.member(peer).is_some_and(|member| member.shut_out.is_none());
+        let opening = if is_known { session.next_control(Instant::now())? } else { None };
+        Ok((self.hello(peer, None)?, session, opening))
+    }
+
+    /// Judges a hello. For a peer that is let in, returns our own hello too.
+    fn admit(&self, line: Line, session: Session, hello: &Hello) -> Result<Result<(Arc<Connection>, Hello), Rejection>> {
         let peer = NodeId(line.peer_key);
-        let now = (self.store.options().clock)();
+        let (now, delay) = ((self.store.options().clock)(), line.reading().round_trip / 2);
         if peer == self.id && hello.run == self.catch_up.run {
             return Ok(Err(Rejection::Itself));
         }
@@ -255,7 +270,7 @@ impl Node {
             local::write(&self.store, &local::run_key(peer), &hello.run)?;
         }
         let skew = (hello.clock as i64).saturating_sub(now as i64).saturating_add(delay.as_micros() as i64);
-        Ok(Ok((Connection::new(self, line, admitted.member.name, hello, skew), reply)))
+        Ok(Ok((Connection::new(line, session, admitted.member.name, hello, skew), reply)))
     }
 
     fn note_call(&self, index: usize, trouble: Option<Trouble>) {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::NodeId;
-use siding_sync::{Job, MAX_FRAME_BYTES, Role, Session, Status};
+use siding_sync::{Job, MAX_FRAME_BYTES, Session, Status};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 
@@ -68,10 +68,8 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(node: &Node, line: Line, name: String, hello: &Hello, clock_skew_micros: i64) -> Arc<Self> {
+    pub fn new(line: Line, session: Session, name: String, hello: &Hello, clock_skew_micros: i64) -> Arc<Self> {
         let (peer, started) = (NodeId(line.peer_key), Instant::now());
-        // The listener is the first to know both credentials, so it is the one to open the session.
-        let role = if line.dialled { Role::Listener } else { Role::Dialler };
         Arc::new(Self {
             peer,
             name,
@@ -79,7 +77,7 @@ impl Connection {
             peer_joining: hello.joining,
             clock_skew_micros,
             line,
-            session: Session::new(node.replica.clone(), peer, role),
+            session,
             strict: strict::Channel::default(),
             started,
             woken: Notify::new(),

@@ -86,6 +86,9 @@ impl Node {
     /// Returns the number of connections.
     pub fn review(&self) -> Result<usize> {
         let connections = self.connections();
+        if let Some(own) = self.authority.member(self.id) {
+            self.store.set_writable(own.holdings.clone());
+        }
         self.review_catch_up()?;
         self.choose_partners(&connections);
         Ok(connections.len())

@@ -1,0 +1,184 @@
+//! A node for tests, whose rows are a number and a text.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use siding_fleet::{Link, Profile};
+use siding_members::{Scopes, Terms};
+use siding_net::{Config, Network, PeerReport};
+use siding_store::{ColumnId, Location, Options, RowId, RowKey, ScopeId, Store, TableId, Unindexed};
+use tempfile::TempDir;
+
+/// Only a failing test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TEXT: ColumnId = ColumnId::FIRST_USER;
+
+#[track_caller]
+pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so() {
+        assert!(started.elapsed() < PATIENCE, "it never came about that {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn row(number: u32) -> RowKey {
+    RowKey::new(TableId::FIRST_USER, RowId(number.into()))
+}
+
+/// The empty name stands for the unscoped tables.
+pub fn scope(name: &str) -> ScopeId {
+    if name.is_empty() { ScopeId::GLOBAL } else { ScopeId::named(name) }
+}
+
+pub fn open_store(folder: &Path) -> Arc<Store> {
+    let options = Options { cache_bytes: 16 << 20, threads: 2, ..Options::default() };
+    Arc::new(Store::open(&folder.join("store"), options, Arc::new(Unindexed)).unwrap())
+}
+
+/// Writes each row's text in its scope, in one transaction.
+pub fn write(store: &Store, rows: &[(u32, &str, &str)]) -> siding_store::Result<()> {
+    let snapshot = store.snapshot();
+    let mut draft = store.draft(&snapshot);
+    for (number, scope_name, text) in rows {
+        let key = row(*number);
+        draft.update(key, &snapshot.document(key)?, Location::of(scope(scope_name)), [(TEXT, text)])?;
+    }
+    store.commit(draft).map(drop)
+}
+
+pub fn read(store: &Store, number: u32) -> Option<String> {
+    let document = store.snapshot().document(row(number)).unwrap();
+    document.is_visible().then(|| String::from_utf8(document.value(TEXT).unwrap().to_vec()).unwrap())
+}
+
+/// A node that is not running.
+pub struct Stopped {
+    pub folder: TempDir,
+    pub config: Config,
+}
+
+impl Stopped {
+    pub fn new(name: &str) -> Self {
+        Self { folder: TempDir::new().unwrap(), config: Config::new(name, PathBuf::new()) }
+    }
+
+    /// Its port stays the same over restarts, and is outside the range from which others' are drawn at random.
+    pub fn listening(mut self) -> Self {
+        self.config.listen = Some(siding_fleet::free_address().unwrap());
+        self
+    }
+
+    pub fn joining(mut self, invite: String) -> Self {
+        self.config.join = Some(invite);
+        self
+    }
+
+    pub fn peers(mut self, peers: &[SocketAddr]) -> Self {
+        self.config.peers = peers.iter().map(SocketAddr::to_string).collect();
+        self
+    }
+
+    pub fn copy(&self) -> Self {
+        let folder = TempDir::new().unwrap();
+        let copy = std::process::Command::new("cp").arg("-a").arg(self.folder.path().join(".")).arg(folder.path()).status();
+        assert!(copy.unwrap().success());
+        Self { folder, config: self.config.clone() }
+    }
+
+    pub fn try_start(mut self) -> siding_net::Result<Node> {
+        self.config.staging_folder = self.folder.path().join("staging");
+        let store = open_store(self.folder.path());
+        Ok(Node { network: Network::start(store.clone(), self.config.clone())?, store, stopped: self })
+    }
+
+    pub fn start(self) -> Node {
+        self.try_start().unwrap()
+    }
+
+    /// Starts it and waits until it answers.
+    #[track_caller]
+    pub fn ready(self) -> Node {
+        let node = self.start();
+        eventually("the node is ready", || node.network.readiness().is_ok());
+        node
+    }
+}
+
+pub struct Node {
+    pub network: Network,
+    pub store: Arc<Store>,
+    stopped: Stopped,
+}
+
+impl Node {
+    pub fn founder() -> Self {
+        Stopped::new("founder").listening().ready()
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.network.local_address().unwrap()
+    }
+
+    /// A link to this node that can be cut.
+    pub fn link(&self) -> Link {
+        Link::start(self.address(), Profile::PERFECT, 1).unwrap()
+    }
+
+    pub fn invite(&self, scopes: Scopes) -> String {
+        self.network.membership().create_invites(&Terms::new(scopes), 1).unwrap()[0].to_string()
+    }
+
+    /// A listening node that holds everything, and that will join through this one.
+    pub fn depot(&self, name: &str) -> Stopped {
+        Stopped::new(name).listening().joining(self.invite(Scopes::Everything)).peers(&[self.address()])
+    }
+
+    /// A node that holds `scopes`, and that will join through this one.
+    pub fn tablet(&self, name: &str, scopes: &[&str]) -> Stopped {
+        Stopped::new(name).joining(self.invite(Scopes::only(scopes.iter().copied()))).peers(&[self.address()])
+    }
+
+    pub fn stop(self) -> Stopped {
+        let Self { network, store, stopped } = self;
+        drop(network);
+        eventually("the store is closed", || Arc::strong_count(&store) == 1);
+        stopped
+    }
+
+    #[track_caller]
+    pub fn put(&self, number: u32, scope: &str, text: &str) {
+        write(&self.store, &[(number, scope, text)]).unwrap();
+    }
+
+    pub fn get(&self, number: u32) -> Option<String> {
+        read(&self.store, number)
+    }
+
+    pub fn has(&self, number: u32) -> bool {
+        self.get(number).is_some()
+    }
+
+    #[track_caller]
+    pub fn sync(&self) {
+        assert!(self.network.wait_for_sync(PATIENCE, &|| false), "{:#?}", self.network.peers());
+    }
+
+    /// The row of `siding.peers` for the first configured peer, or else the first caller.
+    pub fn peer(&self) -> PeerReport {
+        self.network.peers().remove(0)
+    }
+
+    #[track_caller]
+    pub fn reports_error(&self, text: &str) {
+        let says_so = |peer: &PeerReport| peer.last_error.as_ref().is_some_and(|error| error.contains(text));
+        eventually(&format!("an error says \"{text}\""), || self.network.peers().iter().any(says_so));
+    }
+
+    #[track_caller]
+    pub fn assert_same_as(&self, other: &Self) {
+        assert_eq!(self.store.snapshot().fingerprint().unwrap(), other.store.snapshot().fingerprint().unwrap());
+    }
+}

@@ -1,0 +1,59 @@
+//! Scopes that change, and batches that wait for other scopes.
+
+use siding_members::Scopes;
+
+use crate::node::{Node, eventually, write};
+
+#[test]
+fn a_tablet_that_is_moved_to_another_region_first_delivers_its_last_writes() {
+    let depot = Node::founder();
+    depot.put(1, "3", "old region");
+    depot.put(2, "4", "new region");
+    let link = depot.link();
+    let tablet = depot.tablet("tablet", &["3"]).peers(&[link.address()]).ready();
+    assert_eq!(write(&tablet.store, &[(9, "4", "too soon")]).unwrap_err().sqlstate(), "42501");
+    link.cut();
+    tablet.put(3, "3", "not yet delivered");
+    depot.network.membership().set_scopes("tablet", &Scopes::only(["4"])).unwrap();
+    link.heal();
+    eventually("the tablet has changed region", || tablet.has(2) && !tablet.has(1) && !tablet.has(3));
+    assert!(depot.has(3));
+    assert_eq!(write(&tablet.store, &[(9, "3", "too late")]).unwrap_err().sqlstate(), "42501");
+    eventually("it may write in its new region", || write(&tablet.store, &[(4, "4", "text")]).is_ok());
+    tablet.sync();
+    // A newcomer accepts what the tablet wrote in a scope that it no longer has.
+    assert!(depot.depot("newcomer").ready().has(3));
+}
+
+#[test]
+fn a_tablet_that_is_given_everything_can_invite() {
+    let founder = Node::founder();
+    founder.put(1, "4", "text");
+    let promoted = founder.tablet("promoted", &["3"]).listening().ready();
+    founder.network.membership().set_scopes("promoted", &Scopes::Everything).unwrap();
+    eventually("it holds everything", || promoted.has(1));
+    let depot = promoted.depot("depot").ready();
+    assert!(depot.tablet("tablet", &["4"]).ready().has(1));
+}
+
+#[test]
+fn a_held_back_batch_is_reported_and_can_be_released() {
+    let founder = Node::founder();
+    let link = founder.link();
+    let depot = founder.depot("depot").peers(&[link.address()]).ready();
+    let tablet = founder.tablet("tablet", &["3"]).ready();
+    depot.sync();
+    link.cut();
+    write(&founder.store, &[(1, "3", "one half"), (2, "4", "the other half")]).unwrap();
+    tablet.sync();
+    drop(founder);
+
+    let tablet = tablet.stop().peers(&[depot.address()]).ready();
+    depot.reports_error("held back");
+    tablet.reports_error("holds a batch of ours back");
+    assert!(!depot.has(1));
+    assert!(depot.network.release("tablet").unwrap());
+    eventually("the half is shown", || depot.has(1));
+    assert!(!depot.network.membership().roster().releases().unwrap().is_empty());
+    tablet.sync();
+}
