@@ -39,7 +39,7 @@ pub(crate) struct Booking {
     pub expires_at: u64,
 }
 
-/// A family of columns: the top three bits of their ids. The rest is a hash of what tells them apart.
+/// A family of columns: the top four bits of their ids. The rest is a hash of what tells them apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Vouched = 1,
@@ -52,11 +52,11 @@ pub(crate) enum Kind {
 impl Kind {
     pub fn column(self, subject: &impl Serialize) -> ColumnId {
         let [a, b, c, d, ..] = digest("column", subject);
-        ColumnId((self as u32) << 29 | u32::from_be_bytes([a, b, c, d]) >> 3)
+        ColumnId((self as u32) << 28 | u32::from_be_bytes([a, b, c, d]) >> 4)
     }
 
     pub fn has(self, column: ColumnId) -> bool {
-        column.0 >> 29 == self as u32
+        column.0 >> 28 == self as u32
     }
 
     /// The statements of this kind in a row, with their cells.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use siding_fleet::{Link, Profile};
+use siding_fleet::{Link, Port, Profile};
 use siding_members::{Scopes, Terms};
 use siding_net::{Config, Network, PeerReport};
 use siding_store::{ColumnId, Location, Options, RowId, RowKey, ScopeId, Store, TableId, Unindexed};
@@ -54,20 +54,31 @@ pub fn read(store: &Store, number: u32) -> Option<String> {
     document.is_visible().then(|| String::from_utf8(document.value(TEXT).unwrap().to_vec()).unwrap())
 }
 
+fn copy_folder(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in from.read_dir().unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => _ = std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
+}
+
 /// A node that is not running.
 pub struct Stopped {
     pub folder: TempDir,
     pub config: Config,
+    port: Option<Arc<Port>>,
 }
 
 impl Stopped {
     pub fn new(name: &str) -> Self {
-        Self { folder: TempDir::new().unwrap(), config: Config::new(name, PathBuf::new()) }
+        Self { folder: TempDir::new().unwrap(), config: Config::new(name, PathBuf::new()), port: None }
     }
 
-    /// Its port stays the same over restarts, and is outside the range from which others' are drawn at random.
+    /// Its port stays the same over restarts.
     pub fn listening(mut self) -> Self {
-        self.config.listen = Some(siding_fleet::free_address().unwrap());
+        self.config.listen = Some(self.port.insert(Arc::new(Port::claim().unwrap())).address());
         self
     }
 
@@ -83,9 +94,8 @@ impl Stopped {
 
     pub fn copy(&self) -> Self {
         let folder = TempDir::new().unwrap();
-        let copy = std::process::Command::new("cp").arg("-a").arg(self.folder.path().join(".")).arg(folder.path()).status();
-        assert!(copy.unwrap().success());
-        Self { folder, config: self.config.clone() }
+        copy_folder(self.folder.path(), folder.path());
+        Self { folder, config: self.config.clone(), port: self.port.clone() }
     }
 
     pub fn try_start(mut self) -> siding_net::Result<Node> {
