@@ -248,7 +248,12 @@ impl Node {
     }
 
     /// Judges a hello. For a peer that is let in, returns our own hello too.
-    fn admit(&self, line: Line, session: Session, hello: &Hello) -> Result<Result<(Arc<Connection>, Hello), Rejection>> {
+    fn admit(
+        &self,
+        line: Line,
+        session: Session,
+        hello: &Hello,
+    ) -> Result<Result<(Arc<Connection>, Hello), Rejection>> {
         let peer = NodeId(line.peer_key);
         let (now, delay) = ((self.store.options().clock)(), line.reading().round_trip / 2);
         if peer == self.id && hello.run == self.catch_up.run {
@@ -315,7 +320,9 @@ impl Node {
         let peers = self.peers.lock();
         let reasons = peers.dials.iter().filter(|dial| !dial.is_itself()).map(|dial| match &dial.trouble {
             Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer))) => None,
-            Some(Trouble::Rejected(why @ Rejection::Membership(_))) => Some(format!("{} refused this node: {why}", dial.address)),
+            Some(Trouble::Rejected(why @ Rejection::Membership(_))) => {
+                Some(format!("{} refused this node: {why}", dial.address))
+            }
             _ => None,
         });
         if let Some(reason) = reasons.collect::<Option<Vec<_>>>().and_then(|mut reasons| reasons.pop()) {

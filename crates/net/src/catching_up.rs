@@ -25,6 +25,8 @@ use crate::{Result, local};
 
 /// How long a peer has to answer a starting node.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// A caller takes longer, since it may first have to miss a heartbeat of this node's last run.
+const CALLER_PATIENCE: Duration = Duration::from_millis(1900);
 /// How long an old folder waits for a peer that it had begun to catch up with.
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a connected peer has to say whether it has writes that this folder lost, besides three round trips. It may
@@ -64,7 +66,13 @@ impl CatchUp {
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
         local::write(store, local::SELF, &saved)?;
-        let state = State { saved, has_first_copy, waiting: Some("it is starting".to_owned()), contact: None, ahead: Vec::new() };
+        let state = State {
+            saved,
+            has_first_copy,
+            waiting: Some("it is starting".to_owned()),
+            contact: None,
+            ahead: Vec::new(),
+        };
         Ok(Self { run: Run { number: saved.runs, id: rand::random() }, started: Instant::now(), state: state.into() })
     }
 
@@ -149,7 +157,8 @@ impl Node {
 
     fn describe_join(&self) -> String {
         let peers = self.peers.lock();
-        let troubles = peers.dials.iter().filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
+        let troubles =
+            peers.dials.iter().filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
         let progress = peers.connections().next().map(|connection| connection.describe_progress());
         progress.or(troubles.reduce(|all, next| format!("{all}; {next}"))).unwrap_or_else(|| "calling".to_owned())
     }
@@ -177,7 +186,7 @@ impl Node {
             _ => dial.greeting || elapsed < PATIENCE,
         });
         // A node with no peers of its own can only be told by those that call it.
-        let may_call = dials.is_empty() && elapsed < PATIENCE && self.listens && self.has_absent_members(&peers);
+        let may_call = dials.is_empty() && elapsed < CALLER_PATIENCE && self.listens && self.has_absent_members(&peers);
         let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
         (is_asking || may_call).then(|| "it is asking its peers whether its folder is up to date".to_owned())
     }

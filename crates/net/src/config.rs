@@ -48,9 +48,10 @@ impl Config {
         }
         match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {
             Some(_) if self.peers.is_empty() => Err(Error::Options("--strict needs at least one --peer".to_owned())),
-            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => {
-                Err(Error::Options(format!("--strict-quorum must be from 1 to the number of peers, {}", self.peers.len())))
-            }
+            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => Err(Error::Options(format!(
+                "--strict-quorum must be from 1 to the number of peers, {}",
+                self.peers.len()
+            ))),
             _ => Ok(()),
         }
     }

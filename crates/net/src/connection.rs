@@ -135,7 +135,9 @@ impl Connection {
 
     pub fn describe_progress(&self) -> String {
         match self.status().receiving {
-            Some(progress) => format!("{} of about {} rows have come from {}", progress.done, progress.total, self.name),
+            Some(progress) => {
+                format!("{} of about {} rows have come from {}", progress.done, progress.total, self.name)
+            }
             None => format!("syncing with {}", self.name),
         }
     }
@@ -179,7 +181,7 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
         node.note_connections_changed();
         let peer = connection.peer;
         drop(connection);
-        _ = node.blocking(move |node| node.remember(peer)).await;
+        tokio::task::spawn_blocking(move || node.remember(peer));
         match trouble {
             Trouble::Failed(text) => say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await,
             Trouble::Rejecting(why) => say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await,
@@ -320,9 +322,11 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
     }
     let (session, now) = (&connection.session, Instant::now());
     let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
-    let jobs = std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
+    let jobs =
+        std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
     let (before, after) = (connection.status(), connection.fresh_status());
-    let stage = |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
+    let stage =
+        |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
     if stage(&before) != stage(&after) {
         // At once, so that a node is ready by the time that it is in sync.
         node.review_catch_up()?;

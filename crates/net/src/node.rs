@@ -157,7 +157,9 @@ fn enrol(membership: &Membership, node: NodeId, config: &Config) -> Result<()> {
             "this folder is in no fleet yet; give --join an invite from siding.create_invite(), \
              or leave out --peer to found a new fleet",
         ),
-        _ if config.peers.is_empty() && config.listen.is_none() => refuse("joining a fleet needs a --peer to join through"),
+        _ if config.peers.is_empty() && config.listen.is_none() => {
+            refuse("joining a fleet needs a --peer to join through")
+        }
         (Some(invite), _) => Ok(membership.join(&invite, &config.name).map(drop)?),
         (None, Some(_)) => Ok(()),
     }

@@ -49,8 +49,11 @@ impl Node {
         let ours = End { id: short_id(self.id), holds_everything: holds_everything(self.id), neighbours: &neighbours };
         for connection in connections {
             let reported = connection.neighbours();
-            let theirs =
-                End { id: short_id(connection.peer), holds_everything: holds_everything(connection.peer), neighbours: &reported };
+            let theirs = End {
+                id: short_id(connection.peer),
+                holds_everything: holds_everything(connection.peer),
+                neighbours: &reported,
+            };
             // A strict node names no neighbours, because its commits cannot wait for a way round.
             let outranking = neighbours.iter().copied().filter(|id| *id != theirs.id && self.strict.is_none());
             connection.announce_neighbours(outranking.filter(|id| !ours.holds_everything || *id < ours.id).collect());

@@ -49,7 +49,8 @@ impl Node {
                 rows.push((dial.node, dial.address.clone(), peer, dial.trouble.clone()));
             }
             for (node, peer) in &peers.met {
-                if let Some(address) = peer.address.filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node))) {
+                if let Some(address) = peer.address.filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
+                {
                     rows.push((Some(*node), address.to_string(), peer.clone(), None));
                 }
             }

@@ -52,21 +52,42 @@ pub type Rows = Vec<(RowKey, Vec<u8>)>;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     /// From the writer. Parts are numbered from 0.
-    Part { id: Version, number: u32, rows: Rows },
+    Part {
+        id: Version,
+        number: u32,
+        rows: Rows,
+    },
     /// The parts are all sent. Answer when they are on disk and your heads meet `after`.
-    Prepare { id: Version, rows: u64, after: Vec<Need> },
+    Prepare {
+        id: Version,
+        rows: u64,
+        after: Vec<Need>,
+    },
     /// It is committed. Answer when your heads meet `reach`.
-    Confirm { id: Version, reach: Vec<Need> },
+    Confirm {
+        id: Version,
+        reach: Vec<Need>,
+    },
     /// It was refused.
-    Discard { id: Version },
+    Discard {
+        id: Version,
+    },
     /// It was refused or committed, some time ago. Sync with me, and you need its copy no more.
-    Decided { id: Version },
+    Decided {
+        id: Version,
+    },
 
     /// From the peer.
-    Stored { id: Version },
-    Shown { id: Version },
+    Stored {
+        id: Version,
+    },
+    Shown {
+        id: Version,
+    },
     /// I have a copy from an earlier connection. Tell me when it is decided.
-    Enquire { id: Version },
+    Enquire {
+        id: Version,
+    },
 }
 
 enum Outgoing {
@@ -123,7 +144,12 @@ pub(crate) async fn serve(
     }
 }
 
-async fn hear(node: &Node, connection: &Arc<Connection>, lane: &mut FrameReader, keeper: mpsc::UnboundedSender<keeper::Request>) -> Ending {
+async fn hear(
+    node: &Node,
+    connection: &Arc<Connection>,
+    lane: &mut FrameReader,
+    keeper: mpsc::UnboundedSender<keeper::Request>,
+) -> Ending {
     let room = Arc::new(Semaphore::new(keeper::MOST_BYTES));
     loop {
         let frame = lane.read(LARGEST_FRAME).await?;

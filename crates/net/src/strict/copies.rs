@@ -12,7 +12,9 @@ use std::time::{Duration, SystemTime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_members::Review;
-use siding_store::{ColumnId, Document, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version, WriterId};
+use siding_store::{
+    ColumnId, Document, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version, WriterId,
+};
 
 use super::{Rows, malformed};
 use crate::error::Trouble;
@@ -162,7 +164,9 @@ impl Node {
         }
         if commit {
             if !is_met(&snapshot, &header.after)? {
-                return Err(Error::Unsettled("this node lacks writes that came before it, so it never acknowledged it"));
+                return Err(Error::Unsettled(
+                    "this node lacks writes that came before it, so it never acknowledged it",
+                ));
             }
             let mut draft = self.store.draft(&snapshot);
             let mut parts = snapshot.locals(&copy.header());

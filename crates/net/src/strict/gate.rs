@@ -99,7 +99,8 @@ impl Gate for StrictGate {
 fn encode_parts(proposal: &Proposal<'_>) -> Result<(Arc<[Bytes]>, u64)> {
     let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
     let (mut bytes, mut closed_bytes) = (0, 0);
-    let mut close = |rows| parts.push(encode(&Message::Part { id: proposal.version, number: parts.len() as u32, rows }));
+    let mut close =
+        |rows| parts.push(encode(&Message::Part { id: proposal.version, number: parts.len() as u32, rows }));
     proposal.rows(|key, change| {
         if bytes - closed_bytes >= PART_BYTES {
             close(std::mem::take(&mut open));
@@ -146,12 +147,15 @@ impl Commit {
             }
             Ok(())
         })?;
-        missed.map_or(Ok(()), |peers| Err(Error::Refused(format!("strict mode refused the commit: it could not be stored on {peers}"))))
+        missed.map_or(Ok(()), |peers| {
+            Err(Error::Refused(format!("strict mode refused the commit: it could not be stored on {peers}")))
+        })
     }
 
     /// What the peer must come to show, to show all of `before`. `None` while that cannot be told.
     fn conditions(&self, connection: &Connection, before: &Snapshot) -> Result<Option<Vec<Need>>> {
-        let (Some(shown), Some(peer)) = (connection.status().peer_shows, self.node.authority.member(connection.peer)) else {
+        let (Some(shown), Some(peer)) = (connection.status().peer_shows, self.node.authority.member(connection.peer))
+        else {
             return Ok(None);
         };
         if shown >= before.sequence() {
@@ -169,7 +173,8 @@ impl Commit {
 
     /// Whether a peer could keep the whole transaction alive if this node were destroyed.
     fn fits(&self, peer: NodeId) -> bool {
-        let holds = |member: Arc<siding_members::Member>| self.scopes.iter().all(|scope| member.holdings.contains(*scope));
+        let holds =
+            |member: Arc<siding_members::Member>| self.scopes.iter().all(|scope| member.holdings.contains(*scope));
         self.node.authority.member(peer).is_some_and(holds)
     }
 
@@ -190,14 +195,16 @@ impl Commit {
                 }
             }
             let votes = votes.lock().clone();
-            let (present, missed): (Vec<_>, Vec<_>) = peers.iter().partition(|it| it.node.is_some_and(|node| votes.contains(&node)));
+            let (present, missed): (Vec<_>, Vec<_>) =
+                peers.iter().partition(|it| it.node.is_some_and(|node| votes.contains(&node)));
             let distinct = BTreeSet::from_iter(present.iter().map(|peer| peer.node)).len();
             if self.strict.quorum.map_or(missed.is_empty() && distinct > 0, |quorum| distinct >= quorum) {
                 return Ok(None);
             }
             let left = deadline.saturating_duration_since(Instant::now());
             if left.is_zero() || self.node.is_stopping.load(Ordering::Relaxed) {
-                let names = missed.into_iter().map(|peer| self.describe(peer)).reduce(|all, next| format!("{all}, {next}"));
+                let names =
+                    missed.into_iter().map(|peer| self.describe(peer)).reduce(|all, next| format!("{all}, {next}"));
                 return Ok(Some(names.unwrap_or_else(|| "enough different peers".to_owned())));
             }
             self.votes.signal.wait(seen, left.min(RETRY_INTERVAL));
@@ -208,7 +215,11 @@ impl Commit {
         let peers = self.node.peers.lock();
         let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
         dials
-            .map(|dial| RequiredPeer { address: dial.address.clone(), node: dial.node, connection: peers.connection_for(dial).cloned() })
+            .map(|dial| RequiredPeer {
+                address: dial.address.clone(),
+                node: dial.node,
+                connection: peers.connection_for(dial).cloned(),
+            })
             .collect()
     }
 
@@ -231,10 +242,12 @@ impl Admission for Commit {
     fn confirm(mut self: Box<Self>, receipt: &Receipt) -> Result<()> {
         let (id, votes, timeout) = (self.id, self.votes.clone(), self.strict.timeout);
         let mut told = std::mem::take(&mut self.asked);
-        let tell = |connection: &Connection| connection.send_strict(Message::Confirm { id, reach: receipt.reach.clone() });
+        let tell =
+            |connection: &Connection| connection.send_strict(Message::Confirm { id, reach: receipt.reach.clone() });
         told.iter().for_each(|connection| tell(connection));
         // A commit that was slow here must still leave the peers their share of the time.
-        let deadline = (self.started + timeout.mul_f64(SHOWN_BY)).max(Instant::now() + timeout.mul_f64(SHOWN_BY - STORED_BY));
+        let deadline =
+            (self.started + timeout.mul_f64(SHOWN_BY)).max(Instant::now() + timeout.mul_f64(SHOWN_BY - STORED_BY));
         let missed = self.gather(&votes.shown, deadline, |_, connection| {
             if add_once(&mut told, connection) {
                 tell(connection);

@@ -49,7 +49,11 @@ struct Keeper {
     open: BTreeMap<Version, Open>,
 }
 
-pub(super) async fn keep(node: &Arc<Node>, connection: &Arc<Connection>, mut inbox: mpsc::UnboundedReceiver<Request>) -> Ending {
+pub(super) async fn keep(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    mut inbox: mpsc::UnboundedReceiver<Request>,
+) -> Ending {
     let for_keeper = connection.clone();
     let mut keeper = node.blocking(move |node| Keeper::resume(node, for_keeper)).await?;
     loop {
@@ -113,7 +117,9 @@ impl Keeper {
                 ended.extend(self.open.remove(&id).map(|_| id));
                 return Ok(());
             }
-            Message::Stored { .. } | Message::Shown { .. } | Message::Enquire { .. } => return Err(malformed("it is out of turn")),
+            Message::Stored { .. } | Message::Shown { .. } | Message::Enquire { .. } => {
+                return Err(malformed("it is out of turn"));
+            }
         };
         let before = self.open.get(&id).map_or(0, |open| open.bytes);
         self.open.insert(id, Open { bytes: before + bytes as u64, wait });
@@ -126,7 +132,10 @@ impl Keeper {
             Wait::Writer | Wait::Sync(_) => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
-        if self.open.len() > MOST_OPEN || conditions.sum::<usize>() > MOST_CONDITIONS || bytes > self.node.staging_bytes_per_peer {
+        if self.open.len() > MOST_OPEN
+            || conditions.sum::<usize>() > MOST_CONDITIONS
+            || bytes > self.node.staging_bytes_per_peer
+        {
             return Err(malformed("too much is undecided; see siding.in_doubt"));
         }
         Ok(())

@@ -33,7 +33,9 @@ fn an_old_folder_gets_back_all_that_it_once_had_before_it_answers() {
 
     link.set_profile(Profile { bits_per_second: Some(1_000_000), ..Profile::POOR });
     let restored = backup.start();
-    eventually("it knows that it is old", || restored.network.readiness().is_err_and(|reason| reason.contains("older")));
+    eventually("it knows that it is old", || {
+        restored.network.readiness().is_err_and(|reason| reason.contains("older"))
+    });
     eventually("it answers", || restored.network.readiness().is_ok());
     assert!(restored.has(0) && restored.has(19_999));
 }
