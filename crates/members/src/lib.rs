@@ -28,5 +28,5 @@ pub use invite::Invite;
 pub use membership::{Caller, Membership};
 pub use review::Review;
 pub use roster::{Member, Release, Roster};
-pub use slots::SLOTS;
+pub use slots::{SLOTS, TERRITORY};
 pub use terms::{Rights, Scopes, Terms};

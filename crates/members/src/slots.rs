@@ -21,7 +21,7 @@ use crate::layout::Booking;
 pub const SLOTS: u16 = 4096;
 
 /// Room for a depot and its 75 tablets, forty times over.
-const TERRITORY: usize = 96;
+pub const TERRITORY: usize = 96;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Use {

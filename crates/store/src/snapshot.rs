@@ -62,6 +62,11 @@ impl Snapshot {
         self.facts().sequence
     }
 
+    /// The [sequence](Self::sequence) of the last change that was not one of this node's own transactions.
+    pub fn last_merge(&self) -> u64 {
+        self.facts().last_merge
+    }
+
     pub fn fleet(&self) -> FleetId {
         self.facts().fleet
     }
@@ -203,6 +208,8 @@ self_cell!(
 #[derive(Clone, Copy)]
 enum Progress {
     Unstarted,
+    /// On a key that `advance` has yet to give.
+    Placed,
     Started,
     Finished,
 }
@@ -225,7 +232,7 @@ impl Cursor {
             (Progress::Unstarted, Direction::Backward) => iterator.seek_to_last(),
             (Progress::Started, Direction::Forward) => iterator.next(),
             (Progress::Started, Direction::Backward) => iterator.prev(),
-            (Progress::Finished, _) => {}
+            (Progress::Placed | Progress::Finished, _) => {}
         });
         let iterator = self.position.borrow_dependent();
         let Some((key, value)) = iterator.item() else {
@@ -237,6 +244,13 @@ impl Cursor {
         };
         self.progress = Progress::Started;
         Ok(Some((&key[self.hidden..], value)))
+    }
+
+    /// Makes a forward cursor over [entries](Snapshot::entries) go on from the first at or after `key`. That is much
+    /// cheaper than a new cursor.
+    pub fn skip_to(&mut self, key: &[u8]) {
+        self.position.with_dependent_mut(|_, iterator| iterator.seek(keys::prefixed(keys::ENTRY, key)));
+        self.progress = Progress::Placed;
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.

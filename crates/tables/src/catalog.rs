@@ -6,6 +6,10 @@
 
 mod definition;
 pub(crate) mod identity;
+mod objects;
+mod parts;
+mod resolve;
+pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +18,9 @@ use siding_values::Type;
 
 pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, row_type_oid};
+use objects::Objects;
+
+use crate::layout::Layout;
 
 /// The schema `public`, which every database starts with.
 pub const PUBLIC_SCHEMA: Oid = 2200;
@@ -25,6 +32,7 @@ pub const TEMPORARY_SCHEMA: Oid = 16000;
 #[derive(Debug, Default)]
 pub struct Catalog {
     version: u64,
+    pub(crate) objects: Objects,
     /// Tables that differ from their definitions because of other objects, and so must always be resolved again.
     adjusted: BTreeSet<Oid>,
     schemas: BTreeMap<Oid, Arc<Schema>>,
@@ -71,6 +79,7 @@ pub struct Table {
     pub indexes: Vec<Arc<Index>>,
     /// In the order of their names.
     pub constraints: Vec<Arc<Constraint>>,
+    pub(crate) layout: Layout,
 }
 
 impl std::ops::Deref for Table {
@@ -262,7 +271,27 @@ impl Catalog {
 
     /// Any object by its OID, parts of tables included.
     pub fn definition(&self, oid: Oid) -> Option<Definition> {
-        todo!()
+        let heading = self.objects.live(oid)?.heading();
+        let table = || self.table(heading.parent);
+        Some(match heading.kind {
+            ObjectKind::Schema => Definition::Schema(Schema::clone(self.schema(oid)?)),
+            ObjectKind::Table => Definition::Table(self.table(oid)?.definition.clone()),
+            ObjectKind::Column => Definition::Column(table()?.columns[table()?.position_of(oid)?].clone()),
+            ObjectKind::Index => Definition::Index(Index::clone(self.index(oid)?)),
+            ObjectKind::Constraint => Definition::Constraint(Constraint::clone(table()?.constraint(oid)?)),
+            ObjectKind::Trigger => {
+                let trigger = self.triggers(heading.parent).iter().find(|trigger| trigger.oid == oid)?;
+                Definition::Trigger(Trigger::clone(trigger))
+            }
+            ObjectKind::Sequence => Definition::Sequence(Sequence::clone(self.sequence(oid)?)),
+            ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
+            ObjectKind::Enum | ObjectKind::Domain => match self.user_type(oid)? {
+                UserType::Enum(definition) => Definition::Enum(Enum::clone(definition)),
+                UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
+            },
+            ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
+            ObjectKind::Comment | ObjectKind::EnumLabel => self.objects.live(oid)?.clone(),
+        })
     }
 }
 

@@ -1,21 +1,41 @@
 //! The relational layer over the store: schema, transactions, locks, indexes, constraints, conflicts and sequences.
+//!
+//! There are two ways in. A client's writes go through a [`Transaction`], which locks and checks as PostgreSQL does. A
+//! peer's writes go straight into the store, which takes no lock and refuses nothing. Both end in `derive.rs`, and
+//! whatever a merge has broken is listed by `conflicts.rs`.
+//!
+//! To read the crate, start with `catalog.rs`, `layout.rs` and `derive.rs`, then `transaction.rs`.
 
-#![allow(unused_variables, dead_code, reason = "the bodies are being written")]
-
-mod api;
+// What follows from the documents.
 pub mod catalog;
+mod conflicts;
+mod derive;
+mod keys;
+mod layout;
+mod scopes;
+
+// Reading and writing.
+mod connection;
+mod database;
+mod errors;
 mod interrupt;
-#[path = "locks/mode.rs"]
-mod mode;
+mod locks;
+mod scan;
+mod sequences;
+mod serializable;
+mod snapshot;
+mod transaction;
+mod writes;
 
-pub use api::*;
 pub use catalog::{Catalog, Oid, Table};
+pub use conflicts::Conflict;
+pub use connection::Connection;
+pub use database::Database;
+pub use errors::from_store;
 pub use interrupt::Interrupt;
-pub use mode::{AdvisoryKey, RowLock, TableLock, Wait};
-
-// These three stand in for the store's, until it has them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RowId(pub u128);
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct ColumnId(pub u32);
-pub struct Store;
+pub use keys::KeyRange;
+pub use locks::{AdvisoryKey, RowLock, TableLock, Wait};
+pub use scan::Scan;
+pub use siding_store::{RowId, Store};
+pub use snapshot::{Disagreement, Snapshot};
+pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction};

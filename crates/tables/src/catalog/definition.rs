@@ -7,8 +7,8 @@
 //! alike. Positions differ between versions of a table, so a definition is read against the catalog that it came from
 //! or is given to. On disk they are column ids.
 
-use crate::ColumnId;
 use serde::{Deserialize, Serialize};
+use siding_store::ColumnId;
 use siding_values::{Expr, Type, Volatility};
 
 use super::identity::cell_id;
@@ -102,13 +102,15 @@ pub struct Column {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Storage {
     pub cell: ColumnId,
-    /// Cells that held the column before a change of type that could not be applied to late writes.
-    pub former: Vec<ColumnId>,
+    /// How often it has moved to a new cell, for a change of type that could not be applied to late writes.
+    pub rewrites: u32,
     /// Whether cells may have been written under another type. It follows from the rest of the document.
     #[serde(skip)]
     pub retyped: bool,
     /// The encoded value of a row that was written without knowing this column. Empty for NULL.
     pub missing: Vec<u8>,
+    /// Whether such a row is to be given the column's default instead, which differs for each row.
+    pub needs_filling: bool,
 }
 
 impl Column {
@@ -125,7 +127,13 @@ impl Column {
             default: None,
             identity: None,
             generated: None,
-            storage: Storage { cell: cell_id(oid, 0), former: Vec::new(), retyped: false, missing: Vec::new() },
+            storage: Storage {
+                cell: cell_id(oid, 0),
+                rewrites: 0,
+                retyped: false,
+                missing: Vec::new(),
+                needs_filling: false,
+            },
         }
     }
 }

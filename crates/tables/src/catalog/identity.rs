@@ -4,7 +4,7 @@
 //! which was never used. So the same migration on two nodes makes one table, and a table that is dropped and created
 //! again is a new one, which late writes to the old one do not reach.
 
-use crate::ColumnId;
+use siding_store::ColumnId;
 
 use super::{Definition, Oid};
 
@@ -68,8 +68,8 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
 }
 
 /// The cell that holds a column after it has been rewritten so many times.
-pub(crate) fn cell_id(column: Oid, rewrites: usize) -> ColumnId {
-    ColumnId(hash_within(&(column, rewrites as u64), 16, 1 << 28))
+pub(crate) fn cell_id(column: Oid, rewrites: u32) -> ColumnId {
+    ColumnId(hash_within(&(column, rewrites), ColumnId::FIRST_USER.0, 1 << 28))
 }
 
 /// What all definitions have in common.

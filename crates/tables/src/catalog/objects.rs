@@ -1,0 +1,87 @@
+//! The definitions as they are stored, dropped ones included, before their contradictions are resolved.
+//!
+//! The maps are persistent, so a change costs little however long the schema's history is.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+
+use super::stored::{self, Cells};
+use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
+
+/// Every object that there has ever been. Columns are given by OID.
+#[derive(Clone, Debug)]
+pub(crate) struct Objects {
+    all: OrdMap<Oid, Arc<Object>>,
+    /// Those that are neither dropped nor part of a table.
+    roots: OrdSet<Oid>,
+    /// The parts of each table or view.
+    parts: OrdMap<Oid, OrdSet<Oid>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Object {
+    pub cells: Cells,
+    pub definition: Option<Definition>,
+}
+
+impl Object {
+    pub fn is_dropped(&self) -> bool {
+        self.cells.contains_key(&stored::DROPPED)
+    }
+
+    /// Orders the parts of a table as they were created.
+    pub fn rank(&self) -> u32 {
+        stored::field(&self.cells, stored::RANK).unwrap_or(0)
+    }
+
+    pub fn live(&self) -> Option<&Definition> {
+        self.definition.as_ref().filter(|_| !self.is_dropped())
+    }
+}
+
+impl Default for Objects {
+    /// `public` has no document until someone changes it.
+    fn default() -> Self {
+        let definition = Some(Definition::Schema(Schema { oid: PUBLIC_SCHEMA, name: "public".into() }));
+        let public = Arc::new(Object { cells: Cells::new(), definition });
+        Self { all: OrdMap::unit(PUBLIC_SCHEMA, public), roots: OrdSet::unit(PUBLIC_SCHEMA), parts: OrdMap::new() }
+    }
+}
+
+impl Objects {
+    pub fn get(&self, oid: Oid) -> Option<&Object> {
+        self.all.get(&oid).map(Arc::as_ref)
+    }
+
+    /// The definition, whether or not it was dropped.
+    pub fn any(&self, oid: Oid) -> Option<&Definition> {
+        self.get(oid)?.definition.as_ref()
+    }
+
+    pub fn live(&self, oid: Oid) -> Option<&Definition> {
+        self.get(oid)?.live()
+    }
+
+    pub fn roots(&self) -> impl Iterator<Item = &Definition> {
+        self.roots.iter().filter_map(|oid| self.live(*oid))
+    }
+
+    /// With dropped ones.
+    pub fn parts(&self, table: Oid) -> impl Iterator<Item = &Object> {
+        self.parts.get(&table).into_iter().flatten().filter_map(|oid| self.get(*oid))
+    }
+
+    /// Overwrites some of an object's cells.
+    pub fn write(&mut self, oid: Oid, changed: &Cells) {
+        let mut cells = self.get(oid).map(|object| object.cells.clone()).unwrap_or_default();
+        cells.extend(changed.clone());
+        let object = Object { definition: stored::decode(oid, &cells), cells };
+        match object.definition.as_ref().map(Definition::heading) {
+            Some(heading) if heading.is_part() => drop(self.parts.entry(heading.parent).or_default().insert(oid)),
+            Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
+            _ => drop(self.roots.remove(&oid)),
+        }
+        self.all.insert(oid, Arc::new(object));
+    }
+}

@@ -1,0 +1,192 @@
+//! Putting a table together from its parts, which different nodes may have changed without knowing of each other.
+//!
+//! - An index, constraint or trigger that mentions something dropped is left out.
+//! - Columns that got the same number follow each other in the order of their OIDs.
+//! - Of two primary keys, the second counts as a unique constraint.
+//! - An expression casts a column whose type has changed back to the type that it was written for.
+
+use siding_store::ColumnId;
+use siding_values::{Expr, ExprKind};
+
+use super::identity::cell_id;
+use super::resolve::free_name;
+use super::stored::map_columns;
+use super::*;
+
+impl Catalog {
+    /// The parts of a table or view that are not dropped, as they were created.
+    fn live_parts(&self, table: Oid) -> impl Iterator<Item = &Definition> {
+        let mut parts: Vec<_> = self.objects.parts(table).collect();
+        parts.sort_by_cached_key(|part| part.rank());
+        parts.into_iter().filter_map(|part| part.live())
+    }
+
+    /// The columns of a table as they are stored, in the order of their positions.
+    fn stored_columns(&self, table: Oid) -> Vec<&Column> {
+        let parts = self.objects.parts(table).filter_map(|part| part.live());
+        let mut columns: Vec<_> =
+            parts.filter_map(|part| if let Definition::Column(column) = part { Some(column) } else { None }).collect();
+        columns.sort_by_key(|column| column.number);
+        columns
+    }
+
+    /// A stored definition with positions for its columns' OIDs, or `None` if one of them is gone.
+    fn positioned(&self, stored: &Definition, own: &[&Column]) -> Option<Definition> {
+        let find = |columns: &[&Column], oid| columns.iter().position(|column| column.oid as usize == oid);
+        let mut definition = stored.clone();
+        let complete = map_columns(&mut definition, |table, column| match own.first() {
+            Some(first) if first.table == table => find(own, column),
+            _ => self.objects.live(table).and_then(|_| find(&self.stored_columns(table), column)),
+        });
+        complete.then_some(definition)
+    }
+
+    pub(super) fn resolve_table(&self, stored: &TableDefinition) -> Table {
+        let own = self.stored_columns(stored.oid);
+        let columns = self.resolve_columns(&own);
+        let (mut indexes, mut constraints) = (Vec::new(), Vec::new());
+        let parts = self.live_parts(stored.oid).filter(|part| !matches!(part, Definition::Column(_)));
+        for part in parts.filter_map(|part| self.positioned(part, &own)) {
+            match part {
+                Definition::Index(index) => indexes.push(Arc::new(self.resolve_index(index, &columns))),
+                Definition::Constraint(constraint) => constraints.push(constraint),
+                _ => {}
+            }
+        }
+        let constraints = self.resolve_constraints(constraints, &columns, &indexes);
+
+        let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
+            Some(Definition::Table(definition)) => definition,
+            _ => TableDefinition { scope: ScopeRule::Global, ..stored.clone() },
+        };
+        if let ScopeRule::Parent(key) = definition.scope
+            && !constraints.iter().any(|constraint| constraint.oid == key && constraint.foreign_key().is_some())
+        {
+            definition.scope = ScopeRule::Global;
+        }
+        let layout = Layout::new(&columns, &indexes, &constraints, self.cells_ever(stored.oid));
+        Table { definition, columns, indexes, constraints, layout }
+    }
+
+    /// Each cell of the table's columns that were dropped or changed, with the column's name.
+    pub(crate) fn cells_ever(&self, table: Oid) -> impl Iterator<Item = (ColumnId, &str)> {
+        // Another node may have rewritten a column more often, and then lost to this definition.
+        const UNSEEN_REWRITES: u32 = 2;
+        let columns = self.objects.parts(table).filter_map(|part| match &part.definition {
+            Some(Definition::Column(column))
+                if part.is_dropped() || column.storage.retyped || column.storage.rewrites > 0 =>
+            {
+                Some(column)
+            }
+            _ => None,
+        });
+        columns.flat_map(|column| {
+            let last = column.storage.rewrites.saturating_add(UNSEEN_REWRITES);
+            (last.saturating_sub(1000)..=last).map(|rewrites| (cell_id(column.oid, rewrites), &*column.name))
+        })
+    }
+
+    fn resolve_columns(&self, own: &[&Column]) -> Vec<Column> {
+        let mut columns: Vec<Column> = Vec::with_capacity(own.len());
+        for &stored in own {
+            let mut column = match self.positioned(&Definition::Column(stored.clone()), own) {
+                Some(Definition::Column(column)) => column,
+                _ => Column { generated: None, ..stored.clone() },
+            };
+            column.name = free_name(&stored.name, stored.oid, |name| columns.iter().any(|other| other.name == name));
+            column.number = stored.number.max(columns.last().map_or(1, |last| last.number.saturating_add(1)));
+            column.data_type = self.current(&stored.data_type);
+            column.identity = stored.identity.filter(|identity| self.objects.live(identity.sequence).is_some());
+            columns.push(column);
+        }
+        for position in 0..columns.len() {
+            if let Some(mut generated) = columns[position].generated.take() {
+                self.fit(&mut generated.bound, &columns);
+                columns[position].generated = Some(generated);
+            }
+        }
+        columns
+    }
+
+    fn resolve_index(&self, mut index: Index, columns: &[Column]) -> Index {
+        for key in &mut index.keys {
+            if let KeySource::Expression(expression, data_type) = &mut key.source {
+                self.fit(&mut expression.bound, columns);
+                *data_type = self.current(data_type);
+            }
+        }
+        index.predicate.iter_mut().for_each(|predicate| self.fit(&mut predicate.bound, columns));
+        index
+    }
+
+    fn resolve_constraints(
+        &self,
+        stored: Vec<Constraint>,
+        columns: &[Column],
+        indexes: &[Arc<Index>],
+    ) -> Vec<Arc<Constraint>> {
+        let mut constraints: Vec<Arc<Constraint>> = Vec::new();
+        let mut has_primary_key = false;
+        for mut constraint in stored {
+            if constraint.index().is_some_and(|oid| !indexes.iter().any(|index| index.oid == oid)) {
+                continue;
+            }
+            match &mut constraint.kind {
+                ConstraintKind::PrimaryKey { index } if has_primary_key => {
+                    constraint.kind = ConstraintKind::Unique { index: *index };
+                }
+                ConstraintKind::PrimaryKey { .. } => has_primary_key = true,
+                ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => continue,
+                ConstraintKind::Check(condition) => self.fit(&mut condition.bound, columns),
+                ConstraintKind::Unique { .. } | ConstraintKind::ForeignKey(_) => {}
+            }
+            let is_taken = |name: &str| constraints.iter().any(|other| other.name == name);
+            constraint.name = free_name(&constraint.name, constraint.oid, is_taken);
+            constraints.push(Arc::new(constraint));
+        }
+        constraints.sort_by(|left, right| left.name.cmp(&right.name));
+        constraints
+    }
+
+    /// Two nodes may have made different indexes under one name, so it is not enough that the index exists.
+    fn has_parent_index(&self, key: &ForeignKey) -> bool {
+        let stored = self.objects.live(key.parent_index);
+        let Some(Definition::Index(index)) = stored.and_then(|index| self.positioned(index, &[])) else { return false };
+        let is_referenced =
+            |part: &IndexKey| part.position().is_some_and(|column| key.parent_columns.contains(&column));
+        index.table == key.parent
+            && index.predicate.is_none()
+            && index.keys.len() == key.parent_columns.len()
+            && index.keys.len() == key.columns.len()
+            && index.keys.iter().all(is_referenced)
+    }
+
+    pub(super) fn resolve_triggers(&self, relation: Oid) -> Vec<Arc<Trigger>> {
+        let mut triggers: Vec<Arc<Trigger>> = Vec::new();
+        for part in self.live_parts(relation).filter(|part| matches!(part, Definition::Trigger(_))) {
+            if let Some(Definition::Trigger(mut trigger)) = self.positioned(part, &[])
+                && self.objects.get(trigger.function).is_none_or(|function| !function.is_dropped())
+            {
+                trigger.name =
+                    free_name(&trigger.name, trigger.oid, |name| triggers.iter().any(|other| other.name == name));
+                triggers.push(Arc::new(trigger));
+            }
+        }
+        triggers.sort_by(|left, right| left.name.cmp(&right.name));
+        triggers
+    }
+
+    /// Brings the types within a stored expression up to date.
+    fn fit(&self, expression: &mut Expr, columns: &[Column]) {
+        expression.walk_mut(&mut |node| {
+            node.ty = self.current(&node.ty);
+            let ExprKind::Column(position) = node.kind else { return };
+            let column = Expr::column(position, columns[position].data_type.clone());
+            *node = if column.ty.is(&node.ty) {
+                column
+            } else {
+                Expr::new(ExprKind::Cast { operand: Box::new(column), explicit: true }, node.ty.without_typmod())
+            };
+        });
+    }
+}

@@ -1,0 +1,246 @@
+//! From merged definitions to a catalog that does not contradict itself.
+//!
+//! The rules hide nothing that holds rows:
+//!
+//! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
+//! - A dropped schema stays for as long as something is in it.
+//! - A column whose type was dropped keeps the type as it last knew it.
+//! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
+//!
+//! The result depends on the definitions alone. Tables that a change cannot have touched are shared with the previous
+//! catalog, which saves time and tells `derive` at a glance that they are the same.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use siding_values::{DomainType, EnumType, TypeName};
+
+use super::stored::Cells;
+use super::*;
+
+/// Domains over domains are resolved by repetition, which must end even if a merge has made a cycle of them.
+const DOMAIN_DEPTH_MAX: usize = 8;
+
+impl Catalog {
+    /// The catalog of a new database.
+    pub(crate) fn empty() -> Self {
+        Self::default().with([])
+    }
+
+    /// This catalog with some cells of some definitions overwritten.
+    pub(crate) fn with<'a>(&self, changes: impl IntoIterator<Item = (Oid, &'a Cells)>) -> Self {
+        static VERSIONS: AtomicU64 = AtomicU64::new(1);
+        let version = VERSIONS.fetch_add(1, Ordering::Relaxed);
+        let mut next = Self { version, objects: self.objects.clone(), ..Self::default() };
+
+        let mut touched = self.adjusted.clone();
+        let mut all_touched = false;
+        for (oid, cells) in changes {
+            next.objects.write(oid, cells);
+            let Some(heading) = next.objects.any(oid).map(Definition::heading) else {
+                all_touched = true;
+                continue;
+            };
+            let table = if heading.is_part() { heading.parent } else { oid };
+            touched.insert(table);
+            touched.extend(self.references_to(table).iter().map(|key| key.table));
+            all_touched |= matches!(heading.kind, ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain)
+                || matches!(heading.kind, ObjectKind::Function | ObjectKind::Sequence)
+                    && next.objects.live(oid).is_none();
+        }
+
+        let objects = next.objects.clone();
+        next.resolve_schemas(&objects);
+        next.resolve_types(&objects);
+        next.resolve_functions(&objects);
+        next.resolve_relations(&objects, |oid| (!all_touched && !touched.contains(&oid)).then_some(self));
+        next.resolve_comments(&objects);
+        next
+    }
+
+    fn resolve_schemas(&mut self, objects: &Objects) {
+        let needed = objects.roots().map(Definition::heading).filter_map(|heading| match heading.kind {
+            ObjectKind::Schema => Some(heading.oid),
+            ObjectKind::Comment => None,
+            _ => Some(heading.parent),
+        });
+        for oid in needed.collect::<BTreeSet<_>>() {
+            if let Some(Definition::Schema(schema)) = objects.any(oid) {
+                let name = free_name(&schema.name, oid, |name| self.schema_named(name).is_some());
+                self.schemas.insert(oid, Arc::new(Schema { oid, name }));
+            }
+        }
+    }
+
+    fn resolve_types(&mut self, objects: &Objects) {
+        for definition in objects.roots() {
+            let heading = definition.heading();
+            let mut name = || claim(&mut self.type_names, heading.parent, heading.name, heading.oid);
+            let resolved = match definition {
+                Definition::Enum(stored) => UserType::Enum(Arc::new(Enum { name: name(), ..distinct_labels(stored) })),
+                Definition::Domain(stored) => UserType::Domain(Arc::new(Domain { name: name(), ..stored.clone() })),
+                _ => continue,
+            };
+            self.types.insert(heading.oid, resolved);
+        }
+        for _ in 0..DOMAIN_DEPTH_MAX {
+            let data_types = self.types().map(|user_type| (user_type.oid(), self.describe(user_type))).collect();
+            if std::mem::replace(&mut self.data_types, data_types) == self.data_types {
+                break;
+            }
+        }
+    }
+
+    fn describe(&self, user_type: &UserType) -> Type {
+        let name = TypeName {
+            oid: user_type.oid(),
+            array_oid: array_type_oid(user_type.oid()),
+            schema: self.schema_name(user_type.schema()).to_owned(),
+            name: user_type.name().to_owned(),
+        };
+        match user_type {
+            UserType::Enum(definition) => {
+                let label = |label: &EnumLabel| {
+                    Arc::new(siding_values::EnumLabel { oid: label.oid, order: label.order, text: label.name.clone() })
+                };
+                Type::new_enum(EnumType { name, labels: definition.labels.iter().map(label).collect() })
+            }
+            UserType::Domain(domain) => Type::new_domain(DomainType {
+                name,
+                base: self.current(&domain.base),
+                not_null: domain.not_null,
+                checks: domain.checks.iter().map(|check| (check.name.clone(), check.condition.bound.clone())).collect(),
+                default: domain.default.as_ref().map(|default| default.bound.clone()),
+            }),
+        }
+    }
+
+    /// A type carries its definition, so a stored one must be brought up to date.
+    pub(super) fn current(&self, stored: &Type) -> Type {
+        let current = stored.definition().and_then(|_| self.data_type(stored.oid()));
+        current.map_or_else(|| stored.clone(), |current| current.with_typmod(stored.typmod()))
+    }
+
+    fn resolve_functions(&mut self, objects: &Objects) {
+        for definition in objects.roots() {
+            let Definition::Function(stored) = definition else { continue };
+            let mut function = stored.clone();
+            let Routine { parameters, returns, .. } = &mut function.routine;
+            for data_type in parameters.iter_mut().map(|parameter| &mut parameter.data_type).chain([returns]) {
+                *data_type = self.current(data_type);
+            }
+            function.name = free_name(&stored.name, stored.oid, |name| {
+                self.functions_named(stored.schema, name)
+                    .iter()
+                    .any(|other| other.routine.has_inputs_of(&stored.routine))
+            });
+            let function = Arc::new(function);
+            let names = self.function_names.entry(function.schema).or_default();
+            names.entry(function.name.clone()).or_default().push(Arc::clone(&function));
+            self.functions.insert(function.oid, function);
+        }
+    }
+
+    /// `untouched` gives an earlier catalog in which a table is as it would be resolved now, if there is one.
+    fn resolve_relations<'a>(&mut self, objects: &Objects, untouched: impl Fn(Oid) -> Option<&'a Catalog>) {
+        for definition in objects.roots() {
+            let heading = definition.heading();
+            let (oid, schema) = (heading.oid, heading.parent);
+            let mut name = || claim(&mut self.relation_names, schema, heading.name, oid);
+            let relation = match definition {
+                Definition::Table(stored) => {
+                    let name = name();
+                    let earlier = untouched(oid).and_then(|earlier| Some((earlier.table(oid)?, earlier.triggers(oid))));
+                    let (mut table, triggers) = match earlier {
+                        Some((table, triggers)) => (Arc::clone(table), triggers.to_vec()),
+                        None => (Arc::new(self.resolve_table(stored)), self.resolve_triggers(oid)),
+                    };
+                    if table.name != name {
+                        Arc::make_mut(&mut table).definition.name = name;
+                        self.adjusted.insert(oid);
+                    }
+                    self.triggers.extend((!triggers.is_empty()).then_some((oid, triggers)));
+                    Relation::Table(table)
+                }
+                Definition::Sequence(stored) => {
+                    let table = |column| Some(objects.live(objects.live(column)?.heading().parent)?.oid());
+                    let owner = stored.owner.filter(|column| table(*column).is_some());
+                    Relation::Sequence(Arc::new(Sequence { name: name(), owner, ..stored.clone() }))
+                }
+                Definition::View(stored) => {
+                    let mut view = View { name: name(), ..stored.clone() };
+                    view.query.columns.iter_mut().for_each(|(_, data_type)| *data_type = self.current(data_type));
+                    self.triggers.insert(oid, self.resolve_triggers(oid));
+                    Relation::View(Arc::new(view))
+                }
+                _ => continue,
+            };
+            self.relations.insert(oid, relation);
+        }
+        // Indexes come second, so that they never take a name from a table.
+        self.tables().cloned().collect::<Vec<_>>().into_iter().for_each(|table| self.add_parts(table));
+    }
+
+    fn add_parts(&mut self, mut table: Arc<Table>) {
+        for place in 0..table.indexes.len() {
+            let index = &table.indexes[place];
+            let name = claim(&mut self.relation_names, table.schema, &index.name, index.oid);
+            if name != index.name {
+                Arc::make_mut(&mut Arc::make_mut(&mut table).indexes[place]).name = name;
+                self.adjusted.insert(table.oid);
+                self.relations.insert(table.oid, Relation::Table(Arc::clone(&table)));
+            }
+        }
+        self.relations.extend(table.indexes.iter().map(|index| (index.oid, Relation::Index(Arc::clone(index)))));
+        for (constraint, key) in table.foreign_keys() {
+            self.references.entry(key.parent).or_default().push(Arc::clone(constraint));
+        }
+    }
+
+    fn resolve_comments(&mut self, objects: &Objects) {
+        for definition in objects.roots() {
+            if let Definition::Comment(comment) = definition
+                && comment.text.is_some()
+                && self.definition(comment.object).is_some()
+            {
+                self.comments.insert((comment.object, comment.part), Arc::new(comment.clone()));
+            }
+        }
+    }
+}
+
+impl Routine {
+    pub(crate) fn has_inputs_of(&self, other: &Routine) -> bool {
+        let oid = |parameter: &Parameter| parameter.data_type.oid();
+        self.inputs().map(oid).eq(other.inputs().map(oid))
+    }
+}
+
+fn distinct_labels(stored: &Enum) -> Enum {
+    let mut labels: Vec<EnumLabel> = Vec::new();
+    for label in &stored.labels {
+        let name = free_name(&label.name, label.oid, |name| labels.iter().any(|other| other.name == name));
+        labels.push(EnumLabel { name, ..*label });
+    }
+    Enum { labels, ..stored.clone() }
+}
+
+/// The name that an object gets if it wants `wanted`.
+pub(super) fn free_name(wanted: &str, oid: Oid, is_taken: impl Fn(&str) -> bool) -> String {
+    // With the suffix, a name must still be short enough to be typed.
+    const STEM_LEN_MAX: usize = 48;
+    let mut name = wanted.to_owned();
+    if is_taken(&name) {
+        name = format!("{}_{oid}", &wanted[..wanted.floor_char_boundary(STEM_LEN_MAX)]);
+        while is_taken(&name) {
+            name.push('_');
+        }
+    }
+    name
+}
+
+fn claim(names: &mut Names<Oid>, schema: Oid, wanted: &str, oid: Oid) -> String {
+    let names = names.entry(schema).or_default();
+    let name = free_name(wanted, oid, |name| names.contains_key(name));
+    names.insert(name.clone(), oid);
+    name
+}

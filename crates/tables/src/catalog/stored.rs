@@ -1,0 +1,170 @@
+//! A definition as the cells of a document.
+//!
+//! ```text
+//! 16        the kind of object
+//! 17        present once it is dropped; the document stays, to name what late writes were meant for
+//! 18        its rank among the parts of its table
+//! 32..      one for each field, or group of fields, as listed below
+//! 16384..   one for each label of an enum, or for each type that a column has ever been given
+//! ```
+//!
+//! Values are in postcard's format. Where a definition in memory has a column's position, the stored one has its OID.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use siding_store::{ColumnId, Document, RowId, RowKey, TableId};
+use siding_values::Type;
+
+use super::identity::stable_hash;
+use super::*;
+
+/// The store's table of definitions. A definition's row id is its OID.
+pub(crate) const DEFINITIONS: TableId = TableId(1);
+
+pub(crate) type Cells = BTreeMap<ColumnId, Vec<u8>>;
+
+const KIND: ColumnId = ColumnId(16);
+pub(crate) const DROPPED: ColumnId = ColumnId(17);
+pub(crate) const RANK: ColumnId = ColumnId(18);
+const FIRST_MEMBER: ColumnId = ColumnId(16384);
+
+pub(crate) fn key(oid: Oid) -> RowKey {
+    RowKey::new(DEFINITIONS, RowId(oid.into()))
+}
+
+pub(crate) fn cells_of(document: &Document) -> Cells {
+    document.columns().map(|cell| (cell.column, cell.value.to_vec())).collect()
+}
+
+pub(crate) fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("definitions serialise")
+}
+
+pub(crate) fn field<T: DeserializeOwned>(cells: &Cells, column: ColumnId) -> Option<T> {
+    postcard::from_bytes(cells.get(&column)?).ok()
+}
+
+macro_rules! formats {
+    ($($tag:literal $variant:ident($shape:ident $(, $extra:ident)?) { $($cell:literal: $($name:ident),+;)* })*) => {
+        fn encode_fields(definition: &Definition) -> Cells {
+            match definition {
+                $(Definition::$variant(object) => Cells::from([
+                    (KIND, vec![$tag]),
+                    $((ColumnId($cell), to_bytes(&($(&object.$name,)+))),)*
+                ]),)*
+            }
+        }
+
+        fn decode_fields(oid: Oid, cells: &Cells) -> Option<Definition> {
+            match cells.get(&KIND)?[..] {
+                $([$tag] => {
+                    $(let ($($name,)+) = field(cells, ColumnId($cell))?;)*
+                    Some(Definition::$variant($shape { oid, $($($name,)+)* $($extra: Default::default())? }))
+                })*
+                _ => None,
+            }
+        }
+    };
+}
+
+formats! {
+    0 Schema(Schema) { 32: name; }
+    1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; }
+    2 Column(Column) {
+        32: name; 33: table; 34: number; 35: data_type, storage; 36: collation; 37: not_null; 38: default; 39: identity;
+        40: generated;
+    }
+    3 Index(Index) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
+    4 Constraint(Constraint) { 32: name; 33: table; 34: kind; 35: deferral; 36: validated; }
+    5 Trigger(Trigger) {
+        32: name; 33: table; 34: enabled;
+        35: function, arguments, timing, events, columns, for_each_row, condition, old_table, new_table, deferral;
+    }
+    6 Sequence(Sequence) { 32: name; 33: schema; 34: data_type, start, increment, minimum, maximum, cycle; 35: cache; 36: owner; }
+    7 View(View) { 32: name; 33: schema; 34: query; 35: options; }
+    8 Enum(Enum, labels) { 32: name; 33: schema; }
+    9 Domain(Domain) { 32: name; 33: schema; 34: base; 35: not_null; 36: default; 37: checks; }
+    10 Function(Function) { 32: name; 33: schema; 34: routine; }
+    11 Comment(Comment) { 32: object, part; 33: text; }
+}
+
+/// The cells of a definition whose columns are given by OID.
+pub(crate) fn encode(definition: &Definition) -> Cells {
+    let mut cells = encode_fields(definition);
+    match definition {
+        Definition::Enum(definition) => {
+            cells.extend(definition.labels.iter().map(|label| (ColumnId(label.oid), to_bytes(label))));
+        }
+        // A type that lost to another node's would otherwise leave no trace, though rows were written under it.
+        Definition::Column(column) => drop(cells.insert(type_marker(&column.data_type), Vec::new())),
+        _ => {}
+    }
+    cells
+}
+
+fn type_marker(data_type: &Type) -> ColumnId {
+    ColumnId(FIRST_MEMBER.0 + stable_hash(&(data_type.oid(), data_type.typmod())) as u32 % (1 << 27))
+}
+
+/// `None` for cells that make no definition, which the catalog then does without.
+pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
+    let mut definition = decode_fields(oid, cells)?;
+    let members = cells.range(FIRST_MEMBER..);
+    match &mut definition {
+        Definition::Enum(definition) => {
+            definition.labels = members.filter_map(|(_, bytes)| postcard::from_bytes(bytes).ok()).collect();
+            definition.labels.sort_by(|left, right| left.order.total_cmp(&right.order));
+        }
+        Definition::Column(column) => column.storage.retyped = members.count() > 1,
+        _ => {}
+    }
+    Some(definition)
+}
+
+/// Renumbers every column that a definition mentions. `map` is given the table and the column. False if it failed on one.
+pub(crate) fn map_columns(definition: &mut Definition, map: impl Fn(Oid, usize) -> Option<usize>) -> bool {
+    let heading = definition.heading();
+    let table = if heading.is_part() { heading.parent } else { heading.oid };
+    let mut lists: Vec<(Oid, &mut [usize])> = Vec::new();
+    let mut expressions: Vec<&mut Expression> = Vec::new();
+    match definition {
+        Definition::Table(TableDefinition { scope: ScopeRule::Column(column), .. }) => {
+            lists.push((table, std::slice::from_mut(column)));
+        }
+        Definition::Column(column) => expressions.extend(&mut column.generated),
+        Definition::Index(index) => {
+            for key in &mut index.keys {
+                match &mut key.source {
+                    KeySource::Column(column) => lists.push((table, std::slice::from_mut(column))),
+                    KeySource::Expression(expression, _) => expressions.push(expression),
+                }
+            }
+            lists.push((table, &mut index.include));
+            expressions.extend(&mut index.predicate);
+        }
+        Definition::Constraint(Constraint { kind: ConstraintKind::Check(condition), .. }) => {
+            expressions.push(condition)
+        }
+        Definition::Constraint(Constraint { kind: ConstraintKind::ForeignKey(key), .. }) => {
+            lists.push((table, &mut key.columns));
+            lists.push((table, &mut key.on_delete_columns));
+            lists.push((key.parent, &mut key.parent_columns));
+        }
+        Definition::Trigger(trigger) => lists.push((table, &mut trigger.columns)),
+        _ => {}
+    }
+
+    let mut complete = true;
+    let mut map = |table, column| {
+        let mapped = map(table, column);
+        complete &= mapped.is_some();
+        mapped.unwrap_or_default()
+    };
+    for (table, list) in lists {
+        list.iter_mut().for_each(|column| *column = map(table, *column));
+    }
+    expressions.into_iter().for_each(|expression| expression.bound.map_columns(|column| map(table, column)));
+    complete
+}

@@ -1,0 +1,132 @@
+//! `siding.conflicts`: the rows that a merge has left in breach of a rule.
+//!
+//! Nothing is recorded about *how* a conflict came about. The list is a function of the documents, so it is the same on
+//! nodes with the same data, and an entry goes as soon as its rows are repaired. What is stored only says where to look,
+//! so that reading costs in proportion to the conflicts:
+//!
+//! - A row that is wrong by itself has a derived entry (`flaws.rs`).
+//! - Duplicates and orphans involve other rows. A merge leaves notes of the keys that it touched (`note.rs`), and a
+//!   background thread boils them down to suspects (`checker.rs`).
+//!
+//! A reader verifies all three against its own snapshot (`verify.rs`), so its list is exact however far that thread is.
+
+pub(crate) mod checker;
+mod describe;
+pub(crate) mod flaws;
+pub(crate) mod note;
+pub(crate) mod upkeep;
+mod verify;
+
+use std::collections::BTreeSet;
+
+use siding_members::Roster;
+use siding_store::{Direction, RowId, RowKey, TableId};
+use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
+
+use self::describe::Describer;
+use crate::catalog::Oid;
+use crate::errors::{from_members, from_store};
+use crate::keys::{FLAWS, Span};
+use crate::snapshot::Snapshot;
+
+/// The store's table of `incomplete` entries that were dismissed, by their row ids.
+pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
+
+/// One row of `siding.conflicts`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Conflict {
+    pub kind: &'static str,
+    /// `None` for `incomplete`, which is about a transaction.
+    pub table_name: Option<String>,
+    pub constraint_name: Option<String>,
+    pub row_id: RowId,
+    /// jsonb.
+    pub row_data: Value,
+    pub written_by: Option<String>,
+    /// timestamptz.
+    pub written_at: Value,
+}
+
+impl Snapshot {
+    /// `siding.conflicts`, in an order that is the same on every node.
+    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
+        let stored = checker::suspects(&self.stored).collect::<Result<Vec<_>>>()?;
+        let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
+        let mut pages = self.stored.notes();
+        while let Some(batch) = verify::next_batch(&mut pages)? {
+            suspects.extend(verify::suspects(self, &batch)?);
+        }
+
+        let mut describer = Describer::new(self);
+        let mut has_innocents = false;
+        for suspect in &suspects {
+            let rows = verify::guilty_rows(self, suspect)?;
+            has_innocents |= rows.is_empty();
+            rows.into_iter().try_for_each(|row| describer.add_suspect(suspect, row))?;
+        }
+        if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
+            database.checker.review_suspects();
+        }
+        for key in flawed_rows(&self.stored, None) {
+            self.reader.interrupt.check()?;
+            describer.add_flaws(key?)?;
+        }
+
+        let mut conflicts = describer.conflicts;
+        conflicts.extend(incomplete(&self.stored)?);
+        conflicts.retain(|it| {
+            !matches!(it.kind, "update_delete" | "schema" | "incomplete") || !self.dismissed.contains(&it.row_id)
+        });
+        conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
+        Ok(conflicts)
+    }
+}
+
+impl Conflict {
+    fn order(&self) -> impl Ord {
+        (&self.table_name, self.kind, &self.constraint_name, self.row_id)
+    }
+}
+
+/// The rows of one table, or of all, that are in conflict by themselves.
+pub(crate) fn flawed_rows(
+    stored: &siding_store::Snapshot,
+    table: Option<Oid>,
+) -> impl Iterator<Item = Result<RowKey>> + use<> {
+    let span = Span::prefixed(&[&FLAWS[..], &Vec::from_iter(table.into_iter().flat_map(Oid::to_be_bytes))].concat());
+    let entries = stored.entries(&span.start, Some(&span.end), Direction::Forward);
+    let keys = entries.decoded(|entry, _| Ok(RowKey::from_bytes(&entry[FLAWS.len()..])));
+    keys.map(|key| key.map_err(from_store)?.ok_or_else(|| Error::corrupt("the entry of a conflict is damaged")))
+}
+
+/// An entry for each transaction that `siding.release` has let through in part.
+pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict>> {
+    let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
+    for release in roster.releases().map_err(from_members)? {
+        let need = release.need;
+        let row_id =
+            RowId::named(&[&need.scope.0.to_be_bytes(), &need.writer.0.to_be_bytes(), &need.position.to_be_bytes()]);
+        let is_dismissed =
+            stored.with_row(RowKey::new(DISMISSED_RELEASES, row_id), |_| ()).map_err(from_store)?.is_some();
+        if is_dismissed || !stored.holdings().contains(need.scope) {
+            continue;
+        }
+        let peer = roster.name(release.peer).map_err(from_members)?;
+        conflicts.push(Conflict {
+            kind: "incomplete",
+            table_name: None,
+            constraint_name: None,
+            row_id,
+            row_data: Json::object([("peer", Json::String(peer.as_str().into()))]).into(),
+            written_by: Some(peer),
+            written_at: timestamp(release.released_at),
+        });
+    }
+    Ok(conflicts)
+}
+
+fn timestamp(unix_micros: u64) -> Value {
+    // A clock can be wrong by any amount, and a timestamp has its limits.
+    const YEAR_9999: u64 = 253_402_000_000_000_000;
+    Value::TimestampTz(timestamp_from_unix_micros(unix_micros.min(YEAR_9999) as i64))
+}

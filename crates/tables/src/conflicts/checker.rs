@@ -1,0 +1,187 @@
+//! The background thread that boils notes down to suspects.
+//!
+//! It clears a batch of notes and stores their suspects in one atomic write, so any snapshot has one or the other. It
+//! is never needed for a right answer, only for a quick one, and so it can wait for a resync to get out of the way.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use siding_store::{Holdings, NotePage, Store};
+use siding_values::{Error, Result, error};
+
+use super::note::Note;
+use super::upkeep::{DefaultSource, Upkeep};
+use super::verify::{self, Suspect};
+use crate::errors::from_store;
+use crate::interrupt::Interrupt;
+use crate::snapshot::Snapshot;
+
+/// What the local keys of suspects start with. The rest is the suspect.
+const SUSPECTS: &[u8] = b"suspect/";
+
+/// How long notes are left to gather, so that a stream of small merges does not cost a write each.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The same while late rows may be waiting for a default, which users can see.
+const SHORT_PATIENCE: Duration = Duration::from_millis(10);
+
+pub(crate) struct Checker {
+    work: Arc<Work>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+struct Work {
+    store: Arc<Store>,
+    bell: Arc<Bell>,
+    interrupt: Arc<Interrupt>,
+    defaults: OnceLock<DefaultSource>,
+    /// Set by a reader that found a suspect innocent.
+    should_review: AtomicBool,
+    /// Held for a round.
+    turn: Mutex<()>,
+}
+
+/// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
+#[derive(Default)]
+struct Bell {
+    has_rung: AtomicBool,
+    is_stopped: Mutex<bool>,
+    changed: Condvar,
+}
+
+impl Bell {
+    fn ring(&self) {
+        if !self.has_rung.swap(true, Ordering::AcqRel) {
+            let _held = self.is_stopped.lock();
+            self.changed.notify_all();
+        }
+    }
+
+    /// Waits for a ring and then some more. False once the checker is stopped.
+    fn wait(&self, patience: impl FnOnce() -> Duration) -> bool {
+        let mut is_stopped = self.is_stopped.lock();
+        self.changed.wait_while(&mut is_stopped, |is_stopped| !*is_stopped && !self.has_rung.load(Ordering::Acquire));
+        self.changed.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, patience());
+        self.has_rung.store(false, Ordering::Release);
+        !*is_stopped
+    }
+}
+
+impl Checker {
+    pub fn start(store: &Arc<Store>) -> Result<Self> {
+        let (bell, interrupt, defaults, should_review, turn) = Default::default();
+        let work = Arc::new(Work { store: Arc::clone(store), bell, interrupt, defaults, should_review, turn });
+        let bell = Arc::clone(&work.bell);
+        bell.ring();
+        store.listen(move |_| bell.ring());
+        let worker = Arc::clone(&work);
+        let thread =
+            thread::Builder::new().name("conflicts".into()).stack_size(64 << 20).spawn(move || worker.run())?;
+        Ok(Self { work, thread: Mutex::new(Some(thread)) })
+    }
+
+    pub fn stop(&self) {
+        *self.work.bell.is_stopped.lock() = true;
+        self.work.bell.changed.notify_all();
+        self.work.interrupt.raise(error!(ADMIN_SHUTDOWN, "the node is stopping"));
+        // The source of defaults may hold the database, so the thread can be the one that drops it.
+        if let Some(thread) = self.thread.lock().take().filter(|thread| thread.thread().id() != thread::current().id())
+        {
+            thread.join().ok();
+        }
+    }
+
+    pub fn set_default_source(&self, source: DefaultSource) {
+        assert!(self.work.defaults.set(source).is_ok(), "a database has one source of defaults");
+    }
+
+    pub fn review_suspects(&self) {
+        self.work.should_review.store(true, Ordering::Relaxed);
+        self.work.bell.ring();
+    }
+
+    pub fn settle(&self) -> Result<()> {
+        self.work.should_review.store(true, Ordering::Relaxed);
+        self.work.round()
+    }
+}
+
+impl Work {
+    fn run(&self) {
+        while self.bell.wait(|| self.patience()) {
+            if let Err(error) = self.round()
+                && self.interrupt.check().is_ok()
+            {
+                tracing::warn!("looking for conflicts failed, and will be tried again after the next write: {error}");
+            }
+        }
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Snapshot::committed(self.store.snapshot(), &self.interrupt)
+    }
+
+    fn patience(&self) -> Duration {
+        let snapshot = self.snapshot();
+        let mut columns = snapshot.catalog().tables().flat_map(|table| &table.columns);
+        let fills =
+            *snapshot.stored.holdings() == Holdings::Everything && columns.any(|column| column.storage.needs_filling);
+        if fills { SHORT_PATIENCE } else { PATIENCE }
+    }
+
+    fn round(&self) -> Result<()> {
+        let _turn = self.turn.lock();
+        // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
+        while let snapshot = self.snapshot()
+            && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?
+        {
+            self.check(&snapshot, &pages)?;
+        }
+        if self.should_review.swap(false, Ordering::Relaxed) { self.review() } else { Ok(()) }
+    }
+
+    fn check(&self, snapshot: &Snapshot, pages: &[NotePage]) -> Result<()> {
+        let mut draft = self.store.draft(&snapshot.stored);
+        draft.skip_gate();
+        for suspect in verify::suspects(snapshot, pages)? {
+            draft.put_local(&local_key(&suspect), &[]);
+        }
+        if *snapshot.stored.holdings() == Holdings::Everything {
+            let upkeep = Upkeep { store: &self.store, snapshot, defaults: self.defaults.get() };
+            let notes = pages.iter().flat_map(NotePage::notes).filter_map(Note::decode);
+            let unsettled = notes.filter_map(|note| if let Note::Unsettled(key) = note { Some(key) } else { None });
+            unsettled
+                .collect::<std::collections::BTreeSet<_>>()
+                .into_iter()
+                .try_for_each(|key| upkeep.settle(key, &mut draft))?;
+        }
+        pages.iter().for_each(|page| draft.clear_notes(page.number));
+        self.store.commit(draft).map(drop).map_err(from_store)
+    }
+
+    /// Forgets the suspects that are innocent. One that becomes guilty again can only do so by a merge, which notes it.
+    fn review(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        let mut draft = self.store.draft(&snapshot.stored);
+        for suspect in suspects(&snapshot.stored) {
+            let suspect = suspect?;
+            if verify::guilty_rows(&snapshot, &suspect)?.is_empty() {
+                draft.delete_local(&local_key(&suspect));
+            }
+        }
+        self.store.commit(draft).map(drop).map_err(from_store)
+    }
+}
+
+fn local_key(suspect: &Suspect) -> Vec<u8> {
+    postcard::to_extend(suspect, SUSPECTS.to_vec()).expect("suspects serialise")
+}
+
+pub(super) fn suspects(stored: &siding_store::Snapshot) -> impl Iterator<Item = Result<Suspect>> + use<> {
+    let decoded = stored.locals(SUSPECTS).decoded(|key, _| Ok(postcard::from_bytes(&key[SUSPECTS.len()..])));
+    decoded
+        .map(|suspect| suspect.map_err(from_store)?.map_err(|_| Error::corrupt("the record of a conflict is damaged")))
+}

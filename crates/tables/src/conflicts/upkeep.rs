@@ -1,0 +1,88 @@
+//! Bringing a row that was written under an earlier schema up to date, where reading it cannot.
+//!
+//! It may be in the wrong scope, or lack a column whose default differs for each row. Only nodes that hold everything
+//! do this, so that a crew's tablets do not all write the same. Several depots may, and their writes merge.
+
+use std::sync::Arc;
+
+use siding_store::{Cell, Document, Draft, Location, Place, RowKey, Store, Time, Version};
+use siding_values::{Result, SqlState, Value, cell};
+
+use crate::catalog::{ScopeRule, Table};
+use crate::errors::from_store;
+use crate::layout::{LazyRow, RowBuffers};
+use crate::scopes::{self, Locator};
+use crate::snapshot::Snapshot;
+use crate::writes::RowVersion;
+
+/// Evaluates the default of a table's column.
+pub(crate) type DefaultSource = Box<dyn Fn(&Table, usize) -> Result<Value> + Send + Sync>;
+
+/// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
+pub(crate) const FILLED_AT: Time = Time { era: 0, micros: 1000 };
+
+/// The columns that a row has yet to be given a default in.
+pub(crate) fn unfilled<'a>(table: &'a Table, document: &'a Document) -> impl Iterator<Item = usize> + 'a {
+    let columns = table.columns.iter().enumerate();
+    columns
+        .filter(|(_, it)| it.storage.needs_filling && document.cell(it.storage.cell).is_none())
+        .map(|(position, _)| position)
+}
+
+pub(super) struct Upkeep<'a> {
+    pub store: &'a Store,
+    pub snapshot: &'a Snapshot,
+    pub defaults: Option<&'a DefaultSource>,
+}
+
+impl Upkeep<'_> {
+    pub fn settle(&self, key: RowKey, draft: &mut Draft) -> Result<()> {
+        let document = self.snapshot.stored.document(key).map_err(from_store)?;
+        let Some(table) = self.snapshot.catalog().table(key.table.0).filter(|_| document.is_visible()) else {
+            return Ok(());
+        };
+        self.fill(table, key, &document, draft)?;
+        if let Some(location) = self.rightful_location(table, key, &document)? {
+            // If a move races with this and loses, the row is noted again.
+            draft.keep_notes();
+            draft.update::<&[u8]>(key, &document, location, []).map_err(from_store)?;
+        }
+        Ok(())
+    }
+
+    fn fill(&self, table: &Table, key: RowKey, document: &Document, draft: &mut Draft) -> Result<()> {
+        let Some((defaults, Location { scope, .. })) = self.defaults.zip(document.location()) else { return Ok(()) };
+        let version = Version { time: FILLED_AT, author: self.store.writers()[0] };
+        let mut cells = Vec::new();
+        for position in unfilled(table, document) {
+            match defaults(table, position) {
+                Ok(value) => {
+                    let (column, value) = (table.columns[position].storage.cell, cell::to_vec(&value).into());
+                    cells.push(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None });
+                }
+                Err(error) => tracing::warn!("a late row of table {} is left without a default: {error}", table.name),
+            }
+        }
+        draft.adopt(key, Document::from_cells(cells)).map_err(from_store)
+    }
+
+    /// `None` if the row is there already, or there is no telling.
+    fn rightful_location(&self, table: &Arc<Table>, key: RowKey, document: &Document) -> Result<Option<Location>> {
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, document, &mut buffers);
+        if !scopes::is_misplaced(&mut row) {
+            return Ok(None);
+        }
+        if let ScopeRule::Column(position) = table.scope {
+            return Ok(Some(Location::of(scopes::scope_of(
+                &row.with(&[position])[position],
+                &table.columns[position].data_type,
+            ))));
+        }
+        let version: RowVersion = self.snapshot.version(table, key.row)?.unwrap_or_default();
+        match Locator::new(self.snapshot.catalog(), self.snapshot).under_parent(table, &version) {
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(None),
+            found => found,
+        }
+    }
+}

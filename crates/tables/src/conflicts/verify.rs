@@ -1,0 +1,155 @@
+//! From notes to suspects, and from a suspect to the rows that are in conflict in one snapshot.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+use siding_store::{NotePage, RowId};
+use siding_values::{Result, Value};
+
+use super::note::Note;
+use crate::catalog::Oid;
+use crate::errors::from_store;
+use crate::keys::{Link, Membership, Reference};
+use crate::snapshot::Snapshot;
+
+/// Where a conflict was when somebody last looked.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Suspect {
+    /// A key of a unique index. It stays the suspect, whichever rows come and go.
+    Duplicate {
+        key: Vec<u8>,
+    },
+    Orphan {
+        constraint: Oid,
+        row: RowId,
+    },
+}
+
+/// The index that a key belongs to.
+pub(super) fn index_of(key: &[u8]) -> Oid {
+    key.first_chunk().map_or(0, |oid| Oid::from_be_bytes(*oid))
+}
+
+/// As many pages as are sorted together. More make fewer look-ups, since children share parents, but take more memory.
+pub(super) fn next_batch(
+    pages: &mut impl Iterator<Item = siding_store::Result<NotePage>>,
+) -> Result<Option<Vec<NotePage>>> {
+    const BATCH_NOTES: usize = 100_000;
+    let (mut batch, mut notes) = (Vec::new(), 0);
+    while notes < BATCH_NOTES
+        && let Some(page) = pages.next().transpose().map_err(from_store)?
+    {
+        notes += page.notes().count();
+        batch.push(page);
+    }
+    Ok((!batch.is_empty()).then_some(batch))
+}
+
+/// The suspects that these notes lead to. Nearly all lead to none.
+pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeSet<Suspect>> {
+    let mut notes: Vec<&[u8]> = pages.iter().flat_map(NotePage::notes).collect();
+    notes.sort_unstable();
+    notes.dedup();
+    let (catalog, mut suspects) = (snapshot.catalog(), BTreeSet::new());
+    let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();
+    // Only committed rows count here: the transaction's own writes have been checked.
+    let mut counter = EntryCounter::new(&snapshot.stored);
+    for note in notes.into_iter().filter_map(Note::decode) {
+        snapshot.reader.interrupt.check()?;
+        match note {
+            Note::Unique { key } if counter.count(key)? > 1 => {
+                drop(suspects.insert(Suspect::Duplicate { key: key.to_vec() }))
+            }
+            Note::Child { constraint, key, row } if key.is_empty() || counter.count(key)? == 0 => {
+                suspects.insert(Suspect::Orphan { constraint, row });
+            }
+            Note::Parent { constraint, referenced } => lost_parents.entry(constraint).or_default().push(referenced),
+            Note::Unique { .. } | Note::Child { .. } | Note::Unsettled(_) => {}
+        }
+    }
+    for (constraint, mut lost) in lost_parents {
+        let Some(link) = catalog.link_by_oid(constraint).filter(|link| link.constraint.validated) else { continue };
+        lost.retain(|referenced| referenced.len() == link.key.columns.len());
+        suspects.extend(children_of(snapshot, link, &lost)?.into_iter().map(|row| Suspect::Orphan { constraint, row }));
+    }
+    Ok(suspects)
+}
+
+/// Counts the entries that have a key, as far as two. Keys should come in order, since then they are near each other.
+struct EntryCounter<'a> {
+    cursor: siding_store::Cursor,
+    last: Option<(&'a [u8], usize)>,
+}
+
+impl<'a> EntryCounter<'a> {
+    fn new(stored: &siding_store::Snapshot) -> Self {
+        Self { cursor: stored.entries(&[], None, siding_store::Direction::Forward), last: None }
+    }
+
+    fn count(&mut self, key: &'a [u8]) -> Result<usize> {
+        if let Some((_, count)) = self.last.filter(|(last, _)| *last == key) {
+            return Ok(count);
+        }
+        self.cursor.skip_to(key);
+        let mut count = 0;
+        while count < 2 && self.cursor.advance().map_err(from_store)?.is_some_and(|(entry, _)| entry.starts_with(key)) {
+            count += 1;
+        }
+        self.last = Some((key, count));
+        Ok(count)
+    }
+}
+
+/// With no index on the child's columns, one scan serves all the parents.
+fn children_of(snapshot: &Snapshot, link: Link, parents: &[Vec<Value>]) -> Result<Vec<RowId>> {
+    if parents.first().is_none_or(|referenced| link.child_range(referenced).is_some()) {
+        let children =
+            parents.iter().map(|referenced| snapshot.children(link, referenced)?.collect::<Result<Vec<_>>>());
+        return Ok(children.collect::<Result<Vec<_>>>()?.concat());
+    }
+    let wanted: HashSet<_> = parents.iter().map(|referenced| link.key_of(referenced)).collect();
+    let (mut scan, mut row) = (snapshot.scan(link.child, &link.key.columns)?, link.child.empty_row());
+    let (mut children, mut key) = (Vec::new(), Vec::new());
+    while let Some(id) = scan.next(&mut row)? {
+        if link.parent_key(&row, &mut key) == Reference::Key && wanted.contains(&key) {
+            children.push(id);
+        }
+    }
+    Ok(children)
+}
+
+/// Empty if the suspect is innocent, or its constraint is gone.
+pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<RowId>> {
+    let (catalog, mut found_key) = (snapshot.catalog(), Vec::new());
+    match suspect {
+        Suspect::Duplicate { key } => {
+            let Some((index, table)) = catalog.index(index_of(key)).and_then(|it| Some((it, catalog.table(it.table)?)))
+            else {
+                return Ok(Vec::new());
+            };
+            // The index may have been defined differently when the key was noted, so each row's key is made afresh.
+            let (all, span) = (Vec::from_iter(0..table.columns.len()), crate::keys::Span::prefixed(key));
+            let (mut scan, mut row) = (snapshot.scan_span(table, index.oid, span, false, &all)?, table.empty_row());
+            let mut rows = Vec::new();
+            while let Some(id) = scan.next(&mut row)? {
+                rows.extend(
+                    (index.key(&row, &mut found_key) == Membership::Exclusive && found_key == *key).then_some(id),
+                );
+            }
+            Ok(if rows.len() > 1 { rows } else { Vec::new() })
+        }
+        Suspect::Orphan { constraint, row } => {
+            let Some(link) = catalog.link_by_oid(*constraint).filter(|link| link.constraint.validated) else {
+                return Ok(Vec::new());
+            };
+            let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else { return Ok(Vec::new()) };
+            let is_orphan = match link.parent_key(&values, &mut found_key) {
+                Reference::None => false,
+                Reference::Key => snapshot.parent(&link, &found_key)?.is_none(),
+                Reference::Impossible => true,
+            };
+            Ok(Vec::from_iter(is_orphan.then_some(*row)))
+        }
+    }
+}

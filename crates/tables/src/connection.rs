@@ -1,0 +1,192 @@
+//! What lasts as long as a client's session: temporary objects and their rows, advisory locks, and `currval`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use siding_values::Result;
+
+use crate::catalog::stored::Cells;
+use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::database::Database;
+use crate::derive::StoredSchema;
+use crate::interrupt::Interrupt;
+use crate::locks::{AdvisoryKey, Mode, Owner, Subject};
+use crate::sequences::Counter;
+use crate::transaction::{Isolation, Transaction};
+use crate::writes::{TableWrites, Tick, Writes};
+
+/// One client's connection. Clones share it.
+#[derive(Clone)]
+pub struct Connection(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub database: Arc<Database>,
+    pub id: Owner,
+    pub interrupt: Arc<Interrupt>,
+    pub state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    /// The running transaction's writes, and the rows of temporary tables.
+    pub writes: Writes,
+    /// The tick of the next write.
+    pub tick: Tick,
+    /// The size of `writes` that the database knows of, and what has been added since.
+    reported_bytes: usize,
+    unreported_bytes: usize,
+    temporary_objects: BTreeMap<Oid, Cells>,
+    /// The catalog with the temporary objects, and the version of the one that it was made from.
+    catalog: Option<(u64, Arc<Catalog>)>,
+    pub temporary_sequences: HashMap<Oid, Counter>,
+    /// How often the session holds each advisory lock, shared or not.
+    pub advisory: HashMap<(AdvisoryKey, bool), u64>,
+    pub current_values: HashMap<Oid, i64>,
+    pub last_sequence: Option<Oid>,
+}
+
+/// The shared count of memory is left alone for changes smaller than this.
+const REPORT_BYTES: usize = 256 << 10;
+
+impl Connection {
+    pub(crate) fn new(database: Arc<Database>, id: Owner) -> Self {
+        Self(Arc::new(Shared { database, id, interrupt: Arc::default(), state: Mutex::default() }))
+    }
+
+    /// A connection has one transaction at a time.
+    pub fn begin(&self, isolation: Isolation) -> Transaction {
+        Transaction::new(self.clone(), isolation)
+    }
+
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
+        &self.0.interrupt
+    }
+
+    /// Releases one hold of an advisory lock of the session. False if there was none.
+    pub fn unlock_advisory(&self, key: AdvisoryKey, shared: bool) -> bool {
+        let mut state = self.0.state.lock();
+        let Some(count) = state.advisory.get_mut(&(key, shared)) else { return false };
+        *count -= 1;
+        if *count == 0 {
+            state.advisory.remove(&(key, shared));
+            self.0.release_advisory(key, shared);
+        }
+        true
+    }
+
+    pub fn unlock_all_advisory(&self) {
+        self.0.unlock_all_advisory();
+    }
+
+    /// `currval`, or with no sequence `lastval`.
+    pub fn current_value(&self, sequence: Option<Oid>) -> Option<i64> {
+        let state = self.0.state.lock();
+        state.current_values.get(&sequence.or(state.last_sequence)?).copied()
+    }
+
+    /// `DISCARD SEQUENCES`.
+    pub fn forget_sequences(&self) {
+        self.0.state.lock().current_values.clear();
+    }
+}
+
+impl Shared {
+    /// The newest committed schema, with the connection's temporary objects.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        let stored = self.database.store().snapshot();
+        let stored = StoredSchema::catalog_of(&**stored.schema());
+        let state = &mut *self.state.lock();
+        if state.temporary_objects.is_empty() {
+            return Arc::clone(stored);
+        }
+        state.catalog.take_if(|(version, _)| *version != stored.version());
+        let objects = state.temporary_objects.iter().map(|(oid, cells)| (*oid, cells));
+        Arc::clone(&state.catalog.get_or_insert_with(|| (stored.version(), Arc::new(stored.with(objects)))).1)
+    }
+
+    /// Adds to a table's log at a new tick.
+    pub fn write(&self, table: &Arc<Table>, write: impl FnOnce(&mut TableWrites, Tick)) -> Result<Tick> {
+        let state = &mut *self.state.lock();
+        if !state.writes.contains_key(&table.oid) {
+            Arc::make_mut(&mut state.writes).insert(table.oid, Arc::new(Mutex::new(TableWrites::new(table))));
+        }
+        let (tick, mut log) = (state.tick, state.writes[&table.oid].lock());
+        let before = log.memory_size();
+        write(&mut log, tick);
+        state.tick += 1;
+        state.unreported_bytes += log.memory_size() - before;
+        drop(log);
+        if state.unreported_bytes > REPORT_BYTES {
+            self.report_memory(state)?;
+        }
+        Ok(tick)
+    }
+
+    /// A tick that no write has.
+    pub fn take_tick(&self) -> Tick {
+        let mut state = self.state.lock();
+        state.tick += 1;
+        state.tick - 1
+    }
+
+    fn report_memory(&self, state: &mut State) -> Result<()> {
+        let size = state.writes.values().map(|log| log.lock().memory_size()).sum();
+        state.unreported_bytes = 0;
+        self.database.resize_pending_writes(std::mem::replace(&mut state.reported_bytes, size), size)
+    }
+
+    fn report_freed_memory(&self, state: &mut State) {
+        if state.reported_bytes > 0 {
+            // Only a write can be refused, and the next one will be if the limit is passed.
+            self.report_memory(state).ok();
+        }
+    }
+
+    pub fn roll_back(&self, tick: Tick) {
+        let state = &mut *self.state.lock();
+        state.writes.values().for_each(|log| log.lock().roll_back(tick));
+        self.report_freed_memory(state);
+    }
+
+    /// Keeps a committed transaction's changes to temporary objects. `catalog` is the schema that it left.
+    pub fn keep_temporary<'a>(&self, catalog: &Catalog, changes: impl Iterator<Item = (Oid, &'a Cells)>) {
+        let state = &mut *self.state.lock();
+        for (oid, cells) in changes.filter(|(oid, _)| identity::is_temporary(*oid)) {
+            state.temporary_objects.entry(oid).or_default().extend(cells.clone());
+            state.catalog = None;
+        }
+        state.temporary_objects.retain(|oid, _| catalog.definition(*oid).is_some());
+        state.temporary_sequences.retain(|oid, _| catalog.sequence(*oid).is_some());
+    }
+
+    /// Forgets the writes of a transaction that has ended, except those in temporary tables.
+    pub fn end_transaction(&self) {
+        let state = &mut *self.state.lock();
+        if state.writes.is_empty() {
+            return;
+        }
+        let kept = state.writes.iter().filter(|(table, _)| state.temporary_objects.contains_key(table));
+        let compact = |log: &Arc<Mutex<TableWrites>>| {
+            log.lock().compacted().map_or_else(|| Arc::clone(log), |log| Arc::new(Mutex::new(log)))
+        };
+        state.writes = Arc::new(kept.map(|(table, log)| (*table, compact(log))).collect());
+        self.report_freed_memory(state);
+    }
+
+    fn release_advisory(&self, key: AdvisoryKey, shared: bool) {
+        self.database.locks.release(self.id, Subject::Advisory(key).into(), Mode::advisory(shared, true).bit);
+    }
+
+    fn unlock_all_advisory(&self) {
+        self.state.lock().advisory.drain().for_each(|((key, shared), _)| self.release_advisory(key, shared));
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.unlock_all_advisory();
+        self.database.resize_pending_writes(self.state.get_mut().reported_bytes, 0).ok();
+    }
+}

@@ -1,0 +1,129 @@
+//! What all connections of a node share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+
+use siding_members::Roster;
+use siding_store::Store;
+use siding_values::{Result, Value, bail, error};
+
+use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::conflicts::checker::Checker;
+use crate::connection::Connection;
+use crate::derive::StoredSchema;
+use crate::errors::from_members;
+use crate::locks::Locks;
+use crate::sequences::Sequences;
+use crate::serializable::History;
+
+/// A node's tables.
+pub struct Database {
+    store: Arc<Store>,
+    pub(crate) locks: Locks,
+    pub(crate) history: Arc<History>,
+    pub(crate) sequences: Sequences,
+    pub(crate) checker: Checker,
+    /// The memory that uncommitted writes and temporary tables take, and may take.
+    pending_bytes: AtomicUsize,
+    pending_bytes_max: AtomicUsize,
+    connections: AtomicU32,
+    temporary_objects: AtomicU32,
+}
+
+impl Database {
+    /// The schema to open the store with.
+    pub fn empty_schema() -> Arc<dyn siding_store::Schema> {
+        Arc::new(StoredSchema(Arc::new(Catalog::empty())))
+    }
+
+    /// Starts the thread that looks for conflicts, which runs until this is closed or dropped.
+    pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            locks: Locks::default(),
+            history: Arc::default(),
+            sequences: Sequences::new(&store),
+            checker: Checker::start(&store)?,
+            pending_bytes: AtomicUsize::new(0),
+            pending_bytes_max: AtomicUsize::new(half_of_memory()),
+            connections: AtomicU32::new(0),
+            temporary_objects: AtomicU32::new(0),
+            store,
+        }))
+    }
+
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    pub fn connect(self: &Arc<Self>) -> Connection {
+        Connection::new(Arc::clone(self), self.connections.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// For a clean stop: saves where sequences stand, so that they go on without a gap, and ends background work.
+    pub fn close(&self) {
+        self.checker.stop();
+        if let Err(error) = self.sequences.save_exactly(&self.store) {
+            tracing::warn!("sequences will skip some values at the next start: {error}");
+        }
+    }
+
+    /// Says how to evaluate the default of a table's column, which takes SQL. It is for a column that was added with a
+    /// volatile default: rows that arrive from nodes that did not know the column are given values in the background.
+    pub fn set_default_source(&self, source: impl Fn(&Table, usize) -> Result<Value> + Send + Sync + 'static) {
+        self.checker.set_default_source(Box::new(source));
+    }
+
+    /// Does at once what is otherwise done in the background: looks into all that merges have left to look into.
+    /// No query needs this to be right.
+    pub fn settle(&self) -> Result<()> {
+        self.checker.settle()
+    }
+
+    /// Limits the memory of all uncommitted writes and temporary tables. The default is half of the machine's.
+    pub fn limit_pending_writes(&self, bytes: usize) {
+        self.pending_bytes_max.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Records that a connection's writes have gone from one size to another, and fails if that is too much.
+    pub(crate) fn resize_pending_writes(&self, from: usize, to: usize) -> Result<()> {
+        let change = to.wrapping_sub(from);
+        let total = self.pending_bytes.fetch_add(change, Ordering::Relaxed).wrapping_add(change);
+        let limit = self.pending_bytes_max.load(Ordering::Relaxed);
+        if to > from && total > limit {
+            let error =
+                error!(OUT_OF_MEMORY, "uncommitted writes have reached this node's limit of {} MB", limit >> 20);
+            return Err(error.with_hint("Split the work into several transactions."));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn new_temporary_oid(&self) -> Oid {
+        identity::temporary_oid(self.temporary_objects.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(crate) fn require_schema_rights(&self) -> Result<()> {
+        let member = Roster::new(&self.store.snapshot()).local().map_err(from_members)?;
+        if member.is_some_and(|member| !member.rights.schema) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: this node may not change the schema; make the change on a depot"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+/// Of the machine, or of the container if that is less.
+fn half_of_memory() -> usize {
+    const IF_UNKNOWN: usize = 4 << 30;
+    let first_number =
+        |path| std::fs::read_to_string(path).ok()?.split_whitespace().find_map(|word| word.parse::<usize>().ok());
+    let machine = first_number("/proc/meminfo").map_or(IF_UNKNOWN, |kilobytes| kilobytes.saturating_mul(1024));
+    machine.min(first_number("/sys/fs/cgroup/memory.max").unwrap_or(usize::MAX)) / 2
+}

@@ -1,0 +1,264 @@
+//! The one function from a change of a document to changes of everything that follows from it. Local commits and
+//! merges both go through it, inside the store's atomic write, so indexes cannot disagree with rows.
+//!
+//! It gives three things:
+//!
+//! - index entries;
+//! - an entry for each *flawed* row, which is in conflict all by itself (see `conflicts/flaws.rs`);
+//! - notes of keys that may now be in conflict with other rows. Looking those up would slow a resync, so it is left to
+//!   `conflicts/checker.rs`.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_store::{Derived, Document, RowKey, TableId};
+use siding_values::{Expr, Value};
+
+use crate::catalog::stored::{self, DEFINITIONS};
+use crate::catalog::{Catalog, Column, ConstraintKind, Oid, ScopeRule, Table};
+use crate::conflicts::note::Note;
+use crate::conflicts::{flaws, upkeep};
+use crate::keys::{self, Membership, Reference};
+use crate::layout::{LazyRow, RowBuffers, signature};
+use crate::scopes;
+
+/// The catalog as the store holds it.
+pub(crate) struct StoredSchema(pub Arc<Catalog>);
+
+impl StoredSchema {
+    pub fn catalog_of(schema: &dyn siding_store::Schema) -> &Arc<Catalog> {
+        let schema: &dyn Any = schema;
+        &schema.downcast_ref::<Self>().expect("the store was opened with `Database::empty_schema`").0
+    }
+}
+
+#[derive(Default)]
+struct Buffers {
+    old_row: RowBuffers,
+    new_row: RowBuffers,
+    keys: Keys,
+}
+
+#[derive(Default)]
+struct Keys {
+    old: Vec<u8>,
+    new: Vec<u8>,
+    note: Vec<u8>,
+}
+
+thread_local! {
+    static BUFFERS: RefCell<Buffers> = RefCell::default();
+}
+
+impl siding_store::Schema for StoredSchema {
+    fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
+        derive(key, (&self.0, old), (&self.0, new), out);
+    }
+
+    fn rederive(&self, earlier: &dyn siding_store::Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
+        derive(key, (Self::catalog_of(earlier), document), (&self.0, document), out);
+    }
+
+    fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn siding_store::Schema>> {
+        let definitions = changed.iter().filter(|(key, _)| key.table == DEFINITIONS);
+        let changes: Vec<_> = definitions
+            .filter_map(|(key, document)| Some((Oid::try_from(key.row.0).ok()?, stored::cells_of(document))))
+            .collect();
+        let evolve = || Arc::new(self.0.with(changes.iter().map(|(oid, cells)| (*oid, cells))));
+        (!changes.is_empty()).then(|| Arc::new(Self(evolve())) as _)
+    }
+
+    fn stale_tables(&self, earlier: &dyn siding_store::Schema) -> Vec<TableId> {
+        let (earlier, now) = (Self::catalog_of(earlier), &self.0);
+        let tables: BTreeSet<_> = earlier.tables().chain(now.tables()).map(|table| table.oid).collect();
+        let is_stale = |oid: &Oid| match (earlier.table(*oid), now.table(*oid)) {
+            (Some(old), Some(new)) => !Arc::ptr_eq(old, new) && needs_rederiving((earlier, old), (now, new)),
+            _ => true,
+        };
+        tables.into_iter().filter(is_stale).map(TableId).collect()
+    }
+}
+
+/// Whether the table's rows may have other entries now, or be in a conflict that they were not in. Renames and most
+/// added columns are not among such changes, so they touch no row.
+fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &Table)) -> bool {
+    let indexes = |table: &Table| table.layout.indexes.iter().map(|index| index.signature).collect::<Vec<_>>();
+    let is_kept = |column: &Column| {
+        let kept = new.position_of(column.oid).map(|position| &new.columns[position]);
+        kept.is_some_and(|kept| {
+            kept.signature(&new.columns) == column.signature(&old.columns) && kept.not_null == column.not_null
+        })
+    };
+    let is_harmless = |(column, missing): (&Column, &Value)| {
+        old.position_of(column.oid).is_some() || !column.storage.retyped && (!column.not_null || !missing.is_null())
+    };
+    indexes(old) != indexes(new)
+        || !old.columns.iter().all(is_kept)
+        || !new.columns.iter().zip(&new.layout.missing).all(is_harmless)
+        || rules(now, new) != rules(earlier, old)
+        || (old.scope == ScopeRule::Global) != (new.scope == ScopeRule::Global)
+}
+
+/// Stands for each of the table's validated CHECK constraints and foreign keys.
+fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<(Oid, u128)> {
+    let rules = table.constraints.iter().filter(|constraint| constraint.validated).filter_map(|constraint| {
+        let signature = match &constraint.kind {
+            ConstraintKind::Check(condition) => signature(&condition.bound, &table.columns),
+            ConstraintKind::ForeignKey(key) => {
+                let parent = catalog.table(key.parent)?;
+                let column = |position: &usize| Expr::column(*position, table.columns[*position].data_type.clone());
+                let own = key.columns.iter().map(|position| signature(&column(position), &table.columns));
+                own.fold(parent.index_signature(key.parent_index)?, |sum, part| sum.rotate_left(1) ^ part)
+            }
+            ConstraintKind::PrimaryKey { .. } | ConstraintKind::Unique { .. } => return None,
+        };
+        Some((constraint.oid, signature))
+    });
+    rules.collect()
+}
+
+impl Table {
+    pub(crate) fn index_signature(&self, index: Oid) -> Option<u128> {
+        Some(self.layout.indexes[self.indexes.iter().position(|candidate| candidate.oid == index)?].signature)
+    }
+}
+
+/// A visible row of a table that exists.
+struct Side<'a> {
+    catalog: &'a Catalog,
+    table: &'a Table,
+    row: LazyRow<'a>,
+}
+
+impl<'a> Side<'a> {
+    fn new(
+        table: TableId,
+        (catalog, document): (&'a Catalog, &'a Document),
+        buffers: &'a mut RowBuffers,
+    ) -> Option<Self> {
+        let table = catalog.table(table.0).filter(|_| document.is_visible())?;
+        Some(Self { catalog, table, row: LazyRow::new(table, document, buffers) })
+    }
+
+    fn key(&mut self, place: usize, out: &mut Vec<u8>) -> Membership {
+        self.table.indexes[place].key(self.row.with(&self.table.layout.indexes[place].inputs), out)
+    }
+
+    /// Whether these columns certainly read the same on both sides.
+    fn agrees(&self, other: &Side, columns: &[usize]) -> bool {
+        let agrees = |position: &usize| {
+            let column = &self.table.columns[*position];
+            let cell = column.storage.cell;
+            column.generated.is_none() && self.row.document.value(cell) == other.row.document.value(cell)
+        };
+        std::ptr::eq(self.table, other.table) && columns.iter().all(agrees)
+    }
+}
+
+fn derive(key: RowKey, old: (&Catalog, &Document), new: (&Catalog, &Document), out: &mut Derived) {
+    if key.table < TableId::FIRST_USER {
+        return;
+    }
+    BUFFERS.with_borrow_mut(|Buffers { old_row, new_row, keys }| {
+        let mut change =
+            Change { key, old: Side::new(key.table, old, old_row), new: Side::new(key.table, new, new_row), keys, out };
+        change.derive_indexes();
+        if change.out.wants_notes() {
+            change.note_foreign_keys();
+            change.note_unsettled();
+        }
+        let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
+            Some(side) => !flaws::in_row(&mut side.row).is_empty(),
+            None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
+        };
+        if is_flawed(&mut change.new, new) {
+            change.out.put(&keys::flaw(key), &[]);
+        } else if is_flawed(&mut change.old, old) {
+            change.out.delete(&keys::flaw(key));
+        }
+    });
+}
+
+struct Change<'a, 'b> {
+    key: RowKey,
+    old: Option<Side<'a>>,
+    new: Option<Side<'a>>,
+    keys: &'a mut Keys,
+    out: &'a mut Derived<'b>,
+}
+
+impl Change<'_, '_> {
+    fn derive_indexes(&mut self) {
+        let (old, new) = (self.old.as_ref().map(|side| side.table), self.new.as_ref().map(|side| side.table));
+        // An index whose definition has changed counts as another one.
+        let place_in = |table: Option<&Table>, signature: u128| {
+            table?.layout.indexes.iter().position(|index| index.signature == signature)
+        };
+        for (place, index) in old.iter().flat_map(|table| table.layout.indexes.iter().enumerate()) {
+            if place_in(new, index.signature).is_none() {
+                self.derive_index(Some(place), None);
+            }
+        }
+        for (place, index) in new.iter().flat_map(|table| table.layout.indexes.iter().enumerate()) {
+            self.derive_index(place_in(old, index.signature), Some(place));
+        }
+    }
+
+    fn derive_index(&mut self, old_place: Option<usize>, new_place: Option<usize>) {
+        let (old, new) = (self.old.as_mut().zip(old_place), self.new.as_mut().zip(new_place));
+        if let (Some((old, _)), Some((new, place))) = (&old, &new)
+            && (std::ptr::eq(old.row.document, new.row.document)
+                || new.agrees(old, &new.table.layout.indexes[*place].inputs))
+        {
+            return;
+        }
+        let Keys { old: old_key, new: new_key, note } = self.keys;
+        let was = old.map_or(Membership::Absent, |(side, place)| side.key(place, old_key));
+        let is = new.map_or(Membership::Absent, |(side, place)| side.key(place, new_key));
+        if was == is && (is == Membership::Absent || old_key == new_key) {
+            return;
+        }
+        if was != Membership::Absent {
+            if was == Membership::Exclusive && self.out.wants_notes() {
+                let (side, place) = self.old.as_mut().zip(old_place).expect("the row was in the index");
+                let links = side.catalog.references_to(side.table.oid).iter().filter_map(|it| side.catalog.link(it));
+                for link in links.filter(|link| link.index.oid == side.table.indexes[place].oid) {
+                    let referenced = link.referenced(side.row.with(&link.key.parent_columns));
+                    self.out.note(Note::Parent { constraint: link.constraint.oid, referenced }.encode(note));
+                }
+            }
+            keys::push_row_id(old_key, self.key.row);
+            self.out.delete(old_key);
+        }
+        if is != Membership::Absent {
+            if is == Membership::Exclusive && self.out.wants_notes() {
+                self.out.note(Note::Unique { key: new_key }.encode(note));
+            }
+            keys::push_row_id(new_key, self.key.row);
+            self.out.put(new_key, &[]);
+        }
+    }
+
+    fn note_unsettled(&mut self) {
+        if let Some(new) = &mut self.new
+            && (scopes::is_misplaced(&mut new.row) || upkeep::unfilled(new.table, new.row.document).next().is_some())
+        {
+            self.out.note(Note::Unsettled(self.key).encode(&mut self.keys.note));
+        }
+    }
+
+    fn note_foreign_keys(&mut self) {
+        let Some(new) = &mut self.new else { return };
+        let Keys { new: key, note, .. } = self.keys;
+        for constraint in new.table.constraints.iter().filter(|constraint| constraint.validated) {
+            let Some(link) = new.catalog.link(constraint) else { continue };
+            if !self.old.as_ref().is_some_and(|old| new.agrees(old, &link.key.columns))
+                && link.parent_key(new.row.with(&link.key.columns), key) != Reference::None
+            {
+                self.out.note(Note::Child { constraint: constraint.oid, key, row: self.key.row }.encode(note));
+            }
+        }
+    }
+}

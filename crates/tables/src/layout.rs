@@ -1,0 +1,284 @@
+//! Reading a row's values out of its document.
+//!
+//! Reading cannot fail on account of a merge. A column that has no cell takes the column's missing value. A cell that
+//! was written under another type is converted, and one that does not fit reads as NULL and is listed as a conflict.
+//! Generated columns have no cells: they are computed from the merged row, so they never disagree with it.
+
+use std::sync::Arc;
+
+use siding_store::{ColumnId, Document};
+use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
+use smallvec::SmallVec;
+
+use crate::catalog::identity::stable_hash;
+use crate::catalog::{Column, Constraint, ConstraintKind, Index, KeySource, Storage, Table};
+
+/// What is worked out once for each version of a table.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    /// The position of each column that has a cell, in the order of the cells.
+    pub cells: Vec<(ColumnId, usize)>,
+    /// The cells of columns that were dropped or rewritten, in order, with the columns' names.
+    pub retired: Vec<(ColumnId, String)>,
+    pub missing: Vec<Value>,
+    /// One for each of the table's indexes.
+    pub indexes: Vec<IndexLayout>,
+    /// The CHECK constraints that merges look at: their place among the constraints, and the columns that they read.
+    pub checks: Vec<(usize, Vec<usize>)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct IndexLayout {
+    /// The columns that the keys and the predicate read.
+    pub inputs: Vec<usize>,
+    /// Equal for two versions of an index if they give every document the same entry.
+    pub signature: u128,
+}
+
+impl Layout {
+    pub fn new<'a>(
+        columns: &[Column],
+        indexes: &[Arc<Index>],
+        constraints: &[Arc<Constraint>],
+        cells_ever: impl Iterator<Item = (ColumnId, &'a str)>,
+    ) -> Self {
+        let stored = columns.iter().enumerate().filter(|(_, column)| column.generated.is_none());
+        let mut cells: Vec<_> = stored.map(|(position, column)| (column.storage.cell, position)).collect();
+        cells.sort_unstable();
+        let retired = cells_ever.filter(|(cell, _)| cells.binary_search_by_key(cell, |(cell, _)| *cell).is_err());
+        let mut retired: Vec<_> = retired.map(|(cell, name)| (cell, name.to_owned())).collect();
+        retired.sort_unstable();
+        let checks = constraints.iter().enumerate().filter_map(|(place, constraint)| match &constraint.kind {
+            ConstraintKind::Check(condition) if constraint.validated && depends_on_row_alone(&condition.bound) => {
+                Some((place, condition.bound.columns()))
+            }
+            _ => None,
+        });
+        Self {
+            cells,
+            retired,
+            missing: columns.iter().map(|column| column.read(&column.storage.missing)).collect(),
+            indexes: indexes.iter().map(|index| IndexLayout::new(index, columns)).collect(),
+            checks: checks.collect(),
+        }
+    }
+
+    /// The name of the column that a cell no longer belongs to.
+    pub fn retired_name(&self, cell: ColumnId) -> Option<&str> {
+        self.retired.binary_search_by_key(&cell, |(cell, _)| *cell).ok().map(|place| &*self.retired[place].1)
+    }
+}
+
+/// Whether an expression gives the same result on every node, with no session to ask.
+pub(crate) fn depends_on_row_alone(expression: &Expr) -> bool {
+    let needs_session =
+        &mut |node: &Expr| matches!(&node.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
+    expression.volatility() == Volatility::Immutable && !expression.any(needs_session)
+}
+
+impl IndexLayout {
+    fn new(index: &Index, columns: &[Column]) -> Self {
+        let parts = index.keys.iter().map(|key| match &key.source {
+            KeySource::Column(position) => Expr::column(*position, columns[*position].data_type.clone()),
+            KeySource::Expression(expression, _) => expression.bound.clone(),
+        });
+        let expressions: Vec<_> =
+            parts.chain(index.predicate.iter().map(|predicate| predicate.bound.clone())).collect();
+        let mut inputs: Vec<_> = expressions.iter().flat_map(Expr::columns).collect();
+        inputs.sort_unstable();
+        inputs.dedup();
+        let parts: Vec<_> = expressions.iter().map(|expression| signature(expression, columns)).collect();
+        let orders: Vec<_> = index.keys.iter().map(|key| key.order()).collect();
+        Self { inputs, signature: stable_hash(&(index.oid, parts, orders, index.unique, index.nulls_not_distinct)) }
+    }
+}
+
+/// Stands for what an expression makes of a document, whatever the names and positions of the columns are.
+pub(crate) fn signature(expression: &Expr, columns: &[Column]) -> u128 {
+    let mut expression = expression.clone();
+    expression.map_columns(|position| columns[position].signature(columns) as usize);
+    stable_hash(&expression)
+}
+
+impl Storage {
+    pub fn is_null_if_missing(&self) -> bool {
+        self.missing.is_empty() && !self.needs_filling
+    }
+}
+
+impl Column {
+    /// Stands for what this column reads in a document.
+    pub(crate) fn signature(&self, columns: &[Column]) -> u128 {
+        let own = |column: &Column| stable_hash(&(&column.data_type, &column.storage, column.storage.retyped));
+        let generated = self.generated.as_ref().map(|generated| {
+            let mut expression = generated.bound.clone();
+            expression.map_columns(|position| own(&columns[position]) as usize);
+            expression
+        });
+        stable_hash(&(own(self), generated))
+    }
+
+    /// The value of a cell, or an error if it does not fit the column.
+    #[inline]
+    pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
+        let value = cell::decode(bytes, &self.data_type)?;
+        let base = self.data_type.base();
+        if !self.storage.retyped || base.typmod() < 0 {
+            return Ok(value);
+        }
+        value.cast(&base.without_typmod(), base, Coercion::Assignment, &NoSession)
+    }
+
+    #[inline]
+    pub(crate) fn read(&self, bytes: &[u8]) -> Value {
+        if bytes.is_empty() { Value::Null } else { self.try_read(bytes).unwrap_or_default() }
+    }
+}
+
+/// Something that holds a row's cells.
+pub(crate) trait CellSource {
+    /// Calls `visit` with each cell. Of two calls for one column, the later counts.
+    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
+}
+
+impl CellSource for Document {
+    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+        self.columns().for_each(|cell| visit(cell.column, &cell.value));
+        Ok(())
+    }
+}
+
+impl CellSource for siding_store::Record<'_> {
+    #[inline]
+    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+        let visited = self.visit(|column, bytes| {
+            visit(column, bytes);
+            Ok(())
+        });
+        visited.map_err(crate::errors::from_store)
+    }
+}
+
+/// Decodes a chosen set of a table's columns, row after row.
+pub(crate) struct Decoder {
+    table: Arc<Table>,
+    /// In the order of the cells.
+    stored: SmallVec<[(ColumnId, usize); 8]>,
+    generated: Option<Box<Generated>>,
+}
+
+/// Generated columns read others, which must not show in the caller's row.
+struct Generated {
+    wanted: Vec<usize>,
+    row: Vec<Value>,
+}
+
+impl Decoder {
+    pub fn new(table: &Arc<Table>, wanted: &[usize]) -> Self {
+        let inputs = |position: &usize| table.columns[*position].generated.as_ref().map(|it| it.bound.columns());
+        let hidden: Vec<_> = wanted.iter().filter_map(inputs).collect();
+        let is_needed = |position: &usize| wanted.contains(position) || hidden.iter().any(|it| it.contains(position));
+        let stored = table.layout.cells.iter().copied().filter(|(_, position)| is_needed(position)).collect();
+        let generated = (!hidden.is_empty())
+            .then(|| Box::new(Generated { wanted: wanted.to_vec(), row: vec![Value::Null; table.columns.len()] }));
+        Self { table: Arc::clone(table), stored, generated }
+    }
+
+    pub fn all(table: &Arc<Table>) -> Self {
+        Self::new(table, &(0..table.columns.len()).collect::<SmallVec<[_; 32]>>())
+    }
+
+    pub fn is_for(&self, table: &Arc<Table>) -> bool {
+        Arc::ptr_eq(&self.table, table)
+    }
+
+    /// Whether there is anything to read.
+    pub fn is_empty(&self) -> bool {
+        self.stored.is_empty() && self.generated.is_none()
+    }
+
+    /// Writes the wanted columns to their positions in `row`.
+    #[inline]
+    pub fn decode(&mut self, source: &impl CellSource, row: &mut [Value]) -> Result<()> {
+        let Some(generated) = &mut self.generated else {
+            return decode_stored(&self.table, &self.stored, source, row);
+        };
+        decode_stored(&self.table, &self.stored, source, &mut generated.row)?;
+        for &position in &generated.wanted {
+            row[position] = match &self.table.columns[position].generated {
+                Some(expression) => expression.bound.eval(&generated.row, &NoSession).unwrap_or_default(),
+                None => generated.row[position].clone(),
+            };
+        }
+        Ok(())
+    }
+
+    /// A new row with the wanted columns, and NULL for the others.
+    pub fn row(&mut self, source: &impl CellSource) -> Result<Vec<Value>> {
+        let mut row = vec![Value::Null; self.table.columns.len()];
+        self.decode(source, &mut row)?;
+        Ok(row)
+    }
+}
+
+#[inline]
+fn decode_stored(
+    table: &Table,
+    stored: &[(ColumnId, usize)],
+    source: &impl CellSource,
+    row: &mut [Value],
+) -> Result<()> {
+    if stored.is_empty() {
+        return Ok(());
+    }
+    for &(_, position) in stored {
+        row[position] = table.layout.missing[position].clone();
+    }
+    source.visit_cells(&mut |cell, bytes| {
+        if let Ok(place) = stored.binary_search_by_key(&cell, |(cell, _)| *cell) {
+            let position = stored[place].1;
+            row[position] = table.columns[position].read(bytes);
+        }
+    })
+}
+
+/// A document whose columns are decoded as they are asked for. It borrows its buffers, to allocate nothing.
+pub(crate) struct LazyRow<'a> {
+    pub table: &'a Table,
+    pub document: &'a Document,
+    buffers: &'a mut RowBuffers,
+}
+
+#[derive(Default)]
+pub(crate) struct RowBuffers {
+    values: Vec<Value>,
+    is_decoded: Vec<bool>,
+}
+
+impl<'a> LazyRow<'a> {
+    pub fn new(table: &'a Table, document: &'a Document, buffers: &'a mut RowBuffers) -> Self {
+        if buffers.values.len() < table.columns.len() {
+            buffers.values.resize(table.columns.len(), Value::Null);
+        }
+        buffers.is_decoded.clear();
+        buffers.is_decoded.resize(table.columns.len(), false);
+        Self { table, document, buffers }
+    }
+
+    /// A row in which these columns are right.
+    pub fn with(&mut self, columns: &[usize]) -> &[Value] {
+        for &position in columns {
+            // Marked first, so that even generated columns that a merge has made circular come to an end.
+            if std::mem::replace(&mut self.buffers.is_decoded[position], true) {
+                continue;
+            }
+            let column = &self.table.columns[position];
+            self.buffers.values[position] = match (&column.generated, self.document.value(column.storage.cell)) {
+                (Some(it), _) => it.bound.eval(self.with(&it.bound.columns()), &NoSession).unwrap_or_default(),
+                (None, Some(bytes)) => column.read(bytes),
+                (None, None) => self.table.layout.missing[position].clone(),
+            };
+        }
+        &self.buffers.values
+    }
+}

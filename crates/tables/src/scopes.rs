@@ -1,0 +1,177 @@
+//! Which scope a row belongs in. The store does the moving, and makes children follow their parents.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use siding_store::{ColumnId, Document, Location, ScopeId};
+use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
+
+use crate::catalog::{Catalog, Constraint, ScopeRule, Table};
+use crate::errors::vanished;
+use crate::keys::Reference;
+use crate::layout::{Decoder, LazyRow};
+use crate::snapshot::Snapshot;
+use crate::writes::RowVersion;
+
+/// The columns whose values decide a row's scope.
+pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
+    match &table.scope {
+        ScopeRule::Global => &[],
+        ScopeRule::Column(position) => std::slice::from_ref(position),
+        ScopeRule::Parent(key) => {
+            table.constraint(*key).and_then(|it| it.foreign_key()).map_or(&[], |key| &key.columns)
+        }
+    }
+}
+
+pub(crate) fn scope_of(value: &Value, data_type: &Type) -> ScopeId {
+    thread_local! {
+        /// Rows come in runs of one scope, and a scope's id is a hash.
+        static LAST: RefCell<Option<(Value, u32, ScopeId)>> = const { RefCell::new(None) };
+    }
+    LAST.with_borrow_mut(|last| {
+        last.take_if(|(known, oid, _)| {
+            *oid != data_type.oid() || !known.is_identical(value) || matches!(value, Value::Enum(_))
+        });
+        last.get_or_insert_with(|| (value.clone(), data_type.oid(), ScopeId::named(&name_of(value, data_type)))).2
+    })
+}
+
+/// The value as a cast to `text` gives it.
+fn name_of(value: &Value, data_type: &Type) -> String {
+    match value {
+        Value::Bool(value) => value.to_string(),
+        Value::Padded(text) => text.trim_end_matches(' ').to_owned(),
+        _ => value.to_text(data_type, &NoSession),
+    }
+}
+
+/// The location of a row with this value in its scope column, or an error if this node may not write there.
+pub(crate) fn held_location(
+    stored: &siding_store::Snapshot,
+    table: &Table,
+    position: usize,
+    value: &Value,
+) -> Result<Location> {
+    let data_type = &table.columns[position].data_type;
+    let scope = scope_of(value, data_type);
+    if !stored.holdings().contains(scope) {
+        let (table, name) = (&table.name, name_of(value, data_type));
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied for table {table}: this node does not hold scope \"{name}\""
+        );
+        return Err(error.with_hint("Write the row on a node that holds its scope, such as a depot."));
+    }
+    Ok(Location::of(scope))
+}
+
+/// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
+pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
+    let (table, Some(location)) = (row.table, row.document.location()) else { return false };
+    match table.scope {
+        // The rule has gone with its column. The rows stay where they are, rather than go to every node.
+        ScopeRule::Global => false,
+        ScopeRule::Column(position) => {
+            let value = &row.with(&[position])[position];
+            !value.is_null() && location != Location::of(scope_of(value, &table.columns[position].data_type))
+        }
+        ScopeRule::Parent(key) => {
+            let parent = table.constraint(key).and_then(|it| it.foreign_key()).map(|key| key.parent);
+            location.parent.map(|parent| parent.table.0) != parent
+        }
+    }
+}
+
+/// Checks the rule that a table has just been given.
+pub(crate) fn validate(catalog: &Catalog, table: &Table, has_rows: bool) -> Result<()> {
+    let name = &table.name;
+    if table.is_temporary() {
+        bail!(WRONG_OBJECT_TYPE, "temporary table \"{name}\" is not replicated, so it cannot have a scope");
+    }
+    if has_rows {
+        let error = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot change the scopes of table \"{name}\" because it has rows"
+        );
+        return Err(error.with_detail("Nodes that hold the rows now would keep copies of them.").with_hint(
+            "Set scopes before loading rows. Or create a new table, set its scope, copy the rows into it and drop the old one.",
+        ));
+    }
+    let parent = |table: &&Table| match table.scope {
+        ScopeRule::Parent(key) => Some(&**catalog.table(table.constraint(key)?.foreign_key()?.parent)?),
+        ScopeRule::Global | ScopeRule::Column(_) => None,
+    };
+    let mut ancestors = std::iter::successors(Some(table), parent).skip(1).take(catalog.tables().count());
+    if ancestors.any(|ancestor| ancestor.oid == table.oid) {
+        let error = error!(INVALID_TABLE_DEFINITION, "table \"{name}\" cannot take its scope from itself");
+        return Err(error.with_hint("A chain of scope parents must end in a table with a scope column."));
+    }
+    Ok(())
+}
+
+pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
+    let error = error!(
+        DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop {object} because the scopes of table {} depend on it", table.name
+    );
+    error.with_hint("Drop the table, or empty it and give it another scope rule first.")
+}
+
+/// Finds the locations of the rows of one commit.
+pub(crate) struct Locator<'a> {
+    catalog: &'a Catalog,
+    snapshot: &'a Snapshot,
+    /// The location of the children of each parent's key.
+    known: HashMap<Vec<u8>, Location>,
+    depth: usize,
+}
+
+/// Concurrent changes of rules can make a cycle of parents.
+const DEPTH_MAX: usize = 32;
+
+impl<'a> Locator<'a> {
+    pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot) -> Self {
+        Self { catalog, snapshot, known: HashMap::default(), depth: 0 }
+    }
+
+    /// Where a version of a row belongs. `seen` is the document that it is based on.
+    pub fn locate(&mut self, table: &Arc<Table>, version: &RowVersion, seen: &Document) -> Result<Location> {
+        let stored = seen.location().unwrap_or(Location::GLOBAL);
+        let Some(change) = version.change(ColumnId::LOCATION) else { return Ok(stored) };
+        match Location::decode(change) {
+            Some(location) => Ok(location),
+            // Where the parent is the same, following it is up to the store.
+            None => {
+                Ok(self.under_parent(table, version)?.filter(|found| found.parent != stored.parent).unwrap_or(stored))
+            }
+        }
+    }
+
+    /// `None` if the table's rule names no parent.
+    pub fn under_parent(&mut self, table: &Arc<Table>, version: &RowVersion) -> Result<Option<Location>> {
+        let ScopeRule::Parent(oid) = table.scope else { return Ok(None) };
+        let Some(link) = self.catalog.link_by_oid(oid) else { return Ok(None) };
+        let (row, mut key) = (Decoder::new(link.child, &link.key.columns).row(version)?, Vec::new());
+        let has_key = link.parent_key(&row, &mut key) == Reference::Key;
+        if let Some(location) = self.known.get(&key) {
+            return Ok(Some(*location));
+        }
+        let parent = if has_key && self.depth < DEPTH_MAX { self.snapshot.parent(&link, &key)? } else { None };
+        let parent = parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?;
+        let parent_version = self.snapshot.version(link.parent, parent)?.ok_or_else(|| vanished(oid))?;
+        self.depth += 1;
+        let above = self.locate(link.parent, &parent_version, &parent_version.seen()?);
+        self.depth -= 1;
+        let location = Location { scope: above?.scope, parent: Some(link.parent.key(parent)) };
+        self.known.insert(key, location);
+        Ok(Some(location))
+    }
+}
+
+/// A foreign key that gives a table its scopes may go only with one of its two tables.
+pub(crate) fn warning_if_deciding(catalog: &Catalog, constraint: &Constraint) -> Option<String> {
+    let table = catalog.table(constraint.table).filter(|table| table.scope == ScopeRule::Parent(constraint.oid))?;
+    Some(format!("table \"{}\" took its scopes from constraint \"{}\"", table.name, constraint.name))
+}

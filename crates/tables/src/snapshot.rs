@@ -1,0 +1,224 @@
+//! What one statement reads: a snapshot of the store, with its own transaction's earlier writes laid over it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_store::{RowId, RowKey, TableId};
+use siding_values::{Result, Value};
+
+use crate::catalog::{Catalog, Oid, Table};
+use crate::database::Database;
+use crate::derive::StoredSchema;
+use crate::errors::{from_store, vanished};
+use crate::interrupt::Interrupt;
+use crate::keys::{self, KeyRange, Link, Reference, Span};
+use crate::layout::Decoder;
+use crate::scan::{BuiltIndexes, Scan};
+use crate::serializable::Participant;
+use crate::writes::{RowVersion, TableWrites, Tick, Write, Writes};
+
+/// The rows that a statement reads. It is cheap to clone, and neither it nor its scans borrow anything.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) stored: siding_store::Snapshot,
+    /// Whether `stored` is the one snapshot of a transaction above READ COMMITTED.
+    pub(crate) is_pinned: bool,
+    pub(crate) writes: Writes,
+    /// Writes from this tick on are hidden.
+    pub(crate) tick: Tick,
+    pub(crate) reader: Arc<Reader>,
+    /// Set if what is read must be remembered for SERIALIZABLE.
+    pub(crate) participant: Option<Arc<Participant>>,
+    /// The rows whose conflicts the transaction has dismissed.
+    pub(crate) dismissed: Vec<RowId>,
+}
+
+/// What all snapshots of one transaction share.
+#[derive(Default)]
+pub(crate) struct Reader {
+    /// `None` for the database's own background work.
+    pub database: Option<Arc<Database>>,
+    pub interrupt: Arc<Interrupt>,
+    pub built: BuiltIndexes,
+}
+
+/// One row of `siding.check()`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Disagreement {
+    pub object: String,
+    pub row_id: Option<RowId>,
+    pub problem: String,
+}
+
+impl Snapshot {
+    /// A snapshot of no transaction.
+    pub(crate) fn committed(stored: siding_store::Snapshot, interrupt: &Arc<Interrupt>) -> Self {
+        let reader = Arc::new(Reader { interrupt: Arc::clone(interrupt), ..Reader::default() });
+        Self {
+            stored,
+            is_pinned: false,
+            writes: Writes::default(),
+            tick: 0,
+            reader,
+            participant: None,
+            dismissed: Vec::new(),
+        }
+    }
+
+    /// All rows, in the order of their ids. `columns` are the positions to decode.
+    pub fn scan(&self, table: &Arc<Table>, columns: &[usize]) -> Result<Scan> {
+        self.remember(table, None);
+        Ok(Scan::table(self, table, Decoder::new(table, columns)))
+    }
+
+    /// The rows in a range of an index, in its order (then by row id) or the reverse.
+    pub fn scan_index(
+        &self,
+        table: &Arc<Table>,
+        index: Oid,
+        range: &KeyRange,
+        backwards: bool,
+        columns: &[usize],
+    ) -> Result<Scan> {
+        let span = range.span(table.index(index).ok_or_else(|| vanished(index))?);
+        self.scan_span(table, index, span, backwards, columns)
+    }
+
+    pub(crate) fn scan_span(
+        &self,
+        table: &Arc<Table>,
+        index: Oid,
+        span: Span,
+        backwards: bool,
+        columns: &[usize],
+    ) -> Result<Scan> {
+        let place = table.indexes.iter().position(|candidate| candidate.oid == index).ok_or_else(|| vanished(index))?;
+        self.remember(table, Some(&span));
+        Scan::index(self, (table, place), span, backwards, Decoder::new(table, columns))
+    }
+
+    /// The row with this `_row_id`, if there is one.
+    pub fn scan_row(&self, table: &Arc<Table>, row: RowId, columns: &[usize]) -> Result<Scan> {
+        self.remember(table, Some(&Span::prefixed(&keys::flaw(table.key(row)))));
+        Ok(Scan::one(self, self.version(table, row)?.map(|version| (row, version)), Decoder::new(table, columns)))
+    }
+
+    /// How many committed rows a table has (for a temporary table: how many rows). The same on nodes with the same
+    /// data.
+    pub fn committed_rows(&self, table: &Table) -> u64 {
+        match self.log(table) {
+            Some(log) if table.is_temporary() => log.lock().rows_written() as u64,
+            _ => self.stored.row_count(TableId(table.oid)),
+        }
+    }
+
+    /// `siding.check()`: every disagreement between rows, indexes and fingerprints.
+    pub fn check(&self) -> Result<Vec<Disagreement>> {
+        let (database, catalog) = (self.reader.database.as_ref().expect("clients' snapshots have one"), self.catalog());
+        let mut found = Vec::new();
+        let report = |disagreement: siding_store::Disagreement| {
+            let entry = disagreement.entry();
+            let oid = entry.and_then(|entry| entry.first_chunk().copied()).map(Oid::from_be_bytes);
+            let relation = oid.or(disagreement.row().map(|key| key.table.0)).and_then(|oid| catalog.relation(oid));
+            found.push(Disagreement {
+                object: relation.map_or("store", |relation| relation.name()).to_owned(),
+                row_id: entry
+                    .and_then(|entry| Some(keys::split(entry).ok()?.1))
+                    .or(disagreement.row().map(|key| key.row)),
+                problem: disagreement.to_string(),
+            });
+        };
+        database.store().check(&self.stored, report).map_err(from_store)?;
+        Ok(found)
+    }
+
+    /// The schema that the stored rows and index entries belong to.
+    pub(crate) fn catalog(&self) -> &Arc<Catalog> {
+        StoredSchema::catalog_of(&**self.stored.schema())
+    }
+
+    fn remember(&self, table: &Table, span: Option<&Span>) {
+        if let Some(participant) = &self.participant {
+            participant.footprint.lock().read(table.oid, span);
+        }
+    }
+
+    pub(crate) fn log(&self, table: &Table) -> Option<&Arc<Mutex<TableWrites>>> {
+        self.writes.get(&table.oid)
+    }
+
+    /// False if it is known that no stored row of the table shows.
+    pub(crate) fn has_stored_rows(&self, table: &Table) -> bool {
+        self.stored.row_count(TableId(table.oid)) > 0
+            && self.log(table).is_none_or(|log| log.lock().truncation(self.tick).is_none())
+    }
+
+    /// The transaction's own last write of a row.
+    pub(crate) fn own_write(&self, table: &Table, row: RowId) -> Option<Write> {
+        self.log(table)?.lock().get(row, self.tick).cloned()
+    }
+
+    pub(crate) fn version(&self, table: &Table, row: RowId) -> Result<Option<RowVersion>> {
+        match self.own_write(table, row) {
+            Some(write) => Ok((!write.deleted).then_some(write.version)),
+            None if !self.has_stored_rows(table) => Ok(None),
+            None => {
+                self.stored.with_row(table.key(row), |record| RowVersion::stored(record.0.into())).map_err(from_store)
+            }
+        }
+    }
+
+    /// A row with the wanted columns, and NULL for the others.
+    pub(crate) fn row(&self, table: &Arc<Table>, row: RowId, columns: &[usize]) -> Result<Option<Vec<Value>>> {
+        self.version(table, row)?.map(|version| Decoder::new(table, columns).row(&version)).transpose()
+    }
+
+    /// The rows that have this whole key of an index.
+    pub(crate) fn rows_with_key(
+        &self,
+        table: &Arc<Table>,
+        index: Oid,
+        key: &[u8],
+    ) -> Result<impl Iterator<Item = Result<RowId>> + use<>> {
+        let mut scan = self.scan_span(table, index, Span::prefixed(key), false, &[])?;
+        Ok(std::iter::from_fn(move || scan.next(&mut []).transpose()))
+    }
+
+    /// The first row that has the key which a child points to.
+    pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
+        self.rows_with_key(link.parent, link.index.oid, key)?.next().transpose()
+    }
+
+    /// The rows that point to a parent with these referenced values.
+    pub(crate) fn children<'a>(
+        &self,
+        link: Link<'a>,
+        referenced: &[Value],
+    ) -> Result<impl Iterator<Item = Result<RowId>> + use<'a>> {
+        let wanted = link.key_of(referenced);
+        let mut scan = match link.child_range(referenced) {
+            Some((index, range)) => self.scan_index(link.child, index, &range, false, &link.key.columns)?,
+            None => self.scan(link.child, &link.key.columns)?,
+        };
+        let (mut row, mut key) = (link.child.empty_row(), Vec::new());
+        let mut next = move || {
+            while let Some(id) = scan.next(&mut row)? {
+                if link.parent_key(&row, &mut key) == Reference::Key && key == wanted {
+                    return Ok(Some(id));
+                }
+            }
+            Ok(None)
+        };
+        Ok(std::iter::from_fn(move || next().transpose()))
+    }
+}
+
+impl Table {
+    pub(crate) fn key(&self, row: RowId) -> RowKey {
+        RowKey::new(TableId(self.oid), row)
+    }
+
+    pub(crate) fn empty_row(&self) -> Vec<Value> {
+        vec![Value::Null; self.columns.len()]
+    }
+}

@@ -1,0 +1,240 @@
+//! Transactions: their snapshots, savepoints and ends.
+//!
+//! A transaction changes nothing that others can see until it commits, when all of its writes go to the store as one
+//! draft. Until then it keeps others out with locks, and checks constraints against the newest committed rows.
+//!
+//! A statement runs like this: `catalog()`, bind, `lock_table` for each table (and bind again if `catalog()` then has
+//! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
+
+mod columns;
+mod commit;
+mod constraints;
+mod define;
+mod locking;
+mod numbering;
+mod repair;
+mod rows;
+mod unique;
+mod validate;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use siding_store::ScopeId;
+use siding_values::{Result, bail};
+
+pub use constraints::PendingChecks;
+pub use locking::{Locked, LockedRow};
+
+use self::commit::Sweep;
+use self::constraints::{Check, Timing};
+use self::repair::Dismissal;
+use crate::catalog::stored::Cells;
+use crate::catalog::{Catalog, Oid};
+use crate::connection::Connection;
+use crate::database::Database;
+use crate::locks::Target;
+use crate::serializable::Participant;
+use crate::snapshot::{Reader, Snapshot};
+use crate::writes::Tick;
+
+/// Among one node's sessions. Between nodes, the merge rule applies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+/// A transaction. Dropping it rolls it back. After an error, roll it back whole or to a savepoint.
+pub struct Transaction {
+    connection: Connection,
+    reader: Arc<Reader>,
+    start: Tick,
+    /// Never held while waiting or while an expression runs, since either may come back here.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    isolation: Isolation,
+    has_read: bool,
+    is_over: bool,
+    /// The one snapshot of a transaction above READ COMMITTED.
+    pinned: Option<siding_store::Snapshot>,
+    participant: Option<Arc<Participant>>,
+    /// No constraint was checked against an older snapshot than this.
+    first_checked: Option<siding_store::Snapshot>,
+    /// In the order in which they were taken, each with its mode's bit.
+    locks: Vec<(Target, u8)>,
+    /// Tables that no other transaction can write, so their rows and keys need no locks. With the place in `locks`.
+    exclusive: Vec<(Oid, usize)>,
+    checks: Vec<Check>,
+    timing: Timing,
+    definitions: Vec<(Tick, Oid, Cells)>,
+    /// The catalog with `definitions`, and the version of the one that it was made from.
+    catalog: Option<(u64, Arc<Catalog>)>,
+    sweeps: Vec<(Tick, Sweep)>,
+    dismissed: Vec<(Tick, Dismissal)>,
+    /// Those whose state the commit must take to other nodes.
+    sequences: BTreeSet<Oid>,
+    /// By table and foreign key's values.
+    likely_scopes: HashMap<Vec<u8>, ScopeId>,
+    warnings: Vec<String>,
+}
+
+/// A point to roll back to. It needs no releasing.
+#[derive(Clone, Debug)]
+pub struct Savepoint {
+    tick: Tick,
+    locks: usize,
+    timing: Timing,
+}
+
+impl Transaction {
+    pub(crate) fn new(connection: Connection, isolation: Isolation) -> Self {
+        let (database, interrupt) = (Some(Arc::clone(&connection.0.database)), Arc::clone(connection.interrupt()));
+        let reader = Arc::new(Reader { database, interrupt, built: Default::default() });
+        let start = connection.0.state.lock().tick;
+        Self { connection, reader, start, state: Mutex::new(State { isolation, ..State::default() }) }
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    fn database(&self) -> &Database {
+        &self.connection.0.database
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.state.lock().isolation
+    }
+
+    /// Fails with 25001 once a snapshot was taken.
+    pub fn set_isolation(&self, isolation: Isolation) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.has_read && state.isolation != isolation {
+            bail!(ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        state.isolation = isolation;
+        Ok(())
+    }
+
+    /// The newest committed schema, with this transaction's changes and the connection's temporary objects.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        let committed = self.connection.0.catalog();
+        let state = &mut *self.state.lock();
+        if state.definitions.is_empty() {
+            return committed;
+        }
+        state.catalog.take_if(|(version, _)| *version != committed.version());
+        let changes = state.definitions.iter().map(|(_, oid, cells)| (*oid, cells));
+        Arc::clone(&state.catalog.get_or_insert_with(|| (committed.version(), Arc::new(committed.with(changes)))).1)
+    }
+
+    /// What a statement that starts now reads: this transaction's writes so far, and none that follow.
+    pub fn snapshot(&self) -> Snapshot {
+        let state = &mut *self.state.lock();
+        if !std::mem::replace(&mut state.has_read, true) && state.isolation != Isolation::ReadCommitted {
+            let is_serializable = state.isolation == Isolation::Serializable;
+            state.participant = is_serializable.then(|| Arc::new(self.database().history.join()));
+            state.pinned = Some(self.database().store().snapshot());
+        }
+        let stored = state.pinned.clone().unwrap_or_else(|| self.database().store().snapshot());
+        let dismissed = state.dismissed.iter().map(|(_, dismissal)| dismissal.key.row).collect();
+        Snapshot {
+            is_pinned: state.pinned.is_some(),
+            participant: state.participant.clone(),
+            dismissed,
+            ..self.overlay(stored)
+        }
+    }
+
+    /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
+    fn latest(&self) -> Snapshot {
+        let stored = self.database().store().snapshot();
+        self.state.lock().first_checked.get_or_insert_with(|| stored.clone());
+        self.overlay(stored)
+    }
+
+    /// The transaction's own view, if that can be older than [`Self::latest`].
+    fn pinned(&self) -> Option<Snapshot> {
+        let stored = self.state.lock().pinned.clone()?;
+        Some(Snapshot { is_pinned: true, ..self.overlay(stored) })
+    }
+
+    fn overlay(&self, stored: siding_store::Snapshot) -> Snapshot {
+        let connection = self.connection.0.state.lock();
+        let (writes, reader) = (Arc::clone(&connection.writes), Arc::clone(&self.reader));
+        Snapshot {
+            stored,
+            is_pinned: false,
+            writes,
+            tick: connection.tick,
+            reader,
+            participant: None,
+            dismissed: Vec::new(),
+        }
+    }
+
+    /// Whether anything was committed after `snapshot` was taken.
+    fn is_outdated(&self, snapshot: &Snapshot) -> bool {
+        self.database().store().snapshot().sequence() != snapshot.stored.sequence()
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let state = self.state.lock();
+        Savepoint { tick: self.connection.0.state.lock().tick, locks: state.locks.len(), timing: state.timing.clone() }
+    }
+
+    /// Undoes writes, schema changes and locks. The savepoint stays good; later ones do not.
+    pub fn roll_back_to(&self, savepoint: &Savepoint) {
+        let tick = savepoint.tick;
+        self.connection.0.roll_back(tick);
+        let mut state = self.state.lock();
+        while state.checks.pop_if(|check| check.tick >= tick).is_some() {}
+        while state.definitions.pop_if(|(at, ..)| *at >= tick).is_some() {
+            state.catalog = None;
+        }
+        state.sweeps.retain(|(at, _)| *at < tick);
+        state.dismissed.retain(|(at, _)| *at < tick);
+        state.timing = savepoint.timing.clone();
+        drop(state);
+        self.release_locks_from(savepoint.locks);
+    }
+
+    /// Warnings for the client that have come up since the last call.
+    pub fn take_warnings(&self) -> Vec<String> {
+        std::mem::take(&mut self.state.lock().warnings)
+    }
+
+    /// Does nothing the second time, so that a transaction that is still held leaves its successor alone.
+    fn end(&self, is_committed: bool) {
+        if std::mem::replace(&mut self.state.lock().is_over, true) {
+            return;
+        }
+        // First, since freeing a large transaction's memory takes a while.
+        self.release_locks_from(0);
+        if !is_committed {
+            self.connection.0.roll_back(self.start);
+        }
+        self.connection.0.end_transaction();
+        let mut state = self.state.lock();
+        *state = State { is_over: true, isolation: state.isolation, ..State::default() };
+    }
+
+    /// Ends the transaction and undoes it, as dropping it does.
+    pub fn roll_back(&self) {
+        self.end(false);
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.roll_back();
+    }
+}

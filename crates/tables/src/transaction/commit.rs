@@ -1,0 +1,191 @@
+//! Turning all that a transaction did into one draft for the store.
+//!
+//! TRUNCATE and DROP are ordinary deletes of the rows that the statement saw, so a row that another node wrote
+//! meanwhile survives them. They are only written out here, straight into the draft, which spills to disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use siding_store::{Cell, CellValue, ColumnId, Document, Draft, Location, RowKey, ScopeId, TableId};
+use siding_values::Result;
+
+use super::Transaction;
+use crate::catalog::stored::{self, Cells};
+use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::conflicts;
+use crate::errors::from_store;
+use crate::scopes::Locator;
+use crate::snapshot::Snapshot;
+use crate::writes::{Tick, Write};
+
+/// Something to be done to every row of a table.
+#[derive(Clone)]
+pub(super) struct Sweep {
+    pub table: Arc<Table>,
+    pub seen: siding_store::Snapshot,
+    /// The cell to erase. With none, the rows are deleted.
+    pub cell: Option<ColumnId>,
+}
+
+impl Transaction {
+    /// Checks deferred constraints, and returns once the transaction is on disk. On an error it is rolled back.
+    /// Either way it is over, and must not be used again.
+    pub fn commit(&self) -> Result<()> {
+        let mut is_committed = false;
+        let outcome = self.run_deferred_checks().and_then(|()| self.write_out(&mut is_committed));
+        self.end(is_committed);
+        outcome
+    }
+
+    /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
+    fn write_out(&self, is_committed: &mut bool) -> Result<()> {
+        let state = self.state.lock();
+        let has_written = self.connection.0.state.lock().tick != self.start || !state.sequences.is_empty();
+        let (participant, sequences) = (state.participant.clone(), state.sequences.clone());
+        drop(state);
+        if !has_written {
+            *is_committed = true;
+            return participant.map_or(Ok(()), |participant| participant.commit(|| Ok(())));
+        }
+
+        let (database, catalog) = (self.database(), self.catalog());
+        let (mut draft, scope) = self.draft(&catalog)?;
+        let news = database.sequences.announce(database.store(), &catalog, sequences, scope, &mut draft)?;
+        let write = || {
+            let outcome = database.store().commit(draft);
+            *is_committed = matches!(outcome, Ok(_) | Err(siding_store::Error::Unconfirmed(_)));
+            outcome.map(drop).map_err(from_store)
+        };
+        let outcome = match participant {
+            Some(participant) => participant.commit(write),
+            None => write(),
+        };
+        database.sequences.settle(news, *is_committed);
+        let state = self.state.lock();
+        if *is_committed && !state.definitions.is_empty() {
+            self.connection.0.keep_temporary(&catalog, state.definitions.iter().map(|(_, oid, cells)| (*oid, cells)));
+        }
+        outcome
+    }
+
+    /// The draft, and one of the scopes that it writes rows in.
+    fn draft(&self, catalog: &Catalog) -> Result<(Draft, Option<ScopeId>)> {
+        let latest = self.latest();
+        let state = self.state.lock();
+        let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
+        let mut definitions = BTreeMap::<Oid, Cells>::new();
+        for (_, oid, cells) in state.definitions.iter().filter(|(_, oid, _)| !identity::is_temporary(*oid)) {
+            definitions.entry(*oid).or_default().extend(cells.clone());
+        }
+        let (sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
+        drop(state);
+
+        for (oid, cells) in definitions {
+            let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
+            draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
+        }
+        let mut writer = RowWriter { draft, locator: Locator::new(catalog, &latest), sweeps: &sweeps, scope: None };
+        for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
+            // A table that another node has dropped meanwhile takes late writes like any other.
+            let table = catalog.table(*oid).cloned().unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
+            writer.write_table(&latest, &table)?;
+        }
+        let RowWriter { mut draft, scope, .. } = writer;
+        for (place, (_, sweep)) in sweeps.iter().enumerate().filter(|(_, (_, sweep))| !sweep.table.is_temporary()) {
+            let deletes_all = |(_, later): &(Tick, Sweep)| later.table.oid == sweep.table.oid && later.cell.is_none();
+            if !sweeps[place + 1..].iter().any(deletes_all) {
+                self.sweep(sweep, catalog, &mut draft)?;
+            }
+        }
+        for (_, dismissal) in dismissed {
+            dismissal.write(&mut draft).map_err(from_store)?;
+        }
+        Ok((draft, scope))
+    }
+
+    fn sweep(&self, Sweep { table, seen, cell }: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
+        let keep = table.key_cells();
+        for row in seen.rows(TableId(table.oid)).documents() {
+            self.reader.interrupt.check()?;
+            let (key, document) = row.map_err(from_store)?;
+            match cell {
+                Some(cell) => erase(draft, key, &document, &[*cell]),
+                None => draft.delete(key, &document, &keep),
+            }
+            .map_err(from_store)?;
+        }
+        // The updates that lost to a delete were listed under the table, and go with it.
+        if cell.is_none() && catalog.table(table.oid).is_none() {
+            for key in conflicts::flawed_rows(seen, Some(table.oid)) {
+                let key = key?;
+                let document = seen.document(key).map_err(from_store)?;
+                if document.is_deleted() {
+                    draft.delete(key, &document, &keep).map_err(from_store)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Erases these cells of a row that lives on. They keep their versions, so that only a later write shows.
+pub(crate) fn erase(draft: &mut Draft, key: RowKey, seen: &Document, cells: &[ColumnId]) -> siding_store::Result<()> {
+    let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
+    let found = cells.iter().filter_map(|cell| seen.cell(*cell)).filter(|cell| !cell.erased);
+    let erased = found.map(|cell| Cell { scope, erased: true, value: CellValue::new(), ..cell.clone() });
+    draft.adopt(key, Document::from_cells(erased.collect()))
+}
+
+impl Table {
+    /// The cells that a deleted row keeps, so that a late update can be listed with its key.
+    pub(crate) fn key_cells(&self) -> Vec<ColumnId> {
+        let index = self.primary_key().or_else(|| self.indexes.iter().find(|index| index.unique));
+        let positions = index.into_iter().flat_map(|index| &index.keys).filter_map(|part| part.position());
+        positions.map(|position| self.columns[position].storage.cell).collect()
+    }
+}
+
+struct RowWriter<'a> {
+    draft: Draft,
+    locator: Locator<'a>,
+    sweeps: &'a [(Tick, Sweep)],
+    scope: Option<ScopeId>,
+}
+
+impl RowWriter<'_> {
+    fn write_table(&mut self, latest: &Snapshot, table: &Arc<Table>) -> Result<()> {
+        // The log is not held while a row is written, since finding its scope may read it.
+        const CHUNK_ROWS: usize = 256;
+        let (log, keep) = (&latest.writes[&table.oid], table.key_cells());
+        let erased: Vec<_> =
+            self.sweeps.iter().filter(|(_, it)| it.table.oid == table.oid).filter_map(|(_, it)| it.cell).collect();
+        let mut last = None;
+        loop {
+            let chunk: Vec<Write> = log.lock().rows(last, latest.tick).take(CHUNK_ROWS).cloned().collect();
+            for write in &chunk {
+                self.write_row(table, write, &keep, &erased)?;
+            }
+            if chunk.len() < CHUNK_ROWS {
+                return Ok(());
+            }
+            last = chunk.last().map(|write| write.row);
+            latest.reader.interrupt.check()?;
+        }
+    }
+
+    fn write_row(&mut self, table: &Arc<Table>, write: &Write, keep: &[ColumnId], erased: &[ColumnId]) -> Result<()> {
+        let (key, seen) = (table.key(write.row), write.version.seen()?);
+        if write.deleted {
+            return self.draft.delete(key, &seen, keep).map_err(from_store);
+        }
+        if write.version.changes.is_none() {
+            return Ok(());
+        }
+        let location = self.locator.locate(table, &write.version, &seen)?;
+        self.scope = self.scope.max(Some(location.scope));
+        let is_written = |(cell, value): &(ColumnId, &[u8])| {
+            cell.is_user() && !erased.contains(cell) && seen.value(*cell) != Some(value)
+        };
+        self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)
+    }
+}

@@ -1,0 +1,284 @@
+//! Foreign keys and deferrable unique keys, which are checked at the end of the statement or of the transaction.
+//!
+//! A child holds its parent with a KEY SHARE lock, and a parent that goes holds an UPDATE lock while it looks for
+//! children, so one of two such transactions waits for the other.
+//!
+//! After a merge, two parents can have the same key. The children then belong to both, and either may go as long as
+//! the other stays: no action runs and no check fails.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use siding_store::RowId;
+use siding_values::{NoSession, Result, Value};
+
+use super::rows::Change;
+use super::{Locked, LockedRow, Transaction};
+use crate::catalog::{Action, Catalog, Constraint, Deferral, Oid, Table};
+use crate::errors::{concurrent, vanished};
+use crate::keys::{Link, Membership, Reference};
+use crate::layout::Decoder;
+use crate::locks::{RowLock, Subject, TableLock, Wait};
+use crate::writes::Tick;
+
+/// Where a statement's checks begin among the transaction's.
+#[derive(Clone, Copy, Debug)]
+pub struct PendingChecks(Tick);
+
+/// Something that must be true before the transaction commits.
+#[derive(Clone)]
+pub(super) struct Check {
+    /// Of the write that asked for it.
+    pub tick: Tick,
+    table: Oid,
+    constraint: Oid,
+    demand: Demand,
+}
+
+#[derive(Clone)]
+enum Demand {
+    /// The row, as it is by then, has its key to itself, or has a parent.
+    Row(RowId),
+    /// No child points to these values. Unless the action is RESTRICT, another parent may take them over.
+    NoChildren { referenced: Arc<[Value]>, restrict: bool },
+}
+
+/// What `SET CONSTRAINTS` has said.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Timing {
+    all_deferred: Option<bool>,
+    deferred: BTreeMap<Oid, bool>,
+}
+
+/// What one round of checks remembers, since a bulk write asks the same again and again.
+#[derive(Default)]
+struct Memory {
+    decoders: HashMap<Oid, Decoder>,
+    parents: HashSet<Vec<u8>>,
+    row: Vec<Value>,
+    key: Vec<u8>,
+}
+
+impl Transaction {
+    /// Marks the start of a statement that writes, for [`Self::check_constraints`].
+    pub fn start_writing(&self) -> PendingChecks {
+        PendingChecks(self.connection.0.state.lock().tick)
+    }
+
+    /// Ends a statement that wrote, after its referential actions: checks foreign keys and deferrable unique keys,
+    /// except those that are deferred.
+    pub fn check_constraints(&self, since: PendingChecks) -> Result<()> {
+        let mut state = self.state.lock();
+        let first = state.checks.partition_point(|check| check.tick < since.0);
+        let (mut checks, participant) = (state.checks.split_off(first), state.participant.clone());
+        drop(state);
+        if !checks.is_empty() {
+            let catalog = self.catalog();
+            let deferred: Vec<_> = checks.extract_if(.., |check| self.waits(&catalog, check)).collect();
+            self.state.lock().checks.extend(deferred);
+            self.run_checks(&catalog, &checks)?;
+        }
+        participant.map_or(Ok(()), |participant| participant.check())
+    }
+
+    /// `SET CONSTRAINTS`, for all of them if none are given.
+    pub fn set_constraints(&self, constraints: Option<&[Oid]>, deferred: bool) -> Result<()> {
+        let mut state = self.state.lock();
+        match constraints {
+            Some(constraints) => state.timing.deferred.extend(constraints.iter().map(|oid| (*oid, deferred))),
+            None => state.timing = Timing { all_deferred: Some(deferred), ..Timing::default() },
+        }
+        // They stay in the list, because rolling back to a savepoint may undo what made them pass.
+        let mut due = if deferred { Vec::new() } else { state.checks.clone() };
+        drop(state);
+        let catalog = self.catalog();
+        due.retain(|check| !self.waits(&catalog, check));
+        self.run_checks(&catalog, &due)
+    }
+
+    /// Whether a constraint or constraint trigger is deferred at the moment.
+    pub fn is_deferred(&self, oid: Oid, deferral: Deferral) -> bool {
+        let chosen = || {
+            let timing = &self.state.lock().timing;
+            timing.deferred.get(&oid).copied().or(timing.all_deferred)
+        };
+        deferral != Deferral::NotDeferrable && chosen().unwrap_or(deferral == Deferral::InitiallyDeferred)
+    }
+
+    fn waits(&self, catalog: &Catalog, check: &Check) -> bool {
+        let constraint = catalog.table(check.table).and_then(|table| table.constraint(check.constraint));
+        !matches!(check.demand, Demand::NoChildren { restrict: true, .. })
+            && constraint.is_some_and(|constraint| self.is_deferred(constraint.oid, constraint.deferral))
+    }
+
+    pub(super) fn run_deferred_checks(&self) -> Result<()> {
+        let checks = std::mem::take(&mut self.state.lock().checks);
+        if checks.is_empty() { Ok(()) } else { self.run_checks(&self.catalog(), &checks) }
+    }
+
+    /// Queues what a write that has just been logged leaves to be checked.
+    pub(super) fn queue_checks(&self, change: Change, tick: Tick) -> Result<()> {
+        let table = change.table;
+        let queue =
+            |table, constraint, demand| self.state.lock().checks.push(Check { tick, table, constraint, demand });
+        if table.constraints.iter().any(|it| it.deferral != Deferral::NotDeferrable && it.index().is_some()) {
+            change.new_keys(|index, _| {
+                table.deferrable(index).inspect(|constraint| queue(table.oid, *constraint, Demand::Row(change.row)));
+                Ok(())
+            })?;
+        }
+        for (constraint, key) in table.foreign_keys() {
+            let has_value = |new: &[Value]| key.columns.iter().any(|position| !new[*position].is_null());
+            if change.new.is_some_and(has_value) && change.touches(&key.columns) {
+                queue(table.oid, constraint.oid, Demand::Row(change.row));
+            }
+        }
+
+        let Some(old) = change.old else { return Ok(()) };
+        let catalog = self.catalog();
+        for constraint in catalog.references_to(table.oid) {
+            let Some(link) = catalog.link(constraint).filter(|link| change.touches(&link.key.parent_columns)) else {
+                continue;
+            };
+            let referenced = link.referenced(old);
+            let restrict =
+                if change.new.is_some() { link.key.on_update } else { link.key.on_delete } == Action::Restrict;
+            if !referenced.iter().any(Value::is_null)
+                && !(restrict && self.hold_parent(&link, &link.key_of(&referenced))?)
+            {
+                queue(constraint.table, constraint.oid, Demand::NoChildren { referenced: referenced.into(), restrict });
+            }
+        }
+        Ok(())
+    }
+
+    fn run_checks(&self, catalog: &Catalog, checks: &[Check]) -> Result<()> {
+        let mut memory = Memory::default();
+        for check in checks {
+            self.reader.interrupt.check()?;
+            let Some(table) = catalog.table(check.table) else { continue };
+            let Some(constraint) = table.constraint(check.constraint) else { continue };
+            match (&check.demand, catalog.link(constraint)) {
+                (Demand::Row(row), Some(link)) => self.check_parent(catalog, link, *row, &mut memory)?,
+                (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
+                (Demand::NoChildren { referenced, restrict }, Some(link)) => {
+                    self.check_children(catalog, link, referenced, *restrict)?
+                }
+                (Demand::NoChildren { .. }, None) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_key(&self, table: &Arc<Table>, constraint: &Constraint, row: RowId) -> Result<()> {
+        let Some(index) = constraint.index().and_then(|index| table.index(index)) else { return Ok(()) };
+        let Some(write) = self.own_write(table, row).filter(|write| !write.deleted) else { return Ok(()) };
+        let (values, mut key) = (Decoder::all(table).row(&write.version)?, Vec::new());
+        if index.key(&values, &mut key) != Membership::Exclusive {
+            return Ok(());
+        }
+        self.require_unique(Change { table, row, old: None, new: Some(&values) }, index, &key, &NoSession)
+    }
+
+    fn check_parent(&self, catalog: &Catalog, link: Link, row: RowId, memory: &mut Memory) -> Result<()> {
+        let Some(write) = self.own_write(link.child, row).filter(|write| !write.deleted) else { return Ok(()) };
+        let Memory { decoders, parents, row, key } = memory;
+        row.resize(row.len().max(link.child.columns.len()), Value::Null);
+        let decoder =
+            decoders.entry(link.constraint.oid).or_insert_with(|| Decoder::new(link.child, &link.key.columns));
+        decoder.decode(&write.version, row)?;
+        match link.parent_key(row, key) {
+            Reference::None => return Ok(()),
+            Reference::Impossible => return Err(link.missing_parent(catalog, row)),
+            Reference::Key if parents.contains(key) => return Ok(()),
+            Reference::Key => {}
+        }
+        let is_there = self.hold_parent(&link, key)?;
+        // Above READ COMMITTED, the parent must also be one that the transaction can see.
+        let is_seen = self.pinned().map_or(Ok(is_there), |pinned| pinned.parent(&link, key).map(|it| it.is_some()))?;
+        match (is_seen, is_there) {
+            (false, _) => Err(link.missing_parent(catalog, row)),
+            (true, false) => Err(concurrent("update")),
+            (true, true) => {
+                parents.insert(key.clone());
+                Ok(())
+            }
+        }
+    }
+
+    /// Whether a row of the parent table has this key. If so, it keeps it until this transaction ends.
+    fn hold_parent(&self, link: &Link, key: &[u8]) -> Result<bool> {
+        self.lock_table(link.parent.oid, TableLock::RowShare, Wait::Block)?;
+        let mut held = None;
+        loop {
+            let latest = self.latest();
+            let parent = latest.parent(link, key)?;
+            let Some(row) = parent.filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
+            else {
+                return Ok(parent.is_some());
+            };
+            self.acquire(Subject::Row(row), RowLock::KeyShare, Wait::Block)?;
+            if !self.is_outdated(&latest) {
+                return Ok(true);
+            }
+            held = Some(row);
+        }
+    }
+
+    fn check_children(&self, catalog: &Catalog, link: Link, referenced: &[Value], restrict: bool) -> Result<()> {
+        self.lock_table(link.child.oid, TableLock::RowShare, Wait::Block)?;
+        let mut held = None;
+        while let Some(child) = self.latest().children(link, referenced)?.next().transpose()? {
+            if held.is_none() && !restrict && self.hold_parent(&link, &link.key_of(referenced))? {
+                return Ok(());
+            }
+            if held.replace(child) == Some(child) {
+                return Err(link.still_referenced(catalog, referenced));
+            }
+            // Another transaction may be taking this child away.
+            self.has_other_writer(child, Wait::Block)?;
+        }
+        Ok(())
+    }
+
+    /// For referential actions, after a parent with the values `parent` was deleted or its key updated: the children
+    /// that this leaves without a parent, locked for update. A duplicate of the parent keeps them all.
+    pub fn referencing_rows(&self, foreign_key: &Constraint, parent: &[Value]) -> Result<Vec<LockedRow>> {
+        let catalog = self.catalog();
+        let link = catalog.link(foreign_key).ok_or_else(|| vanished(foreign_key.oid))?;
+        let referenced = link.referenced(parent);
+        let key = link.key_of(&referenced);
+        if referenced.iter().any(Value::is_null) || self.had_duplicate(&link, &key)? {
+            return Ok(Vec::new());
+        }
+        self.lock_table(link.child.oid, TableLock::RowExclusive, Wait::Block)?;
+        let latest = self.latest();
+        let snapshot = self.pinned().unwrap_or_else(|| latest.clone());
+        let (mut children, mut child_key) = (Vec::new(), Vec::new());
+        for child in latest.children(link, &referenced)? {
+            if let Locked::Same(row) | Locked::Changed(row) =
+                self.lock_row(&snapshot, link.child, child?, RowLock::NoKeyUpdate, Wait::Block)?
+                && link.parent_key(&row.values, &mut child_key) == Reference::Key
+                && child_key == key
+            {
+                children.push(row);
+            }
+        }
+        Ok(children)
+    }
+
+    /// Whether a parent still has a key that it had before this transaction. One that has only just taken the key over,
+    /// as in `SET id = id + 1`, does not inherit the children.
+    fn had_duplicate(&self, link: &Link, key: &[u8]) -> Result<bool> {
+        let latest = self.latest();
+        let before = crate::Snapshot { tick: self.start, ..latest.clone() };
+        let earlier = before.rows_with_key(link.parent, link.index.oid, key)?.collect::<Result<Vec<_>>>()?;
+        if earlier.len() < 2 {
+            return Ok(false);
+        }
+        let mut now = latest.rows_with_key(link.parent, link.index.oid, key)?;
+        Ok(now.try_fold(false, |found, row| Ok::<_, siding_values::Error>(found || earlier.contains(&row?)))?
+            && self.hold_parent(link, key)?)
+    }
+}

@@ -1,0 +1,160 @@
+//! A transaction's locks on tables, rows and advisory keys.
+
+use std::sync::Arc;
+
+use siding_store::RowId;
+use siding_values::{Result, Value, bail};
+
+use super::{Isolation, Transaction};
+use crate::catalog::{Oid, Table, identity};
+use crate::errors::concurrent;
+use crate::layout::Decoder;
+use crate::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
+use crate::snapshot::Snapshot;
+use crate::writes::{RowVersion, Tick};
+
+/// What [`Transaction::lock_row`] found.
+#[derive(Debug)]
+pub enum Locked {
+    /// The row is as the snapshot shows it.
+    Same(LockedRow),
+    /// It changed since, so the statement's conditions must be checked again. Only in READ COMMITTED.
+    Changed(LockedRow),
+    /// Another transaction deleted it. Only in READ COMMITTED.
+    Deleted,
+    /// This transaction has updated or deleted it, or inserted it, since the snapshot.
+    WrittenHere,
+    Skipped,
+}
+
+/// The latest version of a row whose lock is held. A merge may still change the row, and then the two writes merge.
+#[derive(Clone, Debug)]
+pub struct LockedRow {
+    pub id: RowId,
+    /// Every column.
+    pub values: Vec<Value>,
+    pub(super) version: RowVersion,
+    /// The transaction's own write that `version` is from.
+    pub(super) tick: Option<Tick>,
+}
+
+impl LockedRow {
+    pub(super) fn new(table: &Arc<Table>, id: RowId, version: RowVersion, tick: Option<Tick>) -> Result<Self> {
+        Ok(Self { id, values: Decoder::all(table).row(&version)?, version, tick })
+    }
+}
+
+impl Transaction {
+    /// Takes a lock until the transaction ends or is rolled back past this point. False if it would have had to wait.
+    pub(super) fn acquire(&self, target: impl Into<Target>, mode: impl Into<Mode>, wait: Wait) -> Result<bool> {
+        let (target, mode) = (target.into(), mode.into());
+        let grant = self.request(target, mode, wait)?;
+        if grant == Grant::New {
+            self.state.lock().locks.push((target, mode.bit));
+        }
+        Ok(grant != Grant::Refused)
+    }
+
+    fn request(&self, target: Target, mode: Mode, wait: Wait) -> Result<Grant> {
+        let interrupt = (wait == Wait::Block).then_some(&*self.reader.interrupt);
+        self.database().locks.acquire(self.connection.0.id, target, mode, interrupt)
+    }
+
+    pub(super) fn locks_held(&self) -> usize {
+        self.state.lock().locks.len()
+    }
+
+    pub(super) fn release_locks_from(&self, place: usize) {
+        let mut state = self.state.lock();
+        state.exclusive.retain(|(_, held_at)| *held_at < place);
+        while state.locks.len() > place
+            && let Some((target, bit)) = state.locks.pop()
+        {
+            self.database().locks.release(self.connection.0.id, target, bit);
+        }
+    }
+
+    /// Locks a table, view or sequence until the transaction ends.
+    pub fn lock_table(&self, relation: Oid, mode: TableLock, wait: Wait) -> Result<()> {
+        if identity::is_temporary(relation) {
+            return Ok(());
+        }
+        let place = self.locks_held();
+        if !self.acquire(Subject::Relation(relation), mode, wait)? {
+            let catalog = self.catalog();
+            let name = catalog.relation(relation).map_or("", |relation| relation.name());
+            bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
+        }
+        if mode >= TableLock::Exclusive && self.locks_held() > place {
+            self.state.lock().exclusive.push((relation, place));
+        }
+        Ok(())
+    }
+
+    /// Whether no other transaction can lock or write a row of the table.
+    pub(super) fn is_private(&self, table: &Table) -> bool {
+        table.is_temporary() || self.state.lock().exclusive.iter().any(|(oid, _)| *oid == table.oid)
+    }
+
+    /// Takes an advisory lock, for the session or else for the transaction. False if it was skipped.
+    pub fn lock_advisory(&self, key: AdvisoryKey, shared: bool, for_session: bool, wait: Wait) -> Result<bool> {
+        let (target, mode) = (Target::from(Subject::Advisory(key)), Mode::advisory(shared, for_session));
+        if !for_session {
+            return self.acquire(target, mode, wait);
+        }
+        let is_granted = self.request(target, mode, wait)? != Grant::Refused;
+        if is_granted {
+            *self.connection.0.state.lock().advisory.entry((key, shared)).or_default() += 1;
+        }
+        Ok(is_granted)
+    }
+
+    /// Locks a row that `snapshot` or [`Self::find_conflict`] showed.
+    pub fn lock_row(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        row: RowId,
+        mode: RowLock,
+        wait: Wait,
+    ) -> Result<Locked> {
+        let own = self.own_write(table, row);
+        if own.as_ref().is_some_and(|write| write.tick >= snapshot.tick || write.deleted) {
+            return Ok(Locked::WrittenHere);
+        }
+        let is_new = own.as_ref().is_some_and(|write| write.version.base.is_none());
+        if !is_new && !self.is_private(table) && !self.acquire(Subject::Row(row), mode, wait)? {
+            if wait == Wait::Fail {
+                bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{}\"", table.name);
+            }
+            return Ok(Locked::Skipped);
+        }
+        if let Some(write) = own {
+            return Ok(Locked::Same(LockedRow::new(table, row, write.version, Some(write.tick))?));
+        }
+
+        let (latest, is_repeatable) = (self.latest(), self.isolation() != Isolation::ReadCommitted);
+        let Some(version) = latest.version(table, row)? else {
+            return if is_repeatable { Err(concurrent("delete")) } else { Ok(Locked::Deleted) };
+        };
+        let is_same = latest.stored.sequence() == snapshot.stored.sequence()
+            || snapshot.version(table, row)?.is_some_and(|seen| seen.base == version.base);
+        match LockedRow::new(table, row, version, None)? {
+            row if is_same => Ok(Locked::Same(row)),
+            _ if is_repeatable => Err(concurrent("update")),
+            row => Ok(Locked::Changed(row)),
+        }
+    }
+
+    pub(super) fn own_write(&self, table: &Table, row: RowId) -> Option<crate::writes::Write> {
+        self.connection.0.state.lock().writes.get(&table.oid)?.lock().get(row, Tick::MAX).cloned()
+    }
+
+    /// Whether another transaction has updated or deleted the row, after waiting for it to end if `wait` says so.
+    pub(super) fn has_other_writer(&self, row: RowId, wait: Wait) -> Result<bool> {
+        let place = self.locks_held();
+        let is_free = self.acquire(Subject::Row(row), Mode::AFTER_WRITER, wait)?;
+        self.release_locks_from(place);
+        Ok(!is_free)
+    }
+}

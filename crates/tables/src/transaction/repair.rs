@@ -1,0 +1,72 @@
+//! `siding.dismiss`: letting go of a conflict that ordinary SQL cannot reach.
+//!
+//! What is listed is a function of the documents, so dismissing is a write like any other. It erases the late cells
+//! that it saw, replicates, and leaves a still later write to be listed again.
+
+use siding_store::{ColumnId, Document, Draft, Location, RowId, RowKey};
+use siding_values::{Result, Value, cell};
+
+use super::Transaction;
+use super::commit::erase;
+use crate::conflicts::flaws::{self, Flaw};
+use crate::conflicts::{self, DISMISSED_RELEASES};
+use crate::errors::from_store;
+use crate::layout::{LazyRow, RowBuffers};
+
+/// The writes that dismiss one row's entries.
+#[derive(Clone)]
+pub(super) struct Dismissal {
+    pub key: RowKey,
+    seen: Document,
+    remedy: Remedy,
+}
+
+#[derive(Clone)]
+enum Remedy {
+    /// For a row that is deleted, or whose table is dropped. These cells keep their values.
+    Delete(Vec<ColumnId>),
+    /// For a row that lives on: the cells of columns that are gone, and those that do not fit, which then read as NULL.
+    Erase(Vec<ColumnId>),
+    /// For an `incomplete` entry, which has no row.
+    Record,
+}
+
+impl Transaction {
+    /// `siding.dismiss`. False if the row has no entry that can be dismissed.
+    pub fn dismiss(&self, row: RowId) -> Result<bool> {
+        let latest = self.latest();
+        let catalog = latest.catalog();
+        let flawed =
+            conflicts::flawed_rows(&latest.stored, None).find(|key| key.as_ref().map_or(true, |key| key.row == row));
+        let key = flawed.transpose()?.unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
+        let seen = latest.stored.document(key).map_err(from_store)?;
+        let remedy = match catalog.table(key.table.0) {
+            _ if key.table == DISMISSED_RELEASES => {
+                conflicts::incomplete(&latest.stored)?.iter().any(|entry| entry.row_id == row).then_some(Remedy::Record)
+            }
+            Some(table) if seen.is_visible() => {
+                let flaws = flaws::in_row(&mut LazyRow::new(table, &seen, &mut RowBuffers::default()));
+                let cells: Vec<_> = flaws.iter().filter_map(Flaw::late_cell).collect();
+                (!cells.is_empty()).then_some(Remedy::Erase(cells))
+            }
+            table => Some(Remedy::Delete(table.map(|table| table.key_cells()).unwrap_or_default())),
+        };
+        let Some(remedy) = remedy else { return Ok(false) };
+        let tick = self.connection.0.take_tick();
+        self.state.lock().dismissed.push((tick, Dismissal { key, seen, remedy }));
+        Ok(true)
+    }
+}
+
+impl Dismissal {
+    pub fn write(&self, draft: &mut Draft) -> siding_store::Result<()> {
+        let Self { key, seen, remedy } = self;
+        match remedy {
+            Remedy::Delete(keep) => draft.delete(*key, seen, keep),
+            Remedy::Erase(cells) => erase(draft, *key, seen, cells),
+            Remedy::Record => {
+                draft.update(*key, seen, Location::GLOBAL, [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))])
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Inserting, updating and deleting rows, with the checks that need no other row.
+//!
+//! A merge can leave a row that breaks a constraint. A write that leaves such a row no worse must succeed, so an update
+//! answers only for the constraints that the row met before it.
+
+use std::sync::Arc;
+
+use siding_store::{ColumnId, Location, RowId, ScopeId, TableId};
+use siding_values::{Context, NoSession, Result, SqlState, Value, cell};
+
+use super::commit::Sweep;
+use super::{LockedRow, Transaction};
+use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
+use crate::errors::{Violation, vanished};
+use crate::keys::{self, Membership};
+use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
+use crate::scopes::{self, Locator};
+use crate::writes::{RowVersion, Tick, push_change};
+
+/// A write of one row. An insert has no old values and a delete no new ones.
+#[derive(Clone, Copy)]
+pub(super) struct Change<'a> {
+    pub table: &'a Arc<Table>,
+    pub row: RowId,
+    pub old: Option<&'a [Value]>,
+    pub new: Option<&'a [Value]>,
+}
+
+impl Change<'_> {
+    /// Whether any of these columns has another value than before.
+    pub fn touches(&self, columns: &[usize]) -> bool {
+        let Some((old, new)) = self.old.zip(self.new) else { return true };
+        columns.iter().any(|position| !old[*position].is_identical(&new[*position]))
+    }
+}
+
+impl Transaction {
+    /// Inserts a row, given as one value of the right type for each column, and fills in its generated columns.
+    /// `context` evaluates CHECK constraints.
+    pub fn insert(&self, table: &Arc<Table>, values: &mut [Value], context: &dyn Context) -> Result<RowId> {
+        self.complete(table, None, values, context)?;
+        let mut changes = Vec::with_capacity(256);
+        let location = self.locate(table, values, &mut changes)?;
+        for &(cell, position) in &table.layout.cells {
+            // Where no cell reads as NULL, a NULL needs none.
+            if !values[position].is_null() || !table.columns[position].storage.is_null_if_missing() {
+                push_change(&mut changes, cell, |out| cell::encode(&values[position], out));
+            }
+        }
+        let version = RowVersion::default().changed(&mut changes);
+        let scope =
+            location.map_or_else(|| self.likely_scope(table, values, &version), |location| Ok(location.scope))?;
+        let row = self.database().store().new_row_id(TableId(table.oid), scope);
+        let change = Change { table, row, old: None, new: Some(values) };
+        self.claim_keys(change, context)?;
+        self.record(change, version)?;
+        Ok(row)
+    }
+
+    /// The scope of a new row's parent as it stands. It only goes into the row's id, so it need not stay true.
+    fn likely_scope(&self, table: &Arc<Table>, values: &[Value], version: &RowVersion) -> Result<ScopeId> {
+        const REMEMBERED_MAX: usize = 100_000;
+        const WITHOUT_PARENT: ScopeId = ScopeId(1);
+        let mut key = table.oid.to_be_bytes().to_vec();
+        scopes::deciding_columns(table).iter().for_each(|position| cell::encode(&values[*position], &mut key));
+        if let Some(scope) = self.state.lock().likely_scopes.get(&key) {
+            return Ok(*scope);
+        }
+        let found = match Locator::new(&self.catalog(), &self.latest()).under_parent(table, version) {
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => None,
+            found => found?,
+        };
+        let Some(Location { scope, .. }) = found else { return Ok(WITHOUT_PARENT) };
+        let known = &mut self.state.lock().likely_scopes;
+        if known.len() >= REMEMBERED_MAX {
+            known.clear();
+        }
+        known.insert(key, scope);
+        Ok(scope)
+    }
+
+    /// Gives a row new values, as [`Self::insert`] takes them. Only those that differ are written.
+    pub fn update(
+        &self,
+        table: &Arc<Table>,
+        row: &LockedRow,
+        values: &mut [Value],
+        context: &dyn Context,
+    ) -> Result<()> {
+        // A trigger or cascade may have written the row since it was locked. Its changes to other columns stand.
+        if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
+            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
+                if value.is_identical(&row.values[position]) {
+                    value.clone_from(&newer.values[position]);
+                }
+            }
+            return if write.deleted { Ok(()) } else { self.update(table, &newer, values, context) };
+        }
+
+        self.complete(table, Some(&row.values), values, context)?;
+        let change = Change { table, row: row.id, old: Some(&row.values), new: Some(values) };
+        let mut changes = Vec::new();
+        if change.touches(scopes::deciding_columns(table)) {
+            self.locate(table, values, &mut changes)?;
+        }
+        for &(cell, position) in table.layout.cells.iter().filter(|(_, position)| change.touches(&[*position])) {
+            push_change(&mut changes, cell, |out| cell::encode(&values[position], out));
+        }
+        self.lock_for_writing(change, &row.version)?;
+        self.claim_keys(change, context)?;
+        self.record(change, row.version.changed(&mut changes))
+    }
+
+    pub fn delete(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
+        if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
+            let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
+            return if write.deleted { Ok(()) } else { self.delete(table, &newer) };
+        }
+        let change = Change { table, row: row.id, old: Some(&row.values), new: None };
+        self.lock_for_writing(change, &row.version)?;
+        self.record(change, row.version.clone())
+    }
+
+    /// Deletes every row. The caller sees to foreign keys.
+    pub fn truncate(&self, table: Oid) -> Result<()> {
+        self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
+        let table = self.catalog().table(table).cloned().ok_or_else(|| vanished(table))?;
+        let tick = self.connection.0.write(&table, |log, tick| log.truncate(tick))?;
+        let seen = self.latest().stored;
+        let mut state = self.state.lock();
+        if let Some(participant) = &state.participant {
+            participant.footprint.lock().write(table.oid, None);
+        }
+        state.sweeps.push((tick, Sweep { table, seen, cell: None }));
+        Ok(())
+    }
+
+    /// Fills in generated columns, and checks NOT NULL and CHECK constraints.
+    pub(super) fn complete(
+        &self,
+        table: &Table,
+        old: Option<&[Value]>,
+        values: &mut [Value],
+        context: &dyn Context,
+    ) -> Result<()> {
+        for (position, column) in table.columns.iter().enumerate() {
+            if let Some(generated) = &column.generated {
+                values[position] = generated.bound.eval(values, &NoSession)?;
+            }
+        }
+        for (position, column) in table.columns.iter().enumerate() {
+            if column.not_null && values[position].is_null() && old.is_none_or(|old| !old[position].is_null()) {
+                return Err(Violation { catalog: &self.catalog(), table }.null(position, values, context));
+            }
+        }
+        for constraint in &table.constraints {
+            let ConstraintKind::Check(condition) = &constraint.kind else { continue };
+            let is_broken =
+                |row: &[Value]| condition.bound.eval(row, context).map(|result| result.as_bool() == Some(false));
+            let was_listed = |old| {
+                constraint.validated
+                    && crate::layout::depends_on_row_alone(&condition.bound)
+                    && is_broken(old) != Ok(false)
+            };
+            match is_broken(values) {
+                Ok(false) => {}
+                _ if old.is_some_and(was_listed) => {}
+                Ok(true) => {
+                    return Err(Violation { catalog: &self.catalog(), table }.check(constraint, values, context));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let mut indexes = table.indexes.iter();
+        indexes.try_for_each(|index| {
+            index
+                .evaluate(values)
+                .or_else(|error| if old.is_some_and(|old| index.evaluate(old).is_err()) { Ok(()) } else { Err(error) })
+        })
+    }
+
+    /// Adds the row's location to `changes`, and gives it unless a parent decides.
+    pub(super) fn locate(&self, table: &Table, values: &[Value], changes: &mut Vec<u8>) -> Result<Option<Location>> {
+        if let Some(position) = scopes::deciding_columns(table).iter().find(|position| values[**position].is_null()) {
+            return Err(Violation { catalog: &self.catalog(), table }.null_scope(*position));
+        }
+        let location = match table.scope {
+            ScopeRule::Global => Some(Location::GLOBAL),
+            ScopeRule::Column(position) => {
+                Some(scopes::held_location(&self.database().store().snapshot(), table, position, &values[position])?)
+            }
+            // The parent may yet be inserted or moved, so this waits for the commit.
+            ScopeRule::Parent(_) => None,
+        };
+        push_change(changes, ColumnId::LOCATION, |out| {
+            out.extend(location.iter().flat_map(|location| location.encode()))
+        });
+        Ok(location)
+    }
+
+    /// Makes those wait who need the row's old keys to be gone, or to stay.
+    fn lock_for_writing(&self, change: Change, version: &RowVersion) -> Result<()> {
+        if version.base.is_none() || self.is_private(change.table) {
+            return Ok(());
+        }
+        let mut indexes = change.table.indexes.iter().zip(&change.table.layout.indexes);
+        let changes_key = change.new.is_none()
+            || indexes
+                .any(|(index, layout)| index.unique && index.predicate.is_none() && change.touches(&layout.inputs));
+        self.acquire(
+            Subject::Row(change.row),
+            if changes_key { RowLock::Update } else { RowLock::NoKeyUpdate },
+            Wait::Block,
+        )?;
+        self.acquire(Subject::Row(change.row), Mode::WRITTEN, Wait::Block).map(drop)
+    }
+
+    fn record(&self, change: Change, version: RowVersion) -> Result<()> {
+        let tick = self.log(change.table, change.row, version, change.new.is_none())?;
+        self.queue_checks(change, tick)?;
+        let Some(participant) = self.state.lock().participant.clone() else { return Ok(()) };
+        let (mut footprint, mut key) = (participant.footprint.lock(), Vec::new());
+        footprint.write(change.table.oid, Some(&keys::flaw(change.table.key(change.row))));
+        for values in change.old.into_iter().chain(change.new) {
+            for index in &change.table.indexes {
+                if index.key(values, &mut key) != Membership::Absent {
+                    footprint.write(change.table.oid, Some(&key));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn log(&self, table: &Arc<Table>, row: RowId, version: RowVersion, deleted: bool) -> Result<Tick> {
+        self.connection.0.write(table, |log, tick| log.push(row, tick, version, deleted))
+    }
+}

@@ -1,0 +1,171 @@
+//! Checking the rows that exist against a rule that is new. Rows that other nodes have yet to deliver cannot be
+//! checked, and are listed as conflicts if they turn out to break it.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use siding_values::{Context, Error, Expr, Result, Value, bail};
+
+use super::Transaction;
+use crate::catalog::*;
+use crate::errors::{Violation, vanished};
+use crate::keys::{Membership, Reference};
+use crate::layout::depends_on_row_alone;
+
+impl Transaction {
+    /// To be called once `definition` has taken the place of `old` in the transaction's catalog.
+    pub(super) fn validate(
+        &self,
+        definition: &Definition,
+        old: Option<&Definition>,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(definition.heading().parent) else { return Ok(()) };
+        match (definition, old) {
+            (Definition::Column(new), Some(Definition::Column(old)))
+                if new.not_null <= old.not_null && new.generated == old.generated =>
+            {
+                Ok(())
+            }
+            (Definition::Column(column), _) => {
+                column.generated.iter().try_for_each(|it| require_portable(&it.bound, "a generation expression"))?;
+                let position = table.position_of(column.oid).ok_or_else(|| vanished(column.oid))?;
+                let has_value = old.is_none() && !table.layout.missing[position].is_null();
+                if has_value { Ok(()) } else { self.validate_values(&catalog, table, position) }
+            }
+            (Definition::Index(new), Some(Definition::Index(old)))
+                if (&new.keys, &new.predicate, new.unique) == (&old.keys, &old.predicate, old.unique) =>
+            {
+                Ok(())
+            }
+            (Definition::Index(index), _) => self.validate_index(&catalog, table, index.oid),
+            (Definition::Constraint(new), Some(Definition::Constraint(old)))
+                if new.kind == old.kind && new.validated <= old.validated =>
+            {
+                Ok(())
+            }
+            (Definition::Constraint(constraint), _) => {
+                self.validate_constraint(&catalog, table, constraint.oid, context)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks all that depends on a column whose values have changed, except CHECK constraints and expressions, which
+    /// are about to be defined anew.
+    pub(super) fn validate_column(&self, table: Oid, position: usize, context: &dyn Context) -> Result<()> {
+        let catalog = self.catalog();
+        let table = catalog.table(table).ok_or_else(|| vanished(table))?;
+        self.validate_values(&catalog, table, position)?;
+        for index in
+            table.indexes.iter().filter(|index| index.keys.iter().any(|part| part.position() == Some(position)))
+        {
+            self.validate_index(&catalog, table, index.oid)?;
+        }
+        let own =
+            table.foreign_keys().filter(|(_, key)| key.columns.contains(&position)).map(|(constraint, _)| constraint);
+        let others = catalog.references_to(table.oid).iter();
+        let others = others.filter(|it| it.foreign_key().is_some_and(|key| key.parent_columns.contains(&position)));
+        for link in own.chain(others).filter_map(|constraint| catalog.link(constraint)) {
+            self.validate_constraint(&catalog, link.child, link.constraint.oid, context)?;
+        }
+        Ok(())
+    }
+
+    fn for_each_row(
+        &self,
+        table: &Arc<Table>,
+        columns: &[usize],
+        mut visit: impl FnMut(&[Value]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut scan, mut row) = (self.latest().scan(table, columns)?, table.empty_row());
+        while scan.next(&mut row)?.is_some() {
+            visit(&row)?;
+        }
+        Ok(())
+    }
+
+    fn validate_values(&self, catalog: &Catalog, table: &Arc<Table>, position: usize) -> Result<()> {
+        let column = &table.columns[position];
+        let null = || Violation { catalog, table }.existing_null(position);
+        match &column.generated {
+            Some(generated) => self.for_each_row(table, &generated.bound.columns(), |row| {
+                let value = generated.bound.eval(row, &siding_values::NoSession)?;
+                if column.not_null && value.is_null() { Err(null()) } else { Ok(()) }
+            }),
+            None if column.not_null => {
+                self.for_each_row(table, &[position], |row| if row[position].is_null() { Err(null()) } else { Ok(()) })
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn validate_index(&self, catalog: &Catalog, table: &Arc<Table>, oid: Oid) -> Result<()> {
+        let place = table.indexes.iter().position(|index| index.oid == oid).ok_or_else(|| vanished(oid))?;
+        let index = &table.indexes[place];
+        let keys = index.keys.iter().filter_map(|part| match &part.source {
+            KeySource::Expression(expression, _) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+        let expressions: Vec<_> = keys.chain(&index.predicate).collect();
+        expressions.iter().try_for_each(|expression| require_portable(&expression.bound, "an index"))?;
+        if !index.unique && expressions.is_empty() {
+            return Ok(());
+        }
+        // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
+        let (mut seen, mut key) = (HashSet::default(), Vec::new());
+        self.for_each_row(table, &table.layout.indexes[place].inputs, |row| {
+            index.evaluate(row)?;
+            let hash = |key: &[u8]| *blake3::hash(key).as_bytes().first_chunk::<16>().expect("a hash has 32 bytes");
+            if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
+                return Err(Violation { catalog, table }.existing_duplicate(index, row));
+            }
+            Ok(())
+        })
+    }
+
+    fn validate_constraint(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        oid: Oid,
+        context: &dyn Context,
+    ) -> Result<()> {
+        let constraint = table.constraint(oid).ok_or_else(|| vanished(oid))?;
+        if !constraint.validated {
+            return Ok(());
+        }
+        if let ConstraintKind::Check(condition) = &constraint.kind {
+            return self.for_each_row(table, &condition.bound.columns(), |row| {
+                match condition.bound.eval(row, context)? {
+                    Value::Bool(false) => Err(Violation { catalog, table }.existing_check(constraint)),
+                    _ => Ok(()),
+                }
+            });
+        }
+        let Some(link) = catalog.link(constraint) else { return Ok(()) };
+        let (latest, mut found, mut key) = (self.latest(), HashSet::default(), Vec::new());
+        self.for_each_row(table, &link.key.columns, |row| match link.parent_key(row, &mut key) {
+            Reference::None => Ok(()),
+            Reference::Key if found.contains(&key) => Ok(()),
+            Reference::Key if latest.parent(&link, &key)?.is_some() => {
+                found.insert(key.clone());
+                Ok(())
+            }
+            Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
+        })
+    }
+}
+
+/// Every node computes these for every row that it merges, and must get the same.
+fn require_portable(expression: &Expr, place: &str) -> Result<()> {
+    if expression.volatility() != siding_values::Volatility::Immutable {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in {place} must be marked IMMUTABLE");
+    }
+    if !depends_on_row_alone(expression) {
+        let error = Error::unsupported(format_args!("a user-defined function in {place}"));
+        return Err(error.with_hint("Write the function's body out in its place."));
+    }
+    Ok(())
+}

@@ -1,0 +1,293 @@
+//! What a transaction has written and not yet committed, for one table.
+//!
+//! It is a log of row versions, each with a *tick* of its connection's counter. A statement sees the versions before its
+//! own tick, which hides its own writes from it, and a savepoint is just a tick to cut the log back to.
+//!
+//! Index entries are made only when a statement reads the index, so a bulk load pays for unique indexes alone. They are
+//! never removed: a reader checks each against the version that it can see.
+//!
+//! A temporary table is such a log that is never committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_store::{ColumnId, Document, Record, RowId};
+use siding_values::{Result, Value};
+
+use crate::catalog::{Index, Oid, Table};
+use crate::errors::from_store;
+use crate::keys::{self, Membership};
+use crate::layout::{CellSource, Decoder};
+
+/// Counts a connection's writes.
+pub(crate) type Tick = u64;
+
+/// The logs of one connection. The map is copied when a table joins or leaves it, so a snapshot holds it for free.
+pub(crate) type Writes = Arc<BTreeMap<Oid, Arc<Mutex<TableWrites>>>>;
+
+/// A row as a transaction has it: a stored document, with some cells laid over it.
+///
+/// ```text
+/// changes: (| column: 4 | length: 4 | value |)*
+/// ```
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RowVersion {
+    /// The encoded document that the transaction saw. `None` for a row that it inserted.
+    pub base: Option<Arc<[u8]>>,
+    /// With a [`ColumnId::LOCATION`] if the row is new or may have moved, which is empty if a parent decides it.
+    pub changes: Option<Arc<[u8]>>,
+}
+
+/// Appends a cell to a list of changes. `write` appends its value.
+pub(crate) fn push_change(changes: &mut Vec<u8>, column: ColumnId, write: impl FnOnce(&mut Vec<u8>)) {
+    changes.extend_from_slice(&column.0.to_le_bytes());
+    changes.extend_from_slice(&[0; 4]);
+    let start = changes.len();
+    write(changes);
+    let length = u32::try_from(changes.len() - start).expect("no value has 4 GB");
+    changes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(crate) fn read_changes(mut changes: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {
+    std::iter::from_fn(move || {
+        let (column, rest) = changes.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let value;
+        (value, changes) = rest.split_at(u32::from_le_bytes(*length) as usize);
+        Some((ColumnId(u32::from_le_bytes(*column)), value))
+    })
+}
+
+impl RowVersion {
+    pub fn stored(record: Arc<[u8]>) -> Self {
+        Self { base: Some(record), changes: None }
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = (ColumnId, &[u8])> {
+        read_changes(self.changes.as_deref().unwrap_or_default())
+    }
+
+    /// This version with more changes, which replace earlier ones to the same cells.
+    pub fn changed(&self, changes: &mut Vec<u8>) -> Self {
+        let own_len = changes.len();
+        for (column, value) in self.changes() {
+            if read_changes(&changes[..own_len]).all(|(replaced, _)| replaced != column) {
+                push_change(changes, column, |out| out.extend_from_slice(value));
+            }
+        }
+        Self { base: self.base.clone(), changes: (!changes.is_empty()).then(|| changes[..].into()) }
+    }
+
+    /// The value of a cell that the transaction has written.
+    pub fn change(&self, column: ColumnId) -> Option<&[u8]> {
+        self.changes().find(|(changed, _)| *changed == column).map(|(_, value)| value)
+    }
+
+    /// The document that the transaction saw, which is empty for a new row.
+    pub fn seen(&self) -> Result<Document> {
+        self.base.as_ref().map_or(Ok(Document::default()), |base| Record(base).document().map_err(from_store))
+    }
+
+    fn memory_size(&self) -> usize {
+        [&self.base, &self.changes].into_iter().flatten().map(|bytes| 16 + bytes.len()).sum()
+    }
+}
+
+impl CellSource for RowVersion {
+    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+        if let Some(base) = &self.base {
+            Record(base).visit_cells(visit)?;
+        }
+        self.changes().for_each(|(column, value)| visit(column, value));
+        Ok(())
+    }
+}
+
+/// One insert, update or delete.
+#[derive(Clone)]
+pub(crate) struct Write {
+    pub row: RowId,
+    pub tick: Tick,
+    /// For a delete, the row as it last was.
+    pub version: RowVersion,
+    pub deleted: bool,
+    /// The row's previous write, as a place in the log.
+    previous: Option<u32>,
+}
+
+/// The log of one table.
+pub(crate) struct TableWrites {
+    /// As it was at the first write.
+    pub table: Arc<Table>,
+    log: Vec<Write>,
+    /// The place in the log of each row's last write.
+    latest: BTreeMap<RowId, u32>,
+    /// Each TRUNCATE hides the stored rows and the writes before it.
+    truncations: Vec<Tick>,
+    indexes: Vec<IndexEntries>,
+    memory_size: usize,
+    compacted_len: usize,
+}
+
+struct IndexEntries {
+    signature: u128,
+    /// How much of the log has entries.
+    covered: usize,
+    entries: BTreeSet<Box<[u8]>>,
+    decoder: Decoder,
+    row: Vec<Value>,
+    key: Vec<u8>,
+}
+
+/// About what a write takes beyond its bytes: its places in `log` and `latest`, an index entry, and a lock.
+const WRITE_OVERHEAD: usize = 320;
+
+impl TableWrites {
+    pub fn new(table: &Arc<Table>) -> Self {
+        let (log, latest, truncations, indexes) = Default::default();
+        Self { table: Arc::clone(table), log, latest, truncations, indexes, memory_size: 0, compacted_len: 0 }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        self.memory_size
+    }
+
+    pub fn push(&mut self, row: RowId, tick: Tick, version: RowVersion, deleted: bool) {
+        let place = u32::try_from(self.log.len()).expect("memory runs out first");
+        self.memory_size += WRITE_OVERHEAD + version.memory_size();
+        self.log.push(Write { row, tick, version, deleted, previous: self.latest.insert(row, place) });
+    }
+
+    pub fn truncate(&mut self, tick: Tick) {
+        self.truncations.push(tick);
+    }
+
+    /// Forgets all that was written at or after `tick`.
+    pub fn roll_back(&mut self, tick: Tick) {
+        self.truncations.retain(|truncation| *truncation < tick);
+        while let Some(write) = self.log.pop_if(|write| write.tick >= tick) {
+            self.memory_size -= WRITE_OVERHEAD + write.version.memory_size();
+            match write.previous {
+                Some(previous) => self.latest.insert(write.row, previous),
+                None => self.latest.remove(&write.row),
+            };
+        }
+        self.indexes.iter_mut().for_each(|index| index.covered = index.covered.min(self.log.len()));
+    }
+
+    /// The last TRUNCATE before `tick`.
+    pub fn truncation(&self, tick: Tick) -> Option<Tick> {
+        self.truncations.iter().copied().rfind(|truncation| *truncation < tick)
+    }
+
+    /// The last write of a row that a statement at `tick` sees.
+    pub fn get(&self, row: RowId, tick: Tick) -> Option<&Write> {
+        self.visible(*self.latest.get(&row)?, tick)
+    }
+
+    fn visible(&self, place: u32, tick: Tick) -> Option<&Write> {
+        let mut write = &self.log[place as usize];
+        while write.tick >= tick {
+            write = &self.log[write.previous? as usize];
+        }
+        self.truncation(tick).is_none_or(|truncation| truncation < write.tick).then_some(write)
+    }
+
+    /// [`Self::get`] for each row after `after`, in the order of their ids.
+    pub fn rows(&self, after: Option<RowId>, tick: Tick) -> impl Iterator<Item = &Write> {
+        let rest = self.latest.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        rest.filter_map(move |(_, place)| self.visible(*place, tick))
+    }
+
+    /// How many different rows the log has, deleted ones included.
+    pub fn rows_written(&self) -> usize {
+        self.latest.len()
+    }
+
+    /// The same rows without their history, if that is worth its while.
+    pub fn compacted(&self) -> Option<Self> {
+        if self.truncations.is_empty() && self.log.len() <= 2 * self.compacted_len {
+            return None;
+        }
+        let mut compacted = Self::new(&self.table);
+        for write in self.rows(None, Tick::MAX).filter(|write| !write.deleted) {
+            compacted.push(write.row, 0, write.version.clone(), false);
+        }
+        compacted.compacted_len = compacted.log.len();
+        Some(compacted)
+    }
+
+    /// The first or last entry within `bounds` of the index at `place`, as a statement at `tick` sees it.
+    pub fn entry(
+        &mut self,
+        (table, place): (&Arc<Table>, usize),
+        bounds: (Bound<&[u8]>, Bound<&[u8]>),
+        backwards: bool,
+        tick: Tick,
+    ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
+        let slot = self.index_slot(table, place);
+        // Taken out so that it can be changed while the log is read.
+        let mut index = self.indexes.swap_remove(slot);
+        let found = self.find_entry(&mut index, &table.indexes[place], bounds, backwards, tick);
+        self.indexes.push(index);
+        found
+    }
+
+    fn index_slot(&mut self, table: &Arc<Table>, place: usize) -> usize {
+        let layout = &table.layout.indexes[place];
+        let decoder = || Decoder::new(table, &layout.inputs);
+        let row = || vec![Value::Null; table.columns.len()];
+        let Some(slot) = self.indexes.iter().position(|index| index.signature == layout.signature) else {
+            let (signature, entries) = (layout.signature, BTreeSet::new());
+            self.indexes.push(IndexEntries {
+                signature,
+                covered: 0,
+                entries,
+                decoder: decoder(),
+                row: row(),
+                key: Vec::new(),
+            });
+            return self.indexes.len() - 1;
+        };
+        let index = &mut self.indexes[slot];
+        if !index.decoder.is_for(table) {
+            (index.decoder, index.row) = (decoder(), row());
+        }
+        slot
+    }
+
+    fn find_entry(
+        &self,
+        IndexEntries { covered, entries, decoder, row, key, .. }: &mut IndexEntries,
+        index: &Index,
+        bounds: (Bound<&[u8]>, Bound<&[u8]>),
+        backwards: bool,
+        tick: Tick,
+    ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
+        let mut entry_of = |write: &Write, key: &mut Vec<u8>| -> Result<bool> {
+            decoder.decode(&write.version, row)?;
+            let is_member = !write.deleted && index.key(row, key) != Membership::Absent;
+            keys::push_row_id(key, write.row);
+            Ok(is_member)
+        };
+        for write in &self.log[*covered..] {
+            if entry_of(write, key)? {
+                entries.insert(key[..].into());
+            }
+        }
+        *covered = self.log.len();
+
+        let mut range = entries.range::<[u8], _>(bounds);
+        while let Some(entry) = if backwards { range.next_back() } else { range.next() } {
+            if let Some(write) = self.get(keys::split(entry)?.1, tick)
+                && entry_of(write, key)?
+                && **entry == **key
+            {
+                return Ok(Some((entry.clone(), write.version.clone())));
+            }
+        }
+        Ok(None)
+    }
+}
