@@ -1,0 +1,277 @@
+//! Nodes on real stores, the links between them, and a clock that only the test moves.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_store::{ColumnId, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, ScopeId, Store, TableId, Unindexed};
+use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
+use tempfile::TempDir;
+
+use crate::link::{End, Link, Step};
+use crate::membership::{Membership, Roll};
+
+pub const FLEET: FleetId = FleetId([7; 32]);
+pub const TABLE: TableId = TableId::FIRST_USER;
+pub const VALUE: ColumnId = ColumnId::FIRST_USER;
+
+/// Scopes are named by a letter, and `*` is the global one.
+pub fn scope(name: char) -> ScopeId {
+    if name == '*' { ScopeId::GLOBAL } else { ScopeId::named(&name.to_string()) }
+}
+
+/// The scopes that `names` spells, or everything for "all".
+pub fn holdings(names: &str) -> Holdings {
+    if names == "all" { Holdings::Everything } else { Holdings::only(names.chars().map(scope)) }
+}
+
+pub struct Node {
+    /// Handed out and not yet run.
+    pub publications: Vec<Publication>,
+    pub replica: Arc<Replica>,
+    pub membership: Arc<Membership>,
+    pub store: Arc<Store>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Tuning {
+    pub chunk_positions: u64,
+    pub small_rows: usize,
+    pub staging_bytes_per_peer: u64,
+}
+
+impl Tuning {
+    pub const REAL: Self = Self { chunk_positions: 1 << 14, small_rows: 512, staging_bytes_per_peer: 1 << 30 };
+    /// Makes a thousand rows a large transfer.
+    pub const SMALL: Self = Self { chunk_positions: 64, ..Self::REAL };
+}
+
+pub struct Fleet {
+    pub links: BTreeMap<usize, Link>,
+    pub nodes: BTreeMap<usize, Node>,
+    pub roll: Roll,
+    pub now: Instant,
+    tuning: Tuning,
+    wall_clock: Arc<AtomicU64>,
+    /// Counts links and starts.
+    serial: u64,
+    folder: TempDir,
+}
+
+impl Fleet {
+    pub fn new(tuning: Tuning, scopes: &[&str]) -> Self {
+        Self::seeded(0, tuning, scopes)
+    }
+
+    pub fn seeded(seed: u64, tuning: Tuning, scopes: &[&str]) -> Self {
+        // No test here cuts the power, so where there is a disk in memory it saves waiting for fsync.
+        let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let (links, nodes, roll) = Default::default();
+        let wall_clock = Arc::new(AtomicU64::new(1_800_000_000_000_000));
+        let mut fleet = Self { links, nodes, roll, now: Instant::now(), tuning, wall_clock, serial: seed << 20, folder };
+        for (index, names) in scopes.iter().enumerate() {
+            fleet.start(index);
+            fleet.store(index).enrol(FLEET, holdings(names)).unwrap();
+            fleet.roll.insert(fleet.id(index), Rights { read: holdings(names), write: holdings(names) });
+        }
+        (0..scopes.len()).for_each(|index| fleet.inform(index));
+        fleet
+    }
+
+    pub fn store(&self, node: usize) -> &Store {
+        &self.nodes[&node].store
+    }
+
+    pub fn id(&self, node: usize) -> NodeId {
+        self.store(node).node()
+    }
+
+    pub fn folder(&self, node: usize) -> PathBuf {
+        self.folder.path().join(node.to_string())
+    }
+
+    pub fn staging_files(&self, node: usize) -> Vec<PathBuf> {
+        std::fs::read_dir(self.folder(node).join("staging")).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.serial += 1;
+        let wall_clock = self.wall_clock.clone();
+        let Tuning { chunk_positions, small_rows, staging_bytes_per_peer } = self.tuning;
+        // Clocks are wrong by up to a few seconds.
+        let clock = Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
+        let options = Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial) };
+        let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Unindexed)).unwrap());
+        let membership = Arc::new(Membership { store: Arc::downgrade(&store), roll: Mutex::new(self.roll.clone()) });
+        let staging_folder = self.folder(node).join("staging");
+        let config = Config { staging_folder, staging_bytes_per_peer, chunk_cache_bytes: 4 << 20, chunk_positions };
+        let replica = Replica::open(store.clone(), membership.clone(), config, Box::new(|| {}), self.now).unwrap();
+        self.nodes.insert(node, Node { publications: Vec::new(), replica, membership, store });
+        self.inform(node);
+    }
+
+    /// All that the node had only in memory is lost.
+    pub fn stop(&mut self, node: usize) {
+        self.links.retain(|_, link| !link.has(node));
+        self.nodes.remove(&node);
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.stop(node);
+        self.start(node);
+    }
+
+    pub fn back_up(&mut self, node: usize) {
+        self.copy_folder(node, &self.folder(node), &self.folder(node).with_extension("backup"));
+    }
+
+    pub fn restore(&mut self, node: usize) {
+        self.copy_folder(node, &self.folder(node).with_extension("backup"), &self.folder(node));
+    }
+
+    fn copy_folder(&mut self, node: usize, from: &Path, to: &Path) {
+        self.stop(node);
+        if to.exists() {
+            std::fs::remove_dir_all(to).unwrap();
+        }
+        copy_tree(from, to);
+        self.start(node);
+    }
+
+    /// Changes a node's scopes. Nobody knows until they are informed.
+    pub fn set_scopes(&mut self, node: usize, names: &str) {
+        let rights = self.roll.get_mut(&self.id(node)).unwrap();
+        *rights = Rights { read: holdings(names), write: rights.write.union(&holdings(names)) };
+    }
+
+    /// Tells a node everybody's present rights.
+    pub fn inform(&self, node: usize) {
+        *self.nodes[&node].membership.roll.lock() = self.roll.clone();
+        self.roll.get(&self.id(node)).into_iter().for_each(|rights| self.store(node).set_writable(rights.read.clone()));
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.now += time;
+        self.wall_clock.fetch_add(time.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub fn connect(&mut self, dialler: usize, listener: usize) -> usize {
+        let end = |node, peer, role| End::new(node, Session::new(self.nodes[&node].replica.clone(), self.id(peer), role));
+        let ends = [end(dialler, listener, Role::Dialler), end(listener, dialler, Role::Listener)];
+        self.serial += 1;
+        self.links.insert(self.serial as usize, Link { ends, is_silent: false });
+        self.serial as usize
+    }
+
+    pub fn link(&mut self, link: usize) -> &mut Link {
+        self.links.get_mut(&link).unwrap()
+    }
+
+    /// As the dialler (0) or the listener (1) sees it.
+    pub fn status(&self, link: usize, end: usize) -> Status {
+        self.links[&link].ends[end].session.status()
+    }
+
+    /// Runs one publication of each node that has any.
+    pub fn publish(&mut self) -> bool {
+        self.nodes.values_mut().fold(false, |has_moved, node| {
+            let publication = node.publications.pop().or_else(|| node.replica.next_publication(self.now));
+            // A failure reaches the session concerned, which is where tests look for it.
+            publication.map(Publication::run).is_some() | has_moved
+        })
+    }
+
+    /// Half a round trip: what each node has to say at once arrives, and is acted on.
+    pub fn flight(&mut self) -> Result<bool> {
+        let (now, mut has_moved) = (self.now, false);
+        for steps in [&Step::SENDING[..], &[Step::DeliverControl, Step::DeliverBulk]] {
+            for link in self.links.values_mut() {
+                has_moved |= link.exhaust(steps, now)?;
+            }
+        }
+        while self.publish() {
+            has_moved = true;
+        }
+        Ok(has_moved)
+    }
+
+    /// Lets everything happen that needs no time to pass.
+    pub fn try_settle(&mut self) -> Result<()> {
+        for _ in 0..10_000 {
+            if !self.flight()? {
+                return Ok(());
+            }
+        }
+        panic!("the nodes never stop talking");
+    }
+
+    pub fn settle(&mut self) {
+        self.try_settle().unwrap();
+    }
+
+    /// How many flights it takes until `is_done`.
+    pub fn flights_until(&mut self, is_done: impl Fn(&Self) -> bool) -> usize {
+        let mut flights = 0;
+        while !is_done(self) {
+            assert!(self.flight().unwrap(), "the nodes stopped talking too soon");
+            flights += 1;
+        }
+        flights
+    }
+
+    /// Connects two nodes until they have nothing more to say, and returns the link as it was then.
+    pub fn sync(&mut self, dialler: usize, listener: usize) -> Link {
+        let link = self.connect(dialler, listener);
+        self.settle();
+        self.links.remove(&link).unwrap()
+    }
+
+    /// One transaction that inserts `count` rows into each of the scopes that `names` spells.
+    pub fn insert(&mut self, node: usize, names: &str, count: usize) -> Vec<RowKey> {
+        self.pass(Duration::from_millis(1));
+        let store = self.store(node);
+        let (mut draft, mut keys) = (store.draft(&store.snapshot()), Vec::new());
+        for name in names.chars().flat_map(|name| std::iter::repeat_n(name, count)) {
+            let key = RowKey::new(TABLE, store.new_row_id(TABLE));
+            let value = blake3::hash(&key.to_bytes());
+            draft.insert(key, Location::of(scope(name)), [(VALUE, &value.as_bytes()[..16])]).unwrap();
+            keys.push(key);
+        }
+        store.commit(draft).unwrap();
+        keys
+    }
+
+    pub fn update(&mut self, node: usize, keys: &[RowKey], value: &[u8]) {
+        self.pass(Duration::from_millis(1));
+        let (store, snapshot) = (self.store(node), self.store(node).snapshot());
+        let mut draft = store.draft(&snapshot);
+        for key in keys {
+            let seen = snapshot.document(*key).unwrap();
+            draft.update(*key, &seen, seen.location().unwrap(), [(VALUE, value)]).unwrap();
+        }
+        store.commit(draft).unwrap();
+    }
+
+    pub fn rows(&self, node: usize) -> u64 {
+        self.store(node).snapshot().row_count(TABLE)
+    }
+
+    /// Whether two nodes have the same items in the scopes that `names` spells.
+    pub fn agree(&self, one: usize, other: usize, names: &str) -> bool {
+        let summary = |node, name| self.store(node).snapshot().summary(scope(name), Place::MIN..=Place::MAX).unwrap();
+        names.chars().all(|name| summary(one, name) == summary(other, name))
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) {
+    std::fs::create_dir(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(std::result::Result::unwrap) {
+        match entry.file_type().unwrap().is_dir() {
+            true => copy_tree(&entry.path(), &to.join(entry.file_name())),
+            false => _ = std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
+}

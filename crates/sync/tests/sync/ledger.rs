@@ -1,0 +1,134 @@
+//! Random transactions, a record of what each wrote, and the promises checked against that record.
+//!
+//! The checks look only at rows. They know nothing of heads, positions or batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use siding_store::{ColumnId, Document, Holdings, Location, RowKey, ScopeId, Snapshot, Store, Version};
+
+use crate::fleet::{TABLE, scope};
+
+const COLUMNS: [ColumnId; 3] = [ColumnId(16), ColumnId(17), ColumnId(18)];
+pub const SCOPES: &str = "*abc";
+
+/// One cell that a transaction wrote, and the scope that its row was in.
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    key: RowKey,
+    column: ColumnId,
+    scope: ScopeId,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    transactions: BTreeMap<Version, (u64, Vec<Write>)>,
+    /// Rows that some node has lost behind its heads. Until repair, they may be missing anywhere.
+    pub damaged: BTreeSet<RowKey>,
+}
+
+type Rows = BTreeMap<RowKey, Document>;
+
+pub fn visible_rows(snapshot: &Snapshot) -> Rows {
+    snapshot.rows(TABLE).documents().map(Result::unwrap).collect()
+}
+
+fn all_rows(snapshot: &Snapshot) -> Rows {
+    snapshot.graves(TABLE).documents().map(Result::unwrap).chain(visible_rows(snapshot)).collect()
+}
+
+impl Ledger {
+    /// Commits a few inserts, updates, deletes and moves in `writable`.
+    pub fn commit(&mut self, store: &Store, writable: &Holdings, with_moves: bool, random: &mut StdRng) {
+        let (snapshot, number) = (store.snapshot(), self.transactions.len() as u64);
+        let writable = snapshot.holdings().intersection(writable);
+        let scopes = Vec::from_iter(SCOPES.chars().map(scope).filter(|scope| writable.contains(*scope)));
+        let mut rows = Vec::from_iter(visible_rows(&snapshot));
+        rows.retain(|(key, row)| writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key));
+        // Most writes go to a few rows, so that they often overwrite each other.
+        rows.truncate(if random.random_bool(0.7) { 8 } else { usize::MAX });
+        let (mut draft, mut writes) = (store.draft(&snapshot), Vec::<Write>::new());
+        let values = |columns: &[ColumnId]| Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())));
+        for _ in 0..*[1, 2, 2, 3, 4, 12].choose(random).unwrap() {
+            let (dice, elsewhere) = (random.random_range(0..20), *scopes.choose(random).unwrap());
+            let row = rows.choose(random).filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.key != *key));
+            let mut record = |key, scope, columns: &[ColumnId]| {
+                writes.extend(columns.iter().map(|column| Write { key, column: *column, scope }));
+            };
+            let Some((key, seen)) = row else {
+                let parent = rows.choose(random).filter(|_| with_moves && dice < 2);
+                let child_of = |(key, row): &(RowKey, Document)| Location { parent: Some(*key), ..row.location().unwrap() };
+                let (key, location) = (RowKey::new(TABLE, store.new_row_id(TABLE)), parent.map_or(Location::of(elsewhere), child_of));
+                draft.insert(key, location, values(&COLUMNS)).unwrap();
+                record(key, location.scope, &COLUMNS);
+                continue;
+            };
+            let location = seen.location().unwrap();
+            if dice == 4 {
+                draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
+                record(*key, location.scope, &[ColumnId::DELETED]);
+            } else if dice < 9 && with_moves && location.parent.is_none() && location.scope != elsewhere {
+                draft.update(*key, seen, Location::of(elsewhere), values(&[])).unwrap();
+                record(*key, location.scope, &[ColumnId::LOCATION]);
+                record(*key, elsewhere, &[ColumnId::LOCATION]);
+            } else {
+                let columns = &COLUMNS[dice % 3..=dice % 3 + usize::from(dice % 6 == 0)];
+                draft.update(*key, seen, location, values(columns)).unwrap();
+                record(*key, location.scope, columns);
+            }
+        }
+        store.commit(draft).unwrap();
+        let version = store.snapshot().document(writes[0].key).unwrap().cell(writes[0].column).unwrap().version;
+        assert!(self.transactions.insert(version, (number, writes)).is_none(), "a version is used twice");
+    }
+
+    /// A node that shows one write of a transaction in its scopes shows every other, or a later write of the same cell.
+    pub fn find_torn(&self, snapshot: &Snapshot) -> Option<String> {
+        let rows = all_rows(snapshot);
+        let counts = |write: &&Write| snapshot.holdings().contains(write.scope) && !self.damaged.contains(&write.key);
+        let cell = |write: &Write| rows.get(&write.key)?.cell(write.column);
+        for (version, (number, writes)) in &self.transactions {
+            let is_shown = |write: &&Write| cell(write).is_some_and(|cell| cell.version == *version && !cell.erased);
+            let is_missing = |write: &&Write| cell(write).is_none_or(|cell| cell.version < *version);
+            if let Some(shown) = writes.iter().filter(counts).find(is_shown)
+                && let Some(missing) = writes.iter().filter(counts).find(is_missing)
+            {
+                return Some(format!("transaction {number} shows {shown:?} without {missing:?}"));
+            }
+        }
+        let is_partial = |row: &Document| row.is_visible() && row.columns().count() < COLUMNS.len();
+        let partial = rows.iter().find(|(key, row)| is_partial(row) && !self.damaged.contains(key));
+        partial.map(|(key, row)| format!("the row {key:?} lacks columns: {row:?}"))
+    }
+
+    /// A node that holds everything has the latest write of every cell, and no row that was deleted.
+    pub fn assert_complete(&self, snapshot: &Snapshot) {
+        let mut expected = BTreeMap::<RowKey, BTreeMap<ColumnId, (u64, ScopeId)>>::new();
+        for (number, writes) in self.transactions.values() {
+            for write in writes {
+                expected.entry(write.key).or_default().insert(write.column, (*number, write.scope));
+            }
+        }
+        expected.retain(|_, cells| !cells.contains_key(&ColumnId::DELETED));
+        let rows = visible_rows(snapshot);
+        assert_eq!(Vec::from_iter(rows.keys()), Vec::from_iter(expected.keys()));
+        for (key, cells) in expected {
+            for column in COLUMNS {
+                assert_eq!(rows[&key].value(column), Some(&cells[&column].0.to_be_bytes()[..]), "{key:?} {column:?}");
+            }
+            let location = rows[&key].location().unwrap();
+            let parents = location.parent.map(|parent| snapshot.document(parent).unwrap().location().unwrap().scope);
+            let moved_to = cells.get(&ColumnId::LOCATION).map(|(_, scope)| *scope);
+            assert_eq!(location.scope, parents.or(moved_to).unwrap_or(location.scope), "{key:?} is in the wrong scope");
+        }
+    }
+}
+
+/// What queries would return on a node that holds `scopes`.
+pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, Vec<Option<Vec<u8>>>)> {
+    let values = |row: &Document| COLUMNS.iter().map(|column| row.value(*column).map(<[u8]>::to_vec)).collect();
+    let rows = visible_rows(snapshot).into_iter().map(|(key, row)| (key, row.location().unwrap(), values(&row)));
+    rows.filter(|(_, location, _)| scopes.contains(location.scope)).collect()
+}

@@ -1,0 +1,60 @@
+//! The least membership that sync can run on. Rights are told to each node by the test, so that nodes can learn of a change
+//! at different times. Releases are catalog rows, so that they replicate.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use siding_store::{ColumnId, Head, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId};
+use siding_sync::{Authority, Review, Rights};
+
+pub const RELEASES: TableId = TableId(12);
+
+pub type Roll = BTreeMap<NodeId, Rights>;
+
+pub struct Membership {
+    pub store: Weak<Store>,
+    pub roll: Mutex<Roll>,
+}
+
+struct View {
+    roll: Roll,
+    released: Vec<Need>,
+}
+
+impl Authority for Membership {
+    fn rights(&self, node: &NodeId) -> Option<Rights> {
+        self.roll.lock().get(node).cloned()
+    }
+
+    fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {
+        let stored = self.store.upgrade().unwrap().snapshot().rows(RELEASES).documents();
+        let cells = stored.flat_map(|row| row.unwrap().1.into_cells()).chain(arriving.iter().flat_map(|item| item.cells.clone()));
+        let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
+        let released = lists.flat_map(|cell| postcard::from_bytes::<Vec<Need>>(&cell.value).unwrap()).collect();
+        Arc::new(View { roll: self.roll.lock().clone(), released })
+    }
+}
+
+impl Review for View {
+    fn check_item(&self, item: &Item) -> Result<(), String> {
+        let is_depot = |node| self.roll.get(node).is_some_and(|rights| rights.write == siding_store::Holdings::Everything);
+        let is_allowed = item.cells.iter().all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
+        if is_allowed { Ok(()) } else { Err("only a depot may change the membership".into()) }
+    }
+
+    fn check_head(&self, _: ScopeId, head: &Head) -> Result<(), String> {
+        if self.roll.contains_key(&head.origin.node) { Ok(()) } else { Err("the writer is a stranger".into()) }
+    }
+
+    fn is_released(&self, need: &Need) -> bool {
+        let covers = |other: &Need| (other.scope, other.writer) == (need.scope, need.writer) && other >= need;
+        self.released.iter().any(covers)
+    }
+}
+
+pub fn release(store: &Store, needs: &[Need]) {
+    let (mut draft, key) = (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES)));
+    draft.insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())]).unwrap();
+    store.commit(draft).unwrap();
+}

@@ -1,0 +1,322 @@
+//! Random fleets write, sync over links that break, crash, come back from old disks and change their scopes. After every
+//! publish no node may show a torn transaction, and once the faults end all nodes must agree.
+//!
+//! A seed replays a run exactly. `SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync simulation` runs others, and
+//! a single one also prints each step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use siding_store::{Position, ScopeId, WriterId};
+use siding_sync::{Error, Ticket};
+
+use crate::fleet::{Fleet, Tuning, scope};
+use crate::ledger::{Ledger, SCOPES, query, visible_rows};
+use crate::link::Step;
+use crate::membership::release;
+
+/// The first never loses anything.
+const NODES: [&str; 7] = ["all", "all", "a", "a", "b", "ab", "bc"];
+const EVENTS: usize = 500;
+
+/// Each run has only some kinds of trouble, since a bug that needs two of them is easily drowned by a third.
+#[derive(Debug)]
+struct Troubles {
+    moves: bool,
+    crashes: bool,
+    restores: bool,
+    /// Restores that lose what only the old disk had, so that the rest of a transaction may never come.
+    losses: bool,
+    scope_changes: bool,
+    lost_rows: bool,
+    corruption: bool,
+    unfollowing: bool,
+}
+
+/// A call of `ask`, and the heads that both nodes must cover when it is answered.
+struct Question {
+    link: usize,
+    end: usize,
+    ticket: Ticket,
+    heads: Vec<((ScopeId, WriterId), Position)>,
+}
+
+struct Simulation {
+    fleet: Fleet,
+    ledger: Ledger,
+    random: StdRng,
+    troubles: Troubles,
+    backups: BTreeSet<usize>,
+    questions: Vec<Question>,
+    has_released: bool,
+    is_traced: bool,
+}
+
+impl Simulation {
+    fn new(seed: u64, is_traced: bool) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let [moves, crashes, restores, scope_changes, corruption, unfollowing] = [(); 6].map(|()| random.random_bool(0.5));
+        let (losses, lost_rows) = (restores && random.random_bool(0.3), random.random_bool(0.2));
+        let troubles = Troubles { moves, crashes, restores, losses, scope_changes, lost_rows, corruption, unfollowing };
+        let (chunk_positions, small_rows) = (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
+        let fleet = Fleet::seeded(seed, Tuning { chunk_positions, small_rows, ..Tuning::REAL }, &NODES);
+        let (ledger, backups, questions) = Default::default();
+        Self { fleet, ledger, random, troubles, backups, questions, has_released: false, is_traced }
+    }
+
+    fn trace(&self, what: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{}", what());
+        }
+    }
+
+    fn run(&mut self) {
+        self.trace(|| format!("{:?}", self.troubles));
+        for _ in 0..EVENTS {
+            self.fleet.pass(Duration::from_millis(*[1, 1, 1, 20, 20, 2500].choose(&mut self.random).unwrap()));
+            let node = self.random.random_range(0..NODES.len());
+            match self.random.random_range(0..100) {
+                0..20 => self.commit(node),
+                20..28 => self.connect(node),
+                28..36 => self.disturb_link(),
+                36..39 => self.disturb_node(node),
+                39..42 => self.fleet.inform(node),
+                42..57 => self.publish(node),
+                _ => self.work_link(),
+            }
+            self.check_answers();
+        }
+        self.heal();
+        self.assert_converged();
+    }
+
+    fn commit(&mut self, node: usize) {
+        self.trace(|| format!("commit on {node}"));
+        let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
+        self.ledger.commit(self.fleet.store(node), &writable, self.troubles.moves, &mut self.random);
+        self.check_whole(node);
+    }
+
+    fn connect(&mut self, node: usize) {
+        let peer = (node + self.random.random_range(1..NODES.len())) % NODES.len();
+        let link = self.fleet.connect(node, peer);
+        self.trace(|| format!("link {link} from {node} to {peer}"));
+        if self.fleet.links.len() > 6 {
+            self.fleet.links.pop_first();
+        }
+    }
+
+    fn any_link(&mut self) -> Option<(usize, usize)> {
+        Some((*self.fleet.links.keys().choose(&mut self.random)?, self.random.random_range(0..2)))
+    }
+
+    fn work_link(&mut self) {
+        let Some((link, _)) = self.any_link() else { return };
+        for _ in 0..*[3, 10, 40, 150].choose(&mut self.random).unwrap() {
+            let (now, from, step) = (self.fleet.now, self.random.random_range(0..2), *Step::ALL.choose(&mut self.random).unwrap());
+            if self.fleet.link(link).step(from, step, now).unwrap() {
+                self.trace(|| format!("link {link} end {from}: {step:?}"));
+            }
+            if self.random.random_bool(0.05) {
+                self.publish(self.fleet.links[&link].ends[from].node);
+            }
+        }
+    }
+
+    /// Taking a publication and running it are separate steps, so that much can happen in between.
+    fn publish(&mut self, index: usize) {
+        let node = self.fleet.nodes.get_mut(&index).unwrap();
+        node.publications.extend(node.replica.next_publication(self.fleet.now));
+        if !node.publications.is_empty() && self.random.random_bool(0.7) {
+            node.publications.swap_remove(self.random.random_range(0..node.publications.len())).run().unwrap();
+            self.trace(|| format!("published on {index}"));
+            self.check_whole(index);
+        }
+    }
+
+    fn disturb_link(&mut self) {
+        let Some((number, end)) = self.any_link() else { return };
+        let (now, dice) = (self.fleet.now, self.random.random_range(0..8));
+        self.trace(|| format!("link {number} end {end} disturbed by {dice}"));
+        let link = self.fleet.link(number);
+        match dice {
+            0 | 1 => _ = self.fleet.links.remove(&number),
+            2 => link.is_silent = !link.is_silent,
+            3 | 4 if self.troubles.unfollowing => link.ends[end].session.follow(self.random.random_bool(0.3)),
+            5 if self.troubles.corruption && !link.is_silent => {
+                let Some(frame) = link.ends[end].bulk.front_mut() else { return };
+                let (mut bytes, at) = (frame.to_vec(), self.random.random_range(0..frame.len()));
+                if self.random.random_bool(0.5) { bytes[at] ^= 1 << (at % 8) } else { bytes.truncate(at) }
+                *frame = bytes.into();
+                assert!(matches!(link.step(end, Step::DeliverBulk, now), Err(Error::Malformed(_))));
+                self.fleet.links.remove(&number);
+            }
+            _ => self.ask(number, end),
+        }
+    }
+
+    fn disturb_node(&mut self, node: usize) {
+        let dice = self.random.random_range(0..5);
+        self.trace(|| format!("node {node} disturbed by {dice}"));
+        match dice {
+            0 if self.troubles.crashes => self.fleet.restart(node),
+            1 | 2 if self.troubles.restores && node != 0 => self.back_up_or_restore(node),
+            3 if self.troubles.scope_changes && node != 0 => {
+                self.fleet.set_scopes(node, ["a", "b", "ab", "bc", "abc", "all"].choose(&mut self.random).unwrap());
+                self.questions.clear();
+            }
+            4 if self.troubles.lost_rows && node != 0 => {
+                let (safe, rows) = (self.fleet.store(0).snapshot(), visible_rows(&self.fleet.store(node).snapshot()));
+                let is_safe = |(key, row): &(_, siding_store::Document)| !safe.document(*key).unwrap().join(row.clone());
+                let lost = BTreeSet::from_iter(rows.into_iter().filter(is_safe).map(|(key, _)| key).choose_multiple(&mut self.random, 2));
+                self.ledger.damaged.extend(&lost);
+                self.fleet.store(node).lose_rows(lost).unwrap();
+            }
+            _ => {}
+        }
+    }
+
+    fn back_up_or_restore(&mut self, node: usize) {
+        if self.backups.insert(node) {
+            return self.fleet.back_up(node);
+        }
+        if !self.troubles.losses {
+            let links = [1, node].map(|other| self.fleet.connect(other, 0));
+            self.settle();
+            self.fleet.links.retain(|number, _| !links.contains(number));
+            let safe = self.heads(0);
+            if self.heads(node).iter().any(|(lane, position)| safe.get(lane) < Some(position)) {
+                return;
+            }
+        }
+        self.trace(|| format!("node {node} restored"));
+        self.fleet.restore(node);
+    }
+
+    fn heads(&self, node: usize) -> BTreeMap<(ScopeId, WriterId), Position> {
+        let snapshot = self.fleet.store(node).snapshot();
+        let of_scope = |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
+        SCOPES.chars().map(scope).flat_map(of_scope).map(|(scope, (writer, head))| ((scope, writer), head.position)).collect()
+    }
+
+    fn ask(&mut self, link: usize, end: usize) {
+        let nodes = self.fleet.links[&link].ends.each_ref().map(|end| end.node);
+        let ticket = self.fleet.links[&link].ends[end].session.ask();
+        let is_informed = |node| *self.fleet.nodes[&node].membership.roll.lock() == self.fleet.roll;
+        let is_shared = |scope| nodes.iter().all(|node| self.fleet.roll[&self.fleet.id(*node)].read.contains(scope));
+        let heads = nodes.iter().flat_map(|node| self.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
+        if nodes.into_iter().all(is_informed) {
+            self.questions.push(Question { link, end, ticket, heads });
+        }
+    }
+
+    fn check_answers(&mut self) {
+        for question in std::mem::take(&mut self.questions) {
+            let Some(link) = self.fleet.links.get(&question.link) else { continue };
+            if !link.ends[question.end].session.is_answered(question.ticket) {
+                self.questions.push(question);
+                continue;
+            }
+            for heads in link.ends.iter().map(|end| self.heads(end.node)) {
+                let lacking = question.heads.iter().find(|(lane, position)| heads.get(lane) < Some(position));
+                assert_eq!(lacking, None, "a question on link {} is answered too soon", question.link);
+            }
+        }
+    }
+
+    fn check_whole(&self, node: usize) {
+        let torn = self.ledger.find_torn(&self.fleet.store(node).snapshot()).filter(|_| !self.has_released);
+        assert_eq!(torn, None, "on node {node}");
+    }
+
+    fn settle(&mut self) {
+        for flights in 0.. {
+            assert!(flights < 5000, "the nodes never stop talking");
+            let sequences = Vec::from_iter(self.fleet.nodes.values().map(|node| node.store.snapshot().sequence()));
+            let has_moved = self.fleet.flight().unwrap();
+            let changed = (0..NODES.len()).filter(|node| self.fleet.store(*node).snapshot().sequence() != sequences[*node]);
+            changed.for_each(|node| self.check_whole(node));
+            self.check_answers();
+            if !has_moved {
+                break;
+            }
+        }
+    }
+
+    /// The links that are up stay as they are, so that one that has got stuck is found out. Everybody reaches the first node.
+    fn heal(&mut self) {
+        self.trace(|| "healing".into());
+        self.fleet.links.retain(|_, link| !link.is_silent);
+        self.fleet.links.values().flat_map(|link| &link.ends).for_each(|end| end.session.follow(true));
+        for node in 0..NODES.len() {
+            self.fleet.inform(node);
+            if !self.fleet.links.values().any(|link| link.has(0) && link.has(node)) && node != 0 {
+                self.fleet.connect(node, 0);
+            }
+        }
+        for _ in 0..12 {
+            self.settle();
+            self.fleet.pass(Duration::from_secs(5));
+            if self.troubles.losses {
+                self.release_all();
+            }
+        }
+    }
+
+    fn release_all(&mut self) {
+        let ids = Vec::from_iter(self.fleet.roll.keys());
+        let awaited = Vec::from_iter(ids.iter().flat_map(|id| self.fleet.nodes[&0].replica.awaited(id)));
+        if !awaited.is_empty() {
+            self.trace(|| format!("releasing {awaited:?}"));
+            self.has_released = true;
+            release(self.fleet.store(0), &awaited);
+        }
+    }
+
+    fn assert_converged(&mut self) {
+        let depot = self.fleet.store(0).snapshot();
+        for node in 0..NODES.len() {
+            let (store, scopes) = (self.fleet.store(node), &self.fleet.roll[&self.fleet.id(node)].read);
+            let names = String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
+            assert_eq!(store.snapshot().holdings(), scopes, "node {node} has the wrong scopes");
+            assert!(self.fleet.agree(0, node, &names), "node {node} differs from the first");
+            assert_eq!(query(&store.snapshot(), store.snapshot().holdings()), query(&depot, scopes), "on node {node}");
+            store.check(&store.snapshot(), |found| panic!("node {node} disagrees with itself: {found:?}")).unwrap();
+        }
+        if !self.troubles.losses {
+            self.ledger.assert_complete(&depot);
+        }
+        for (number, link) in &self.fleet.links {
+            assert!(link.ends.iter().all(|end| end.session.status().in_sync), "link {number} is not in sync");
+        }
+        assert!(self.questions.is_empty(), "a question is never answered");
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("SIDING_SEEDS") else { return 0..48 };
+    let (first, end) = range.split_once("..").expect("SIDING_SEEDS is a range, such as 100..200");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn no_node_shows_a_torn_transaction_and_all_agree_in_the_end() {
+    let (is_traced, seeds, failed) = (seeds().count() == 1, Mutex::new(seeds()), Mutex::new(Vec::new()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            if catch_unwind(|| Simulation::new(seed, is_traced).run()).is_err() {
+                eprintln!("that was seed {seed}");
+                failed.lock().push(seed);
+            }
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(2, usize::from).min(12);
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    assert_eq!(failed.into_inner(), [], "these seeds fail");
+}
