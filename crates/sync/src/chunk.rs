@@ -19,6 +19,8 @@ mod encode;
 mod entropy;
 mod numbers;
 mod strings;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use decode::decode;
 pub(crate) use encode::Builder;

@@ -147,7 +147,7 @@ impl Inflow {
 
     /// Counts the batches that have been shown since the last call. False if one was lost, which takes a new round.
     pub fn collect(&mut self) -> Result<bool> {
-        while self.unshown.pop_front_if(|piece| matches!(piece.fate.get(), Some(Fate::Shown))).is_some() {
+        while self.unshown.pop_front_if(|piece| piece.is_shown()).is_some() {
             self.shown += 1;
             self.counted_on.clear();
         }
@@ -166,14 +166,20 @@ impl Inflow {
         self.unshown.front().is_some_and(|piece| piece.is_held.load(Ordering::Relaxed))
     }
 
+    /// Whether the first batch is shown or held back.
+    pub fn has_caught_up(&self) -> bool {
+        self.shown > 0 || self.is_holding_back() || self.unshown.front().is_some_and(|piece| piece.is_shown())
+    }
+
     /// Whether all that the peer has sent is shown.
     pub fn is_settled(&self) -> bool {
-        self.shown > 0 && self.unshown.is_empty() && !self.is_stopped() && !self.has_gap
+        let is_all_shown = self.unshown.iter().all(|piece| piece.is_shown());
+        self.has_caught_up() && is_all_shown && !self.is_stopped() && !self.has_gap
     }
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.current.is_none() && (self.shown > 0 || self.is_holding_back()) && !self.is_stopped()
+        self.current.is_none() && self.has_caught_up() && !self.is_stopped()
     }
 
     /// Of the oldest batch that is not shown, if it is large.

@@ -46,6 +46,8 @@ pub(crate) struct Manifest {
     pub whole_in: Option<Holdings>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's heads.
     pub mends: Option<Holdings>,
+    /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once was.
+    pub returns_writes: bool,
 }
 
 /// More positions than any writer can take, and few enough that adding them up cannot overflow.
@@ -105,7 +107,8 @@ impl Manifest {
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        bytes.push(u8::from(self.mends.is_some()) | u8::from(self.whole_in.is_some()) << 1);
+        let flags = [self.whole_in.is_some(), self.mends.is_some(), self.returns_writes];
+        bytes.push(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
         for scopes in self.whole_in.iter().chain(&self.mends) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
         }
@@ -125,7 +128,8 @@ impl Manifest {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
         let flags = reader.byte()?;
-        let scopes = if flags == 0 { None } else { Some(postcard::from_bytes(reader.bytes()?).or(Err(BAD))?) };
+        let mut scopes = |flag: u8| (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)));
+        let (whole_in, mends) = (scopes(1).transpose()?, scopes(2).transpose()?);
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
             let length = reader.varint()?;
@@ -136,9 +140,9 @@ impl Manifest {
             let to = from.checked_add(length >> 1).filter(|to| *to <= MAX_POSITION).ok_or(BAD)?;
             Ok(Span { lane: (scope, writer), from, to })
         })?;
-        let (mends, whole_in) = if flags == 1 { (scopes, None) } else { (None, scopes) };
-        let is_sound =
-            flags < 3 && spans.is_sorted_by(|one, next| one.lane < next.lane) && (mends.is_none() || spans.is_empty());
-        if is_sound { Ok(Self { spans, whole_in, mends }) } else { Err(BAD) }
+        let is_sound = flags < 8
+            && spans.is_sorted_by(|one, next| one.lane < next.lane)
+            && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
+        if is_sound { Ok(Self { spans, whole_in, mends, returns_writes: flags & 4 != 0 }) } else { Err(BAD) }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use siding_store::{Holdings, Position, Snapshot};
+use siding_store::{Head, Holdings, NodeId, Position, Snapshot};
 
 use crate::Progress;
 use crate::descent::Point;
@@ -16,6 +16,7 @@ use crate::error::{Error, Result};
 use crate::manifest::{Lane, Manifest, Span};
 use crate::message::Staged;
 use crate::replica::Replica;
+use crate::round::Setting;
 use crate::sets::position;
 use crate::upload::{Job, Source, Upload};
 
@@ -26,6 +27,7 @@ const TRICKLE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Outflow {
     replica: Arc<Replica>,
+    peer: NodeId,
     round: u64,
     rows_sent: Arc<AtomicU64>,
     /// The scopes that the peer wants and may have.
@@ -60,12 +62,13 @@ pub(crate) struct Opening {
 }
 
 impl Outflow {
-    pub fn new(replica: Arc<Replica>, round: u64, rows_sent: Arc<AtomicU64>, opening: Opening) -> Self {
+    pub fn new(setting: &Setting, round: u64, opening: Opening) -> Self {
         let Opening { scopes, is_followed, compared, owed, staged } = opening;
         Self {
-            replica,
+            replica: setting.replica.clone(),
+            peer: setting.peer,
             round,
-            rows_sent,
+            rows_sent: setting.rows_sent.clone(),
             scopes,
             is_followed,
             basis: Some(compared),
@@ -111,14 +114,14 @@ impl Outflow {
         let is_due = is_first || self.has_news();
         let Some(basis) = self.basis.take_if(|_| is_due) else { return Ok(()) };
         let snapshot = self.replica.store.snapshot();
-        let Some(spans) = self.spans(&basis, &snapshot, offered)? else {
+        let Some(mut manifest) = self.manifest(&basis, &snapshot, offered)? else {
             self.has_lost_track = true;
             return Ok(());
         };
         self.basis = self.is_followed.then(|| snapshot.clone());
         let holds = |snapshot: &Snapshot| snapshot.holdings().intersection(&self.scopes);
-        let whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(&basis));
-        if spans.is_empty() && whole_in.is_none() {
+        manifest.whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(&basis));
+        if manifest.spans.is_empty() && manifest.whole_in.is_none() {
             match self.unshown.back_mut() {
                 Some(sequence) => *sequence = snapshot.sequence(),
                 None => self.shown_sequence = Some(snapshot.sequence()),
@@ -128,17 +131,17 @@ impl Outflow {
         self.started += 1;
         self.last_start = Some(now);
         self.unshown.push_back(snapshot.sequence());
-        self.upload = Some(Upload::new(self.source(snapshot, Manifest { spans, whole_in, mends: None }), [].into()));
+        self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()));
         Ok(())
     }
 
     /// All that `snapshot` has and the peer lacks, if that can be told.
-    fn spans(
+    fn manifest(
         &mut self,
         basis: &Snapshot,
         snapshot: &Snapshot,
         offered: &mut BTreeMap<Lane, Position>,
-    ) -> Result<Option<Vec<Span>>> {
+    ) -> Result<Option<Manifest>> {
         let Some(changed) = self.replica.store.changed_heads(basis.sequence()) else { return Ok(None) };
         let mut owed = std::mem::take(&mut self.owed);
         for lane in changed {
@@ -146,18 +149,20 @@ impl Outflow {
                 owed.insert(lane, position(basis, lane)?);
             }
         }
-        let mut spans = Vec::new();
+        let mut manifest = Manifest::default();
         for (lane, from) in owed.into_iter().filter(|(lane, _)| self.scopes.contains(lane.0)) {
-            let (theirs, to) = (offered.get(&lane).copied().unwrap_or(0), position(snapshot, lane)?);
+            let Some(Head { position: to, origin, .. }) = snapshot.head(lane.0, lane.1)? else { continue };
+            let theirs = offered.get(&lane).copied().unwrap_or(0);
             if theirs <= to {
                 offered.remove(&lane);
             }
             if from.max(theirs) < to {
-                spans.push(Span { lane, from: from.max(theirs), to });
+                manifest.spans.push(Span { lane, from: from.max(theirs), to });
+                manifest.returns_writes |= origin.node == self.peer;
             }
         }
-        self.skip_staged(snapshot, &mut spans)?;
-        Ok(Some(spans))
+        self.skip_staged(snapshot, &mut manifest.spans)?;
+        Ok(Some(manifest))
     }
 
     /// Goes on from what the peer has staged, but only where this snapshot covers the one that it came from. Otherwise

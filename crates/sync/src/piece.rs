@@ -67,10 +67,13 @@ pub(crate) struct Addition {
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
-    pub has_own_writes: bool,
 }
 
 impl Piece {
+    pub fn is_shown(&self) -> bool {
+        matches!(self.fate.get(), Some(Fate::Shown))
+    }
+
     /// The heads that must be covered for this piece to be shown, those that a broken transfer lacks coming first.
     pub fn basis(&self) -> impl Iterator<Item = Need> {
         self.manifest.spans.iter().rev().map(Span::need).chain(self.conditions.iter().copied())
@@ -155,7 +158,7 @@ impl Contents {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            addition.has_own_writes |= head.origin.node == store.node() && !store.writers().contains(&span.lane.1);
+            
             self.heads.insert(span.lane, head);
         }
         if !frame.chunk.is_empty() {

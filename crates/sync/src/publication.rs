@@ -5,13 +5,34 @@ use std::sync::Arc;
 use siding_store::{Heads, Holdings, Item, Snapshot};
 
 use crate::error::{Error, Result};
+use crate::outflow::Opening;
 use crate::piece::{Contents, Fate, Piece};
 use crate::replica::Replica;
+use crate::sets::is_within;
 use crate::staging::StagingFile;
 
 pub(crate) enum Task {
     Merge { pieces: Vec<Arc<Piece>>, gained: Option<Holdings>, is_small: bool },
-    Drop { keep: Holdings, delivered: Snapshot },
+    Drop(HandOver),
+}
+
+/// The scopes to keep, and a snapshot whose other scopes a peer shows.
+pub(crate) struct HandOver {
+    keep: Holdings,
+    delivered: Snapshot,
+}
+
+impl HandOver {
+    /// What a node that is to hold only `reads` can drop once the peer shows the first batch of `opening`.
+    pub fn plan(opening: &Opening, reads: &Holdings) -> Result<Option<Self>> {
+        let snapshot = &opening.compared;
+        if is_within(snapshot.holdings(), reads) {
+            return Ok(None);
+        }
+        let undelivered = snapshot.scopes()?.into_iter().filter(|scope| !opening.scopes.contains(*scope));
+        let keep = reads.union(&Holdings::only(undelivered));
+        Ok((!is_within(snapshot.holdings(), &keep)).then(|| Self { keep, delivered: snapshot.clone() }))
+    }
 }
 
 impl Task {
@@ -25,7 +46,7 @@ impl Task {
     }
 }
 
-/// Work that [`Replica::next_publication`] hands out. If it is dropped without being run, it is handed out again.
+/// Work that [`Replica::next_publication`] hands out.
 pub struct Publication {
     replica: Arc<Replica>,
     task: Task,
@@ -45,7 +66,7 @@ impl Publication {
     pub fn run(self) -> Result<()> {
         match &self.task {
             Task::Merge { pieces, gained, .. } => self.merge(pieces, gained.clone()),
-            Task::Drop { keep, delivered } => self.drop_scopes(keep, delivered),
+            Task::Drop(hand_over) => self.drop_scopes(hand_over),
         }
     }
 
@@ -100,7 +121,7 @@ impl Publication {
     }
 
     /// Every piece and every round leaves out what this node had, so all of them go before it has less.
-    fn drop_scopes(&self, keep: &Holdings, delivered: &Snapshot) -> Result<()> {
+    fn drop_scopes(&self, HandOver { keep, delivered }: &HandOver) -> Result<()> {
         let replica = &self.replica;
         let mut inbox = replica.inbox.lock();
         inbox.is_dropping = true;

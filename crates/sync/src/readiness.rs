@@ -36,6 +36,12 @@ pub(crate) struct Group<'a> {
     pub holdings: Holdings,
 }
 
+impl Group<'_> {
+    pub fn contains(&self, entry: &Entry) -> bool {
+        self.entries.binary_search_by_key(&entry.piece.number, |entry| entry.piece.number).is_ok()
+    }
+}
+
 impl<'a> Judge<'a> {
     pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, authority: &'a dyn Authority) -> Self {
         Self { inbox, snapshot, authority, published: HashMap::new() }

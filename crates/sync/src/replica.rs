@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Holdings, Need, NodeId, Snapshot, Store};
+use siding_store::{Need, NodeId, Snapshot, Store};
 
 use crate::authority::Authority;
 use crate::cache::ChunkCache;
@@ -17,7 +17,7 @@ use crate::frame::Frame;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Manifest;
 use crate::piece::{Contents, Fate, Piece};
-use crate::publication::{Publication, Task};
+use crate::publication::{HandOver, Publication, Task};
 use crate::readiness::{Group, Judge};
 use crate::staging::StagingFile;
 
@@ -63,8 +63,7 @@ pub struct Replica {
 pub(crate) struct Schedule {
     pub is_small_running: bool,
     pub is_large_running: bool,
-    /// The scopes to keep, and a snapshot whose other scopes a peer has shown.
-    pub to_drop: Option<(Holdings, Snapshot)>,
+    pub hand_over: Option<HandOver>,
     judged_sequence: u64,
 }
 
@@ -123,8 +122,8 @@ impl Replica {
 
     fn next_task(&self, schedule: &mut Schedule, inbox: &mut Inbox) -> Result<Option<Task>> {
         let is_quiet = !schedule.is_small_running && !schedule.is_large_running;
-        if schedule.to_drop.is_some() {
-            return Ok(schedule.to_drop.take_if(|_| is_quiet).map(|(keep, delivered)| Task::Drop { keep, delivered }));
+        if schedule.hand_over.is_some() {
+            return Ok(schedule.hand_over.take_if(|_| is_quiet).map(Task::Drop));
         }
         let snapshot = self.store.snapshot();
         let judged = std::mem::replace(&mut schedule.judged_sequence, snapshot.sequence());
@@ -171,18 +170,18 @@ impl Replica {
         if hopeful.holdings != *snapshot.holdings() {
             return Ok((!schedule.is_small_running && !schedule.is_large_running).then_some((hopeful, false)));
         }
-        let unclaimed = Vec::from_iter(hopeful.entries.into_iter().filter(|entry| !entry.is_claimed));
+        let mut unclaimed = Vec::from_iter(hopeful.entries.into_iter().filter(|entry| !entry.is_claimed));
         let small_rows = self.store.options().small_rows as u64;
-        if !schedule.is_small_running {
-            let mut room = small_rows;
-            let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
-            let group = judge.largest_group(unclaimed.iter().copied().filter(fits).collect(), false)?;
-            if !group.entries.is_empty() {
-                return Ok(Some((group, true)));
-            }
+        let mut room = small_rows;
+        let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
+        let small = judge.largest_group(unclaimed.iter().copied().filter(fits).collect(), false)?;
+        if !schedule.is_small_running && !small.entries.is_empty() {
+            return Ok(Some((small, true)));
         }
-        let size = |entries: &[&Entry]| entries.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
-        if schedule.is_large_running || (schedule.is_small_running && size(&unclaimed) <= small_rows) {
+        // What can go with the next small publication is not kept waiting by a large one.
+        unclaimed.retain(|entry| !small.contains(entry));
+        let size = unclaimed.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
+        if schedule.is_large_running || (schedule.is_small_running && size <= small_rows) {
             return Ok(None);
         }
         let group = judge.largest_group(unclaimed, false)?;
@@ -200,7 +199,7 @@ impl Replica {
     ) -> Result<Option<Arc<Piece>>> {
         let mut inbox = self.inbox.lock();
         inbox.limit_pieces(peer);
-        let unshown = Vec::from_iter(unshown.filter(|piece| !matches!(piece.fate.get(), Some(Fate::Shown))));
+        let unshown = Vec::from_iter(unshown.filter(|piece| !piece.is_shown()));
         if epoch != inbox.epoch || inbox.is_dropping || unshown.iter().any(|piece| piece.fate.get().is_some()) {
             return Ok(None);
         }
@@ -220,8 +219,7 @@ impl Replica {
 /// Says whether that changed anything.
 fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
     inbox.entries.values().fold(false, |changed, entry| {
-        let is_hopeful = hopeful.entries.binary_search_by_key(&entry.piece.number, |entry| entry.piece.number).is_ok();
-        let is_held = entry.stage == Stage::Complete && !is_hopeful && !entry.is_claimed;
+        let is_held = entry.stage == Stage::Complete && !hopeful.contains(entry) && !entry.is_claimed;
         changed | (entry.piece.is_held.swap(is_held, Ordering::Relaxed) != is_held)
     })
 }

@@ -16,10 +16,10 @@ use crate::error::{Error, Result};
 use crate::inflow::Inflow;
 use crate::message::{Body, Terms};
 use crate::outflow::{Opening, Outflow};
-use crate::piece::Fate;
+use crate::publication::HandOver;
 use crate::questions::{Questions, Ticket};
 use crate::replica::Replica;
-use crate::sets::{HeadSet, Shown, head_point, is_within};
+use crate::sets::{HeadSet, Shown, head_point};
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
@@ -73,6 +73,8 @@ pub(crate) struct Round {
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
     has_settled: bool,
+    hand_over: Option<HandOver>,
+    has_handed_over: bool,
 }
 
 impl Round {
@@ -97,6 +99,8 @@ impl Round {
             audit: Audit::default(),
             acknowledged: (0, false),
             has_settled: false,
+            hand_over: None,
+            has_handed_over: false,
             scopes,
             setting,
         })
@@ -152,8 +156,8 @@ impl Round {
                 owed: owed.into_iter().map(|(point, theirs)| ((point.scope, point.place.writer), theirs)).collect(),
                 staged,
             };
-            let (replica, rows_sent) = (self.setting.replica.clone(), self.setting.rows_sent.clone());
-            self.outflow = Some(Outflow::new(replica, self.number, rows_sent, opening));
+            self.hand_over = HandOver::plan(&opening, &self.setting.view.reads)?;
+            self.outflow = Some(Outflow::new(&self.setting, self.number, opening));
         }
         Ok(reply.map(|turn| Body::Compare { terms: self.our_terms.take(), turn: turn.encode() }))
     }
@@ -174,7 +178,7 @@ impl Round {
 
     /// What the peer has yet to hear of its batches.
     pub fn next_acknowledgement(&mut self) -> Option<Body> {
-        if self.inflow.repair.take_if(|piece| matches!(piece.fate.get(), Some(Fate::Shown))).is_some() {
+        if self.inflow.repair.take_if(|piece| piece.is_shown()).is_some() {
             self.audit.repairs_shown += 1;
             return Some(Body::Mended);
         }
@@ -182,24 +186,16 @@ impl Round {
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown { batches, holds_back })
     }
 
-    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them.
-    /// Says whether that is still to come.
-    pub fn hand_over(&self) -> Result<bool> {
-        let Setting { replica, view, .. } = &self.setting;
-        let snapshot = replica.store.snapshot();
-        let Some(outflow) = self.outflow.as_ref().filter(|_| !is_within(snapshot.holdings(), &view.reads)) else {
-            return Ok(false);
-        };
-        let undelivered = snapshot.scopes()?.into_iter().filter(|scope| !outflow.scopes.contains(*scope));
-        let keep = view.reads.union(&Holdings::only(undelivered));
-        if is_within(snapshot.holdings(), &keep) {
-            return Ok(false);
+    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them. Says whether
+    /// there are any, which stays so until dropping them ends the round.
+    pub fn hand_over(&mut self) -> bool {
+        let is_delivered = self.outflow.as_ref().is_some_and(|outflow| outflow.shown_sequence.is_some());
+        if let Some(hand_over) = self.hand_over.take_if(|_| is_delivered) {
+            self.setting.replica.schedule.lock().hand_over = Some(hand_over);
+            (self.setting.replica.wake)();
+            self.has_handed_over = true;
         }
-        let is_delivered = outflow.shown_sequence.is_some_and(|shown| shown >= snapshot.sequence());
-        if is_delivered && replica.schedule.lock().to_drop.replace((keep, snapshot)).is_none() {
-            (replica.wake)();
-        }
-        Ok(true)
+        self.hand_over.is_some() || self.has_handed_over
     }
 
     /// Whether both sides send each change as it happens.
@@ -213,7 +209,8 @@ impl Round {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.inflow.is_settled() && self.outflow.as_ref().is_some_and(Outflow::is_settled) && !self.audit.is_repairing()
+        let is_busy = self.audit.is_repairing() || self.hand_over.is_some() || self.has_handed_over;
+        self.inflow.is_settled() && self.outflow.as_ref().is_some_and(Outflow::is_settled) && !is_busy
     }
 }
 

@@ -39,7 +39,7 @@ pub struct Status {
     pub peer_shows: Option<u64>,
     /// The peer holds a batch of ours back.
     pub peer_holds_back: bool,
-    /// The peer had writes of this very node that this folder lacked. `None` until its first batch has shown which.
+    /// The peer had writes of this very node that this folder lacked. `None` until its first batch begins.
     pub returns_own_writes: Option<bool>,
     /// The peer's first batch is published or held back.
     pub caught_up: bool,
@@ -132,9 +132,6 @@ impl Session {
         let addition = piece.add(&self.replica.store, frame, bytes)?.unwrap_or_default();
         let mut state = self.state.lock();
         state.status.rows_received += addition.items;
-        if addition.has_own_writes || (is_last && piece.manifest.mends.is_none()) {
-            *state.status.returns_own_writes.get_or_insert(false) |= addition.has_own_writes;
-        }
         let mut inbox = self.replica.inbox.lock();
         inbox.record(piece.number, addition, now);
         inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
@@ -182,6 +179,7 @@ impl Session {
         state.asked.0
     }
 
+    /// The answer is noticed in [`Session::next_control`].
     pub fn is_answered(&self, ticket: Ticket) -> bool {
         ticket <= self.state.lock().answered
     }
@@ -192,6 +190,7 @@ impl Session {
         let Some(round @ Round { inflow, outflow, .. }) = &state.round else { return status };
         Status {
             in_sync: round.is_settled(),
+            caught_up: status.caught_up || inflow.has_caught_up(),
             peer_shows: outflow.as_ref().and_then(|outflow| outflow.shown_sequence),
             peer_holds_back: outflow.as_ref().is_some_and(|outflow| outflow.is_held_back),
             holding_back: inflow.is_holding_back(),
@@ -277,12 +276,9 @@ impl State {
         let Some(round) = &mut self.round else { return Ok(()) };
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_audit(now)?);
-        self.status.caught_up |= round.inflow.shown > 0 || round.inflow.is_holding_back();
-        if self.status.caught_up {
-            self.status.returns_own_writes.get_or_insert(false);
-        }
+        self.status.caught_up |= round.inflow.has_caught_up();
         round.questions.note(&round.inflow, self.replica.store.snapshot().sequence());
-        let (is_busy, is_live) = (round.hand_over()? || round.audit.is_repairing(), round.is_live());
+        let (is_busy, is_live) = (round.hand_over() || round.audit.is_repairing(), round.is_live());
         if let Some(outflow) = round.outflow.as_ref().filter(|_| !is_busy) {
             let (ticket, sequence) = if is_live { self.asked } else { (round.setting.ticket, 0) };
             bodies.extend(round.questions.ask(ticket, sequence, outflow).filter(|_| ticket > self.answered));
@@ -320,6 +316,7 @@ impl State {
         if let Some((number, manifest)) = frame.beginning.take() {
             self.check_view(now)?;
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
+            self.status.returns_own_writes.get_or_insert(manifest.returns_writes);
             round.inflow.begin(manifest, now)?;
             self.give_way(now);
         }

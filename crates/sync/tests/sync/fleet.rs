@@ -216,7 +216,7 @@ impl Fleet {
     pub fn flights_until(&mut self, is_done: impl Fn(&Self) -> bool) -> usize {
         let mut flights = 0;
         while !is_done(self) {
-            assert!(self.flight().unwrap(), "the nodes stopped talking too soon");
+            assert!(self.flight().unwrap() || is_done(self), "the nodes stopped talking too soon");
             flights += 1;
         }
         flights
@@ -235,7 +235,7 @@ impl Fleet {
         let store = self.store(node);
         let (mut draft, mut keys) = (store.draft(&store.snapshot()), Vec::new());
         for name in names.chars().flat_map(|name| std::iter::repeat_n(name, count)) {
-            let key = RowKey::new(TABLE, store.new_row_id(TABLE));
+            let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
             let value = blake3::hash(&key.to_bytes());
             draft.insert(key, Location::of(scope(name)), [(VALUE, &value.as_bytes()[..16])]).unwrap();
             keys.push(key);

@@ -1,1 +1,117 @@
+//! Batches that must wait for other scopes, and scopes that come and go.
 
+use std::time::Duration;
+
+use crate::fleet::{Fleet, Tuning, holdings};
+use crate::membership::release;
+
+#[test]
+fn two_halves_of_a_transaction_wait_for_each_other_and_appear_together() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "b", "all"]);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    fleet.sync(2, 0);
+    let link = fleet.connect(1, 3);
+    fleet.settle();
+    assert_eq!(fleet.rows(3), 0);
+    let (tablet, depot) = (fleet.status(link, 0), fleet.status(link, 1));
+    assert!(tablet.peer_holds_back && tablet.peer_shows.is_none() && !tablet.in_sync);
+    assert!(depot.holding_back && depot.caught_up && !depot.in_sync);
+    fleet.connect(2, 3);
+    fleet.flights_until(|fleet| fleet.rows(3) > 0);
+    assert_eq!(fleet.rows(3), 2);
+    fleet.settle();
+    assert!(fleet.status(link, 0).in_sync && fleet.status(link, 1).in_sync);
+}
+
+/// The newest batch always waits for something that has not come, so a node that judged only the newest would show nothing.
+#[test]
+fn a_held_batch_is_published_although_later_ones_keep_waiting() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "b", "all"]);
+    fleet.connect(1, 0);
+    fleet.connect(1, 3);
+    fleet.insert(0, "ab", 1);
+    for shown in 1..5 {
+        fleet.sync(2, 0);
+        fleet.insert(0, "ab", 1);
+        fleet.settle();
+        fleet.sync(2, 3);
+        assert_eq!(fleet.rows(3), 2 * shown);
+    }
+}
+
+#[test]
+fn a_peer_that_writes_on_while_it_is_held_back_loses_nothing() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "all"]);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    fleet.connect(1, 2);
+    for _ in 0..500 {
+        fleet.insert(1, "a", 1);
+        fleet.pass(Duration::from_secs(3));
+        fleet.settle();
+    }
+    assert_eq!(fleet.rows(2), 0);
+    fleet.sync(2, 0);
+    assert_eq!(fleet.rows(2), 502);
+    assert!(fleet.staging_files(2).is_empty());
+}
+
+#[test]
+fn a_release_lets_half_a_transaction_through_and_replicates() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "all", "all"]);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    fleet.sync(1, 2);
+    let awaited = fleet.nodes[&2].replica.awaited(&fleet.id(1));
+    assert_eq!((fleet.rows(2), awaited.len()), (0, 1));
+    release(fleet.store(2), &awaited);
+    fleet.settle();
+    assert_eq!(fleet.rows(2), 1);
+    fleet.sync(3, 2);
+    assert_eq!(fleet.rows(3), 1);
+}
+
+#[test]
+fn a_new_scope_waits_until_it_has_the_rest_of_what_is_already_shown() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "b"]);
+    fleet.insert(0, "b", 1);
+    fleet.sync(2, 0);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    fleet.set_scopes(1, "ab");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.sync(1, 2);
+    assert_eq!((fleet.rows(1), fleet.store(1).snapshot().holdings()), (1, &holdings("a")));
+    fleet.sync(1, 0);
+    assert_eq!((fleet.rows(1), fleet.store(1).snapshot().holdings()), (3, &holdings("ab")));
+}
+
+#[test]
+fn a_scope_is_dropped_only_once_another_node_shows_its_last_writes() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "a"]);
+    fleet.insert(1, "ab", 1);
+    fleet.set_scopes(1, "a");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.sync(1, 2);
+    assert_eq!(fleet.rows(1), 2);
+    fleet.insert(0, "b", 1);
+    let link = fleet.connect(1, 0);
+    let ticket = fleet.link(link).ends[1].session.ask();
+    fleet.flights_until(|fleet| fleet.links[&link].ends[1].session.is_answered(ticket));
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 1));
+    assert_eq!(fleet.status(link, 0).rows_received, 0);
+}
+
+#[test]
+fn a_restored_node_learns_that_its_peer_has_writes_of_its_own() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
+    fleet.back_up(0);
+    fleet.insert(0, "a", 1);
+    fleet.insert(1, "a", 1);
+    assert_eq!(fleet.sync(0, 1).ends[0].session.status().returns_own_writes, Some(false));
+    fleet.restore(0);
+    fleet.insert(0, "a", 1);
+    assert_eq!(fleet.sync(0, 1).ends[0].session.status().returns_own_writes, Some(true));
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 3));
+}

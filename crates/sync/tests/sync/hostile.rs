@@ -1,1 +1,185 @@
+//! Members whose software has been altered. They speak the real protocol, with frames that were made for an accomplice,
+//! stores that were tampered with, or bytes that were changed at random.
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use siding_store::{Head, Heads, Holdings, Place, Publication, WriterId};
+use siding_sync::{Error, Rights};
+
+use crate::fleet::{Fleet, Tuning, scope};
+use crate::link::Step;
+use crate::membership::{RELEASES, release};
+
+/// Has `node` believe that `of` may do everything.
+fn delude(fleet: &Fleet, node: usize, of: usize) {
+    let rights = Rights { read: Holdings::Everything, write: Holdings::Everything };
+    fleet.nodes[&node].membership.roll.lock().insert(fleet.id(of), rights);
+    fleet.store(node).set_writable(Holdings::Everything);
+}
+
+/// A depot (0), and a tablet (1) of scope a that takes itself for a depot, as does its accomplice (2).
+fn with_impostor() -> Fleet {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    fleet.roll.insert(fleet.id(1), Rights { read: crate::fleet::holdings("a"), write: crate::fleet::holdings("a") });
+    fleet.inform(0);
+    delude(&fleet, 1, 1);
+    fleet
+}
+
+/// Gives a frame that was altered a good checksum.
+fn reseal(mut frame: Vec<u8>) -> bytes::Bytes {
+    frame.truncate(frame.len() - 4);
+    let checksum = blake3::hash(&frame);
+    frame.extend(&checksum.as_bytes()[..4]);
+    frame.into()
+}
+
+#[test]
+fn a_tablet_that_asks_for_everything_learns_nothing_of_other_scopes() {
+    let mut fleet = with_impostor();
+    fleet.insert(0, "ab", 1);
+    fleet.insert(0, "c", 40);
+    let (link, now, mut heard) = (fleet.connect(1, 0), fleet.now, Vec::new());
+    while fleet.link(link).exhaust(&Step::SENDING, now).unwrap() | fleet.publish() {
+        let depot = &fleet.link(link).ends[1];
+        depot.control.iter().chain(&depot.bulk).for_each(|frame| heard.extend_from_slice(frame));
+        fleet.link(link).exhaust(&[Step::DeliverControl, Step::DeliverBulk], now).unwrap();
+    }
+    assert_eq!(fleet.status(link, 1).rows_sent, 1);
+    let mentions = |name| heard.windows(8).any(|bytes| bytes == scope(name).0.to_be_bytes());
+    assert!(mentions('a') && !mentions('c'));
+}
+
+#[test]
+fn rows_of_another_scope_are_refused() {
+    let mut fleet = with_impostor();
+    let (victim, accomplice) = (fleet.connect(0, 1), fleet.connect(2, 1));
+    fleet.settle();
+    fleet.insert(1, "b", 1);
+    let now = fleet.now;
+    fleet.link(accomplice).exhaust(&Step::SENDING, now).unwrap();
+    let frame = fleet.link(accomplice).ends[1].bulk.pop_front().unwrap();
+    fleet.link(victim).ends[1].bulk.push_back(frame);
+    assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
+    assert!(!fleet.publish() && fleet.rows(0) == 0);
+}
+
+#[test]
+fn a_tablet_cannot_move_another_writers_head() {
+    let mut fleet = with_impostor();
+    fleet.insert(2, "a", 1);
+    fleet.sync(1, 2);
+    let (writer, head) = fleet.store(1).snapshot().heads(scope('a'), WriterId::MIN..=WriterId::MAX).next().unwrap().unwrap();
+    let heads = Heads::from([((scope('a'), writer), Head { position: 1000, ..head })]);
+    fleet.store(1).publish(Publication::new(Vec::new(), heads)).unwrap();
+    fleet.connect(1, 0);
+    assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
+    assert!(!fleet.publish() && fleet.store(0).snapshot().scopes().unwrap().is_empty());
+}
+
+#[test]
+fn rows_that_a_relay_keeps_back_behind_true_heads_still_arrive() {
+    let mut fleet = with_impostor();
+    let keys = fleet.insert(2, "a", 3);
+    fleet.sync(1, 2);
+    fleet.store(1).lose_rows([keys[1]].into()).unwrap();
+    fleet.sync(1, 0);
+    assert_eq!(fleet.rows(0), 2);
+    fleet.sync(0, 2);
+    assert_eq!(fleet.rows(0), 3);
+}
+
+#[test]
+fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch() {
+    for alters in [false, true] {
+        let mut fleet = with_impostor();
+        release(fleet.store(if alters { 2 } else { 1 }), &[]);
+        if alters {
+            fleet.sync(1, 2);
+            let store = fleet.store(1);
+            let mut item = store.snapshot().items(scope('*'), Place::MIN..=Place::MAX).next().unwrap().unwrap();
+            item.cells.iter_mut().for_each(|cell| cell.version.time.micros += 1);
+            let mut batch = store.batch();
+            batch.add(item).unwrap();
+            store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+            fleet.store(2).lose_rows(fleet.store(2).snapshot().rows(RELEASES).documents().map(|row| row.unwrap().0).collect()).unwrap();
+        }
+        fleet.insert(2, "b", 1);
+        let (link, _) = (fleet.connect(1, 0), fleet.connect(2, 0));
+        assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
+        fleet.links.remove(&link);
+        fleet.settle();
+        assert_eq!((fleet.store(0).snapshot().row_count(RELEASES), fleet.rows(0)), (0, 1));
+    }
+}
+
+#[test]
+fn a_revoked_peer_is_sent_nothing_more() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    fleet.connect(1, 0);
+    fleet.settle();
+    fleet.nodes[&0].membership.roll.lock().remove(&fleet.id(1));
+    fleet.insert(0, "a", 1);
+    assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
+    assert_eq!(fleet.rows(1), 0);
+}
+
+#[test]
+fn a_peer_cannot_fill_the_disk() {
+    let mut fleet = Fleet::new(Tuning { staging_bytes_per_peer: 100_000, ..Tuning::SMALL }, &["all", "a"]);
+    fleet.insert(1, "a", 3000);
+    fleet.connect(1, 0);
+    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
+    assert!(fleet.rows(0) == 0 && fleet.staging_files(0).is_empty());
+}
+
+#[test]
+fn another_version_of_the_protocol_is_named_as_such() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    let (link, now) = (fleet.connect(1, 0), fleet.now);
+    let mut frame = fleet.link(link).ends[0].session.next_control(now).unwrap().unwrap().to_vec();
+    let version = frame.len() - 5;
+    frame[version] = 2;
+    let error = fleet.link(link).ends[1].session.receive_control(&reseal(frame), now).unwrap_err();
+    assert!(matches!(error, Error::Version { ours: 1, theirs: 2 }), "{error}");
+}
+
+/// One frame of each connection is altered, and has a good checksum. `SIDING_FUZZ_RUNS` sets how many connections.
+#[test]
+fn no_frame_panics_a_node() {
+    let runs = std::env::var("SIDING_FUZZ_RUNS").map_or(300, |runs| runs.parse().unwrap());
+    let mut fleet = Fleet::new(Tuning { chunk_positions: 16, ..Tuning::REAL }, &["ab", "all"]);
+    let (mut random, mut refusals) = (StdRng::seed_from_u64(1), 0);
+    for run in 0..runs {
+        if run % 50 == 49 {
+            fleet = Fleet::seeded(run, Tuning { chunk_positions: 16, ..Tuning::REAL }, &["ab", "all"]);
+        }
+        fleet.insert(random.random_range(0..2), "ab", random.random_range(1..12));
+        let (link, now, mut countdown) = (fleet.connect(0, 1), fleet.now, random.random_range(0..12));
+        fleet.link(link).ends[0].session.ask();
+        let mut exchange = || {
+            for _ in 0..30 {
+                fleet.link(link).exhaust(&Step::SENDING, now)?;
+                for frame in fleet.link(link).ends.iter_mut().flat_map(|end| end.control.iter_mut().chain(&mut end.bulk)) {
+                    if countdown == 0 {
+                        let mut bytes = frame.to_vec();
+                        let at = random.random_range(0..bytes.len() - 5);
+                        match random.random_range(0..3) {
+                            0 => bytes[at] = random.random(),
+                            1 => _ = bytes.remove(at),
+                            _ => _ = bytes.splice(at..at, [0xff; 9]),
+                        }
+                        *frame = reseal(bytes);
+                    }
+                    countdown -= 1;
+                }
+                fleet.link(link).exhaust(&[Step::DeliverControl, Step::DeliverBulk], now)?;
+                fleet.publish();
+            }
+            Ok::<_, Error>(())
+        };
+        refusals += u64::from(exchange().is_err());
+        fleet.links.clear();
+    }
+    assert!(refusals > runs / 3, "{refusals}");
+}

@@ -60,7 +60,7 @@ impl Ledger {
             let Some((key, seen)) = row else {
                 let parent = rows.choose(random).filter(|_| with_moves && dice < 2);
                 let child_of = |(key, row): &(RowKey, Document)| Location { parent: Some(*key), ..row.location().unwrap() };
-                let (key, location) = (RowKey::new(TABLE, store.new_row_id(TABLE)), parent.map_or(Location::of(elsewhere), child_of));
+                let (key, location) = (RowKey::new(TABLE, store.new_row_id(TABLE, ScopeId::GLOBAL)), parent.map_or(Location::of(elsewhere), child_of));
                 draft.insert(key, location, values(&COLUMNS)).unwrap();
                 record(key, location.scope, &COLUMNS);
                 continue;

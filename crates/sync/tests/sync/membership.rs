@@ -54,7 +54,7 @@ impl Review for View {
 }
 
 pub fn release(store: &Store, needs: &[Need]) {
-    let (mut draft, key) = (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES)));
+    let (mut draft, key) = (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)));
     draft.insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())]).unwrap();
     store.commit(draft).unwrap();
 }

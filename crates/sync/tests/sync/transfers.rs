@@ -1,1 +1,172 @@
+//! Large transfers that break, resume, and compete with each other.
 
+use std::time::Duration;
+
+use crate::fleet::{Fleet, Tuning};
+
+const ROWS: u64 = 2000;
+/// What a sender may have on its way when it is stopped.
+const SLACK: u64 = 400;
+
+/// A tablet (0) and two depots (1 and 2) that have rows which it lacks.
+fn owed_tablet(tuning: Tuning) -> Fleet {
+    let mut fleet = Fleet::new(tuning, &["a", "all", "all"]);
+    fleet.insert(1, "a", ROWS as usize);
+    fleet.sync(2, 1);
+    fleet
+}
+
+/// Fetches half of the rows from `depot`, and returns the link and how many came.
+fn fetch_half(fleet: &mut Fleet, depot: usize) -> (usize, u64) {
+    let link = fleet.connect(0, depot);
+    fleet.flights_until(|fleet| fleet.status(link, 0).rows_received >= ROWS / 2);
+    assert_eq!(fleet.rows(0), 0);
+    let (progress, received) = (fleet.status(link, 0).receiving.unwrap(), fleet.status(link, 0).rows_received);
+    assert_eq!((progress.done, progress.total), (received, ROWS));
+    (link, received)
+}
+
+fn fetch_rest(fleet: &mut Fleet, depot: usize) -> u64 {
+    let received = fleet.sync(0, depot).ends[0].session.status().rows_received;
+    assert!(fleet.agree(0, depot, "a"));
+    received
+}
+
+#[test]
+fn a_transfer_goes_on_after_a_dropped_link_a_crash_of_either_side_or_a_change_of_depot() {
+    for (crashed, depot) in [(None, 1), (Some(0), 1), (Some(1), 1), (Some(1), 2)] {
+        let mut fleet = owed_tablet(Tuning::SMALL);
+        let (_, received) = fetch_half(&mut fleet, 1);
+        fleet.links.clear();
+        crashed.into_iter().for_each(|node| fleet.restart(node));
+        fleet.insert(depot, "a", 1);
+        assert_eq!(received + fetch_rest(&mut fleet, depot), ROWS + 1);
+        assert!(fleet.staging_files(0).is_empty());
+    }
+}
+
+#[test]
+fn a_transfer_goes_on_while_its_old_connection_has_yet_to_time_out() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    let (link, received) = fetch_half(&mut fleet, 1);
+    fleet.link(link).is_silent = true;
+    assert_eq!(received + fetch_rest(&mut fleet, 1), ROWS);
+}
+
+#[test]
+fn a_staging_file_is_used_as_far_as_it_is_sound() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    let (_, received) = fetch_half(&mut fleet, 1);
+    fleet.stop(0);
+    let path = &fleet.staging_files(0)[0];
+    let mut bytes = std::fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    fleet.start(0);
+    assert!((ROWS - received + 1..ROWS).contains(&fetch_rest(&mut fleet, 1)));
+}
+
+#[test]
+fn a_transfer_starts_again_with_a_peer_that_is_behind_the_first_and_the_rest_is_cleaned_up() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    let keys = Vec::from_iter(crate::ledger::visible_rows(&fleet.store(1).snapshot()).into_keys());
+    fleet.update(1, &keys[keys.len() - 1..], b"newer");
+    let link = fleet.connect(0, 1);
+    fleet.flights_until(|fleet| fleet.status(link, 0).rows_received >= ROWS / 2);
+    fleet.links.clear();
+    assert_eq!(fetch_rest(&mut fleet, 2), ROWS);
+    assert_eq!(fleet.staging_files(0).len(), 1);
+    fleet.pass(Duration::from_secs(25 * 3600));
+    fleet.settle();
+    assert!(fleet.staging_files(0).is_empty());
+}
+
+#[test]
+fn two_depots_do_not_both_send_everything() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    fleet.insert(2, "a", 1);
+    let links = [1, 2].map(|depot| fleet.connect(0, depot));
+    fleet.settle();
+    assert_eq!(fleet.rows(0), ROWS + 1);
+    let sent: u64 = links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum();
+    assert!(sent < ROWS + SLACK, "{sent}");
+    assert!(links.iter().all(|link| fleet.status(*link, 0).in_sync));
+}
+
+#[test]
+fn the_second_depot_takes_over_from_one_that_has_died() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    let (first, _) = fetch_half(&mut fleet, 1);
+    fleet.link(first).is_silent = true;
+    let second = fleet.connect(0, 2);
+    fleet.settle();
+    let wait = fleet.link(second).ends[0].session.deadline().unwrap() - fleet.now;
+    assert!(fleet.rows(0) == 0 && wait <= Duration::from_secs(5));
+    fleet.pass(wait);
+    fleet.settle();
+    assert_eq!(fleet.rows(0), ROWS);
+    assert!(fleet.status(second, 1).rows_sent < ROWS / 2 + SLACK);
+}
+
+#[test]
+fn the_second_depot_takes_over_from_one_that_crawls() {
+    let mut fleet = Fleet::new(Tuning { chunk_positions: 8, ..Tuning::REAL }, &["a", "all", "all"]);
+    fleet.insert(1, "a", ROWS as usize);
+    fleet.sync(2, 1);
+    let [slow, _] = [1, 2].map(|depot| fleet.connect(0, depot));
+    let started = fleet.now;
+    for tick in 0.. {
+        fleet.link(slow).is_silent = tick > 4 && tick % 20 != 0;
+        fleet.flight().unwrap();
+        fleet.pass(Duration::from_millis(100));
+        if fleet.rows(0) == ROWS {
+            break;
+        }
+    }
+    // Alone, the slow one would take 165 s and the quick one 8 s.
+    assert!(fleet.now - started < Duration::from_secs(25), "{:?}", fleet.now - started);
+    assert!(fleet.status(slow, 1).rows_sent < SLACK);
+}
+
+#[test]
+fn a_small_batch_does_not_wait_for_a_large_publication() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "b"]);
+    fleet.insert(1, "a", ROWS as usize);
+    let (link, now) = (fleet.connect(1, 0), fleet.now);
+    while fleet.link(link).exhaust(&crate::link::Step::ALL, now).unwrap() {}
+    let large = fleet.nodes[&0].replica.next_publication(now).unwrap();
+    fleet.insert(2, "b", 1);
+    fleet.sync(2, 0);
+    assert_eq!(fleet.rows(0), 1);
+    large.run().unwrap();
+    assert_eq!(fleet.rows(0), ROWS + 1);
+}
+
+#[test]
+fn rows_of_megabytes_go_in_frames_of_their_own() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
+    let keys = fleet.insert(0, "a", 5);
+    fleet.update(0, &keys, &vec![1; 3 << 20]);
+    fleet.sync(0, 1);
+    assert!(fleet.agree(0, 1, "a"));
+    fleet.store(1).lose_rows(keys.into_iter().collect()).unwrap();
+    fleet.sync(0, 1);
+    assert!(fleet.agree(0, 1, "a"));
+}
+
+#[test]
+fn a_peer_that_is_not_followed_sends_only_when_asked() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+    let link = fleet.connect(0, 1);
+    fleet.link(link).ends[0].session.follow(false);
+    for (rows, asker) in [(0, 0), (1, 1)] {
+        fleet.settle();
+        fleet.insert(1, "a", 1);
+        fleet.settle();
+        assert_eq!(fleet.rows(0), rows);
+        let ticket = fleet.link(link).ends[asker].session.ask();
+        fleet.flights_until(|fleet| fleet.links[&link].ends[asker].session.is_answered(ticket));
+        assert_eq!(fleet.rows(0), rows + 1);
+    }
+}
