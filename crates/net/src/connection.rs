@@ -321,9 +321,10 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
         return Err(Trouble::Rejecting(Rejection::Membership(refusal)));
     }
     let (session, now) = (&connection.session, Instant::now());
-    let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
     let jobs =
         std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
+    // Second, because starting a batch can make a control message due.
+    let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
     let (before, after) = (connection.status(), connection.fresh_status());
     let stage =
         |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);

@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
 use crate::piece::{Addition, Fate, Piece};
-use crate::sets::position;
+use crate::sets::{is_within, position};
 
 /// The rows of a piece that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
@@ -31,6 +31,8 @@ pub(crate) enum Stage {
 /// What is known of a piece without waiting for its lock.
 pub(crate) struct Entry {
     pub piece: Arc<Piece>,
+    /// Those of its spans.
+    pub scopes: Holdings,
     pub stage: Stage,
     pub cursor: Cursor,
     /// Of the heads so far.
@@ -49,6 +51,7 @@ impl Entry {
     pub fn new(piece: Arc<Piece>, now: Instant) -> Self {
         Self {
             positions: piece.manifest.positions(),
+            scopes: Holdings::only(piece.manifest.spans.iter().map(|span| span.lane.0)),
             piece,
             stage: Stage::Arriving,
             cursor: Cursor::default(),
@@ -135,6 +138,15 @@ impl Inbox {
 
     pub fn discard_all(&mut self) {
         self.discard(self.entries.keys().copied().collect());
+    }
+
+    /// Discards the pieces that were asked for under wider rights, and bring scopes outside `wanted`.
+    pub fn discard_unwanted(&mut self, wanted: &Holdings) {
+        let is_wanted = |entry: &Entry| {
+            entry.piece.manifest.whole_in.iter().chain([&entry.scopes]).all(|scopes| is_within(scopes, wanted))
+        };
+        let unwanted = self.entries.values().filter(|entry| !entry.is_claimed && !is_wanted(entry));
+        self.discard(unwanted.map(|entry| entry.piece.number).collect());
     }
 
     fn unclaimed_of(&self, peer: NodeId) -> impl Iterator<Item = &Entry> {

@@ -158,7 +158,7 @@ impl Contents {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            
+
             self.heads.insert(span.lane, head);
         }
         if !frame.chunk.is_empty() {

@@ -12,8 +12,16 @@ use crate::sets::is_within;
 use crate::staging::StagingFile;
 
 pub(crate) enum Task {
-    Merge { pieces: Vec<Arc<Piece>>, gained: Option<Holdings>, is_small: bool },
+    Merge(Merge),
     Drop(HandOver),
+}
+
+pub(crate) struct Merge {
+    pub pieces: Vec<Arc<Piece>>,
+    pub gained: Option<Holdings>,
+    pub is_small: bool,
+    /// Whether the pieces are let through by a release.
+    pub is_incomplete: bool,
 }
 
 /// The scopes to keep, and a snapshot whose other scopes a peer shows.
@@ -40,7 +48,7 @@ impl Task {
     /// every other publication is judged by the scopes.
     pub fn occupies(&self) -> (bool, bool) {
         match self {
-            Self::Merge { gained: None, is_small, .. } => (*is_small, !*is_small),
+            Self::Merge(Merge { gained: None, is_small, .. }) => (*is_small, !*is_small),
             _ => (true, true),
         }
     }
@@ -65,16 +73,16 @@ impl Publication {
     /// A failure also ends the sessions concerned, so the caller only has to log it.
     pub fn run(self) -> Result<()> {
         match &self.task {
-            Task::Merge { pieces, gained, .. } => self.merge(pieces, gained.clone()),
+            Task::Merge(merge) => self.merge(merge),
             Task::Drop(hand_over) => self.drop_scopes(hand_over),
         }
     }
 
-    fn merge(&self, pieces: &[Arc<Piece>], gained: Option<Holdings>) -> Result<()> {
+    fn merge(&self, merge @ Merge { pieces, .. }: &Merge) -> Result<()> {
         let take = |piece: &Arc<Piece>| piece.contents.lock().take();
         let mut taken = Vec::from_iter(pieces.iter().filter_map(|piece| Some((piece, take(piece)?))));
         // A piece can have failed since it was judged, and the others may have counted on it.
-        let outcome = if taken.len() < pieces.len() { Ok(Vec::new()) } else { self.publish(&mut taken, gained) };
+        let outcome = if taken.len() < pieces.len() { Ok(Vec::new()) } else { self.publish(&mut taken, merge) };
         for (piece, contents) in taken {
             *piece.contents.lock() = Some(contents);
         }
@@ -88,11 +96,7 @@ impl Publication {
     }
 
     /// Returns the numbers of the pieces that are shown, or of those that fail. The rest are left as they were.
-    fn publish(
-        &self,
-        taken: &mut [(&Arc<Piece>, Contents)],
-        gained: Option<Holdings>,
-    ) -> Result<Vec<u64>, (Vec<u64>, Error)> {
+    fn publish(&self, taken: &mut [(&Arc<Piece>, Contents)], merge: &Merge) -> Result<Vec<u64>, (Vec<u64>, Error)> {
         let Replica { store, authority, chunks, .. } = &*self.replica;
         let catalog: Vec<&Item> = taken.iter().flat_map(|(_, contents)| &contents.catalog).map(Arc::as_ref).collect();
         let review = authority.review(&catalog);
@@ -104,11 +108,15 @@ impl Publication {
 
         let numbers = Vec::from_iter(taken.iter().map(|(piece, _)| piece.number));
         let mut publication = siding_store::Publication::new(Vec::new(), Heads::new());
-        publication.gained = gained;
+        publication.gained = merge.gained.clone();
         for (piece, contents) in &mut *taken {
-            publication
-                .batches
-                .push(contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?);
+            let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
+            // Only a node that may write everywhere is believed about moves, unless their proof is what was given up on.
+            let is_believed = authority.rights(&piece.peer).is_some_and(|rights| rights.write == Holdings::Everything);
+            if !is_believed && !merge.is_incomplete {
+                batch.doubt();
+            }
+            publication.batches.push(batch);
             for (lane, head) in std::mem::take(&mut contents.heads) {
                 publication.heads.entry(lane).and_modify(|known| _ = known.join(&head)).or_insert(head);
             }
@@ -143,7 +151,7 @@ impl Publication {
 impl Drop for Publication {
     fn drop(&mut self) {
         let (mut schedule, mut inbox) = (self.replica.schedule.lock(), self.replica.inbox.lock());
-        if let Task::Merge { pieces, .. } = &self.task {
+        if let Task::Merge(Merge { pieces, .. }) = &self.task {
             for piece in pieces {
                 inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = false);
             }

@@ -15,12 +15,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use siding_store::{Holdings, Item, Need, Position, Snapshot};
+use siding_store::{Holdings, Item, Need, NodeId, Position, Snapshot};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
-use crate::manifest::Lane;
+use crate::manifest::{Lane, Span};
 use crate::sets::{ALL_WRITERS, is_within, position};
 
 pub(crate) struct Judge<'a> {
@@ -34,6 +34,8 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Group<'a> {
     pub entries: Vec<&'a Entry>,
     pub holdings: Holdings,
+    /// Whether it is let through by a release.
+    pub is_incomplete: bool,
 }
 
 impl Group<'_> {
@@ -58,24 +60,49 @@ impl<'a> Judge<'a> {
         Ok(!brings_scopes && self.first_unmet(piece.basis(), &[], &mut HashMap::new())?.is_none())
     }
 
-    /// The largest part of `candidates` that can be published as one. It gains scopes if `may_gain` and that is safe.
-    pub fn largest_group(&mut self, candidates: Vec<&'a Entry>, may_gain: bool) -> Result<Group<'a>> {
+    /// The largest part of `candidates` that can be published as one in the scopes that the node holds.
+    pub fn largest_group(&mut self, candidates: Vec<&'a Entry>) -> Result<Group<'a>> {
         let held = self.snapshot.holdings();
-        if may_gain && holdings_with(held, &candidates) != *held {
-            let group = self.whittle(candidates.clone(), |entries| holdings_with(held, entries))?;
+        self.whittle(candidates, |_| held.clone())
+    }
+
+    /// The same for all pieces, but with new scopes if that is safe: all that are on offer, or else those of one offer.
+    /// More scopes make more needs count, so one peer's stale offer must not be allowed to block another's.
+    pub fn largest_gaining_group(&mut self) -> Result<Group<'a>> {
+        let (held, all) = (self.snapshot.holdings(), Vec::from_iter(self.inbox.entries.values()));
+        let mut offers =
+            Vec::from_iter(all.iter().map(|entry| holdings_with(held, &[entry])).filter(|offer| offer != held));
+        offers.dedup();
+        if offers.len() > 1 {
+            offers.insert(0, holdings_with(held, &all));
+        }
+        for offer in offers {
+            let group = self.whittle(all.clone(), |entries| holdings_with(held, entries).intersection(&offer))?;
             if group.holdings != *held && self.unmet_by_gaining(&group)?.is_empty() {
                 return Ok(group);
             }
         }
-        self.whittle(candidates, |_| held.clone())
+        self.largest_group(all)
     }
 
-    /// The needs that keep `waiting` from being published even if all other pieces were.
-    pub fn awaited(&mut self, waiting: Vec<&'a Entry>) -> Result<Vec<Need>> {
-        let group = Group { holdings: holdings_with(self.snapshot.holdings(), &waiting), entries: waiting };
+    /// The needs that keep the pieces of `peer`, and those that they build on, from being published, and that no piece meets.
+    pub fn awaited(&mut self, peer: NodeId) -> Result<Vec<Need>> {
+        let all = Vec::from_iter(self.inbox.entries.values());
+        let (mut waiting, others): (Vec<&Entry>, Vec<&Entry>) = all.iter().partition(|entry| entry.piece.peer == peer);
+        let mut gaps = Vec::new();
+        for span in waiting.iter().flat_map(|entry| &entry.piece.manifest.spans) {
+            let before = Span { to: span.from, ..*span }.need();
+            gaps.extend(self.first_unmet([before].into_iter(), &waiting, &mut HashMap::new())?.map(|_| span.lane));
+        }
+        let fills_gap =
+            |entry: &&Entry| gaps.iter().any(|lane| entry.received(*lane).is_some_and(|part| part.len() > 0));
+        waiting.extend(others.into_iter().filter(fills_gap));
+
+        let group =
+            Group { holdings: holdings_with(self.snapshot.holdings(), &waiting), entries: all, is_incomplete: true };
         let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
         let mut awaited = self.unmet_by_gaining(&group)?;
-        for need in group.entries.iter().flat_map(|entry| &entry.needs) {
+        for need in waiting.iter().flat_map(|entry| &entry.needs) {
             if group.holdings.contains(need.scope) && !review.is_released(need) {
                 awaited.extend(self.first_unmet([*need].into_iter(), &group.entries, &mut reaches)?);
             }
@@ -96,7 +123,7 @@ impl<'a> Judge<'a> {
                 if piece.after.is_some_and(|earlier| self.inbox.entries.contains_key(&earlier) && is_waiting(earlier))
                     || (piece.manifest.mends.is_some() && entry.stage != Stage::Complete)
                     || self.first_unmet(piece.basis(), &entries, &mut reaches)?.is_some()
-                    || !piece.manifest.spans.iter().all(|span| holdings.contains(span.lane.0))
+                    || !is_within(&entry.scopes, &holdings)
                 {
                     continue;
                 }
@@ -108,7 +135,7 @@ impl<'a> Judge<'a> {
                 kept.extend(unmet.is_none().then_some(entry));
             }
             if kept.len() == entries.len() {
-                return Ok(Group { entries, holdings });
+                return Ok(Group { entries, holdings, is_incomplete: review.is_some() });
             }
             entries = kept;
         }

@@ -17,7 +17,7 @@ use crate::frame::Frame;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Manifest;
 use crate::piece::{Contents, Fate, Piece};
-use crate::publication::{HandOver, Publication, Task};
+use crate::publication::{HandOver, Merge, Publication, Task};
 use crate::readiness::{Group, Judge};
 use crate::staging::StagingFile;
 
@@ -112,12 +112,12 @@ impl Replica {
     /// What this peer's held-back batches wait for, whether or not it is connected. `siding.release` records these.
     pub fn awaited(&self, peer: &NodeId) -> Vec<Need> {
         let (inbox, snapshot) = (self.inbox.lock(), self.store.snapshot());
-        let waiting = Vec::from_iter(inbox.entries.values().filter(|entry| entry.piece.peer == *peer));
-        if !waiting.iter().any(|entry| entry.piece.is_held.load(Ordering::Relaxed)) {
+        let is_held = |entry: &Entry| entry.piece.peer == *peer && entry.piece.is_held.load(Ordering::Relaxed);
+        if !inbox.entries.values().any(is_held) {
             return Vec::new();
         }
         // A store that cannot be read fails the pieces too, and that is where the error is reported.
-        Judge::new(&inbox, &snapshot, &*self.authority).awaited(waiting).unwrap_or_default()
+        Judge::new(&inbox, &snapshot, &*self.authority).awaited(*peer).unwrap_or_default()
     }
 
     fn next_task(&self, schedule: &mut Schedule, inbox: &mut Inbox) -> Result<Option<Task>> {
@@ -130,24 +130,27 @@ impl Replica {
         if !std::mem::take(&mut inbox.has_changed) && judged == snapshot.sequence() {
             return Ok(None);
         }
-        let mut is_news = self.clear_redundant(inbox, &snapshot)?;
+        let count = inbox.entries.len();
+        if let Some(rights) = self.authority.rights(&self.store.node()).filter(|_| count > 0) {
+            inbox.discard_unwanted(&rights.read.union(snapshot.holdings()));
+        }
+        self.clear_redundant(inbox, &snapshot)?;
         let mut judge = Judge::new(inbox, &snapshot, &*self.authority);
-        let hopeful = judge.largest_group(inbox.entries.values().collect(), true)?;
-        is_news |= mark_held(inbox, &hopeful);
-        if is_news {
+        let hopeful = judge.largest_gaining_group()?;
+        if mark_held(inbox, &hopeful) || inbox.entries.len() < count {
             (self.wake)();
         }
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
         let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
+        let is_incomplete = group.is_incomplete;
         let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
         for piece in &pieces {
             inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
         }
-        Ok(Some(Task::Merge { pieces, gained, is_small }))
+        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, is_incomplete })))
     }
 
-    /// Says whether there were any.
-    fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<bool> {
+    fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {
         let (mut judge, mut redundant) = (Judge::new(inbox, snapshot, &*self.authority), BTreeSet::new());
         for entry in inbox.entries.values().filter(|entry| !entry.is_claimed) {
             let is_gone = |earlier: u64| redundant.contains(&earlier) || !inbox.entries.contains_key(&earlier);
@@ -156,7 +159,7 @@ impl Replica {
             }
         }
         redundant.iter().for_each(|number| inbox.resolve(*number, Fate::Shown));
-        Ok(!redundant.is_empty())
+        Ok(())
     }
 
     /// The part of `hopeful` to publish now, and whether it is small. `hopeful` counts on what is being published.
@@ -174,7 +177,7 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let mut room = small_rows;
         let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
-        let small = judge.largest_group(unclaimed.iter().copied().filter(fits).collect(), false)?;
+        let small = judge.largest_group(unclaimed.iter().copied().filter(fits).collect())?;
         if !schedule.is_small_running && !small.entries.is_empty() {
             return Ok(Some((small, true)));
         }
@@ -184,7 +187,7 @@ impl Replica {
         if schedule.is_large_running || (schedule.is_small_running && size <= small_rows) {
             return Ok(None);
         }
-        let group = judge.largest_group(unclaimed, false)?;
+        let group = judge.largest_group(unclaimed)?;
         Ok((!group.entries.is_empty()).then_some((group, false)))
     }
 

@@ -247,6 +247,10 @@ impl State {
                 return Err(Error::Malformed("its round is out of range"));
             }
             let view = View::new(&self.replica, &self.peer)?;
+            // The peer's scopes may be an answer to what this node proposed under rights that it no longer has.
+            if self.round.as_ref().is_some_and(|round| round.setting.view != view) {
+                return self.open_round(number, &Holdings::Everything, now);
+            }
             if !is_within(&terms.scopes, &view.scopes) {
                 return self.open_round(number, &terms.scopes, now);
             }

@@ -28,7 +28,8 @@ fn values() -> impl Strategy<Value = CellValue> {
         View::Integer(tag, number as i64).write(&mut bytes);
         CellValue::from_vec(bytes)
     });
-    let location = (0..2u64, prop::option::of(keys())).prop_map(|(scope, parent)| Location { scope: ScopeId(scope), parent }.encode());
+    let location = (0..2u64, prop::option::of(keys()))
+        .prop_map(|(scope, parent)| Location { scope: ScopeId(scope), parent }.encode());
     let text = "(rail|sleeper| ){0,30}".prop_map(|text| CellValue::from_slice(text.as_bytes()));
     prop_oneof![integer, location, text, vec(any::<u8>(), 0..12).prop_map(CellValue::from_vec)]
 }
@@ -40,12 +41,15 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
     let item = |((scope, writer, position), (key, cells)): (_, (_, std::collections::BTreeMap<_, _>))| {
         let (scope, place) = (ScopeId(scope), Place::new(WriterId(writer), position));
         let cell = |(column, (version, [erased, sealed], value)): (_, (_, [bool; 2], _))| {
-            let seal = sealed.then(|| Arc::new(Seal { signer: NodeId([position as u8; 32]), signature: Signature::from_bytes([9; 64]) }));
+            let seal = sealed.then(|| {
+                Arc::new(Seal { signer: NodeId([position as u8; 32]), signature: Signature::from_bytes([9; 64]) })
+            });
             Cell { scope, column: ColumnId(column), version, place, erased, value, seal }
         };
         Item { key, scope, place, cells: cells.into_iter().map(cell).collect() }
     };
-    btree_map((0..2u64, numbers(), numbers()), (keys(), cells), 1..80).prop_map(move |items| items.into_iter().map(item).collect())
+    btree_map((0..2u64, numbers(), numbers()), (keys(), cells), 1..80)
+        .prop_map(move |items| items.into_iter().map(item).collect())
 }
 
 fn encode(items: &[Item]) -> Vec<u8> {
@@ -103,7 +107,8 @@ proptest! {
 fn each_pattern_costs_about_what_it_has_to() {
     let noise = |index: i64| i64::from_le_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes().first_chunk().unwrap());
     let reference = Vec::from_iter((0..4000).map(noise));
-    let bits_each = |value: &dyn Fn(i64) -> i64| round_trip(&Vec::from_iter((0..4000).map(value)), &reference) as f64 / 500.0;
+    let bits_each =
+        |value: &dyn Fn(i64) -> i64| round_trip(&Vec::from_iter((0..4000).map(value)), &reference) as f64 / 500.0;
     assert!(bits_each(&|_| 123_456_789) < 0.05);
     assert!(bits_each(&|index| 5_000_000 + index) < 0.1);
     assert!(bits_each(&|index| 800_000_000_000_000 + (noise(-index) & 1023) * 1_000_000) < 10.3);
@@ -117,7 +122,15 @@ fn a_builder_is_full_before_the_decoder_would_refuse() {
     let version = Version { time: Time::default(), author: WriterId(1) };
     loop {
         let (scope, place) = (ScopeId::GLOBAL, Place::new(WriterId(1), pushed + 1));
-        let cell = Cell { scope, column: ColumnId(16 + pushed as u32), version, place, erased: false, value: [0].into_iter().collect(), seal: None };
+        let cell = Cell {
+            scope,
+            column: ColumnId(16 + pushed as u32),
+            version,
+            place,
+            erased: false,
+            value: [0].into_iter().collect(),
+            seal: None,
+        };
         let item = Item { key: RowKey::new(TableId(64), RowId(1)), scope, place, cells: vec![cell] };
         if !builder.has_room_for(&item) {
             break;

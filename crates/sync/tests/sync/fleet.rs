@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, ScopeId, Store, TableId, Unindexed};
+use siding_store::{
+    ColumnId, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, ScopeId, Store, TableId, Unindexed,
+};
 use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
 
@@ -71,7 +73,8 @@ impl Fleet {
         let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         let (links, nodes, roll) = Default::default();
         let wall_clock = Arc::new(AtomicU64::new(1_800_000_000_000_000));
-        let mut fleet = Self { links, nodes, roll, now: Instant::now(), tuning, wall_clock, serial: seed << 20, folder };
+        let mut fleet =
+            Self { links, nodes, roll, now: Instant::now(), tuning, wall_clock, serial: seed << 20, folder };
         for (index, names) in scopes.iter().enumerate() {
             fleet.start(index);
             fleet.store(index).enrol(FLEET, holdings(names)).unwrap();
@@ -159,7 +162,8 @@ impl Fleet {
     }
 
     pub fn connect(&mut self, dialler: usize, listener: usize) -> usize {
-        let end = |node, peer, role| End::new(node, Session::new(self.nodes[&node].replica.clone(), self.id(peer), role));
+        let end =
+            |node, peer, role| End::new(node, Session::new(self.nodes[&node].replica.clone(), self.id(peer), role));
         let ends = [end(dialler, listener, Role::Dialler), end(listener, dialler, Role::Listener)];
         self.serial += 1;
         self.links.insert(self.serial as usize, Link { ends, is_silent: false });

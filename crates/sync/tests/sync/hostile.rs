@@ -69,7 +69,8 @@ fn a_tablet_cannot_move_another_writers_head() {
     let mut fleet = with_impostor();
     fleet.insert(2, "a", 1);
     fleet.sync(1, 2);
-    let (writer, head) = fleet.store(1).snapshot().heads(scope('a'), WriterId::MIN..=WriterId::MAX).next().unwrap().unwrap();
+    let (writer, head) =
+        fleet.store(1).snapshot().heads(scope('a'), WriterId::MIN..=WriterId::MAX).next().unwrap().unwrap();
     let heads = Heads::from([((scope('a'), writer), Head { position: 1000, ..head })]);
     fleet.store(1).publish(Publication::new(Vec::new(), heads)).unwrap();
     fleet.connect(1, 0);
@@ -102,7 +103,10 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
             let mut batch = store.batch();
             batch.add(item).unwrap();
             store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
-            fleet.store(2).lose_rows(fleet.store(2).snapshot().rows(RELEASES).documents().map(|row| row.unwrap().0).collect()).unwrap();
+            fleet
+                .store(2)
+                .lose_rows(fleet.store(2).snapshot().rows(RELEASES).documents().map(|row| row.unwrap().0).collect())
+                .unwrap();
         }
         fleet.insert(2, "b", 1);
         let (link, _) = (fleet.connect(1, 0), fleet.connect(2, 0));
@@ -160,7 +164,9 @@ fn no_frame_panics_a_node() {
         let mut exchange = || {
             for _ in 0..30 {
                 fleet.link(link).exhaust(&Step::SENDING, now)?;
-                for frame in fleet.link(link).ends.iter_mut().flat_map(|end| end.control.iter_mut().chain(&mut end.bulk)) {
+                for frame in
+                    fleet.link(link).ends.iter_mut().flat_map(|end| end.control.iter_mut().chain(&mut end.bulk))
+                {
                     if countdown == 0 {
                         let mut bytes = frame.to_vec();
                         let at = random.random_range(0..bytes.len() - 5);

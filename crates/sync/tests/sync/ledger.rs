@@ -50,7 +50,8 @@ impl Ledger {
         // Most writes go to a few rows, so that they often overwrite each other.
         rows.truncate(if random.random_bool(0.7) { 8 } else { usize::MAX });
         let (mut draft, mut writes) = (store.draft(&snapshot), Vec::<Write>::new());
-        let values = |columns: &[ColumnId]| Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())));
+        let values =
+            |columns: &[ColumnId]| Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())));
         for _ in 0..*[1, 2, 2, 3, 4, 12].choose(random).unwrap() {
             let (dice, elsewhere) = (random.random_range(0..20), *scopes.choose(random).unwrap());
             let row = rows.choose(random).filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.key != *key));
@@ -59,8 +60,12 @@ impl Ledger {
             };
             let Some((key, seen)) = row else {
                 let parent = rows.choose(random).filter(|_| with_moves && dice < 2);
-                let child_of = |(key, row): &(RowKey, Document)| Location { parent: Some(*key), ..row.location().unwrap() };
-                let (key, location) = (RowKey::new(TABLE, store.new_row_id(TABLE, ScopeId::GLOBAL)), parent.map_or(Location::of(elsewhere), child_of));
+                let child_of =
+                    |(key, row): &(RowKey, Document)| Location { parent: Some(*key), ..row.location().unwrap() };
+                let (key, location) = (
+                    RowKey::new(TABLE, store.new_row_id(TABLE, ScopeId::GLOBAL)),
+                    parent.map_or(Location::of(elsewhere), child_of),
+                );
                 draft.insert(key, location, values(&COLUMNS)).unwrap();
                 record(key, location.scope, &COLUMNS);
                 continue;

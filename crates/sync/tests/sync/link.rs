@@ -18,7 +18,8 @@ pub enum Step {
 
 impl Step {
     pub const SENDING: [Step; 4] = [Step::SendControl, Step::TakeJob, Step::RunJob, Step::SendControl];
-    pub const ALL: [Step; 5] = [Step::SendControl, Step::TakeJob, Step::RunJob, Step::DeliverControl, Step::DeliverBulk];
+    pub const ALL: [Step; 5] =
+        [Step::SendControl, Step::TakeJob, Step::RunJob, Step::DeliverControl, Step::DeliverBulk];
 }
 
 /// One end, and what it has sent that has not arrived.

@@ -29,7 +29,9 @@ impl Authority for Membership {
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {
         let stored = self.store.upgrade().unwrap().snapshot().rows(RELEASES).documents();
-        let cells = stored.flat_map(|row| row.unwrap().1.into_cells()).chain(arriving.iter().flat_map(|item| item.cells.clone()));
+        let cells = stored
+            .flat_map(|row| row.unwrap().1.into_cells())
+            .chain(arriving.iter().flat_map(|item| item.cells.clone()));
         let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
         let released = lists.flat_map(|cell| postcard::from_bytes::<Vec<Need>>(&cell.value).unwrap()).collect();
         Arc::new(View { roll: self.roll.lock().clone(), released })
@@ -38,7 +40,8 @@ impl Authority for Membership {
 
 impl Review for View {
     fn check_item(&self, item: &Item) -> Result<(), String> {
-        let is_depot = |node| self.roll.get(node).is_some_and(|rights| rights.write == siding_store::Holdings::Everything);
+        let is_depot =
+            |node| self.roll.get(node).is_some_and(|rights| rights.write == siding_store::Holdings::Everything);
         let is_allowed = item.cells.iter().all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
         if is_allowed { Ok(()) } else { Err("only a depot may change the membership".into()) }
     }
@@ -54,7 +57,8 @@ impl Review for View {
 }
 
 pub fn release(store: &Store, needs: &[Need]) {
-    let (mut draft, key) = (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)));
+    let (mut draft, key) =
+        (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)));
     draft.insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())]).unwrap();
     store.commit(draft).unwrap();
 }

@@ -61,10 +61,12 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64, is_traced: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let [moves, crashes, restores, scope_changes, corruption, unfollowing] = [(); 6].map(|()| random.random_bool(0.5));
+        let [moves, crashes, restores, scope_changes, corruption, unfollowing] =
+            [(); 6].map(|()| random.random_bool(0.5));
         let (losses, lost_rows) = (restores && random.random_bool(0.3), random.random_bool(0.2));
         let troubles = Troubles { moves, crashes, restores, losses, scope_changes, lost_rows, corruption, unfollowing };
-        let (chunk_positions, small_rows) = (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
+        let (chunk_positions, small_rows) =
+            (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
         let fleet = Fleet::seeded(seed, Tuning { chunk_positions, small_rows, ..Tuning::REAL }, &NODES);
         let (ledger, backups, questions) = Default::default();
         Self { fleet, ledger, random, troubles, backups, questions, has_released: false, is_traced }
@@ -119,7 +121,8 @@ impl Simulation {
     fn work_link(&mut self) {
         let Some((link, _)) = self.any_link() else { return };
         for _ in 0..*[3, 10, 40, 150].choose(&mut self.random).unwrap() {
-            let (now, from, step) = (self.fleet.now, self.random.random_range(0..2), *Step::ALL.choose(&mut self.random).unwrap());
+            let (now, from, step) =
+                (self.fleet.now, self.random.random_range(0..2), *Step::ALL.choose(&mut self.random).unwrap());
             if self.fleet.link(link).step(from, step, now).unwrap() {
                 self.trace(|| format!("link {link} end {from}: {step:?}"));
             }
@@ -152,7 +155,11 @@ impl Simulation {
             5 if self.troubles.corruption && !link.is_silent => {
                 let Some(frame) = link.ends[end].bulk.front_mut() else { return };
                 let (mut bytes, at) = (frame.to_vec(), self.random.random_range(0..frame.len()));
-                if self.random.random_bool(0.5) { bytes[at] ^= 1 << (at % 8) } else { bytes.truncate(at) }
+                if self.random.random_bool(0.5) {
+                    bytes[at] ^= 1 << (at % 8)
+                } else {
+                    bytes.truncate(at)
+                }
                 *frame = bytes.into();
                 assert!(matches!(link.step(end, Step::DeliverBulk, now), Err(Error::Malformed(_))));
                 self.fleet.links.remove(&number);
@@ -169,12 +176,16 @@ impl Simulation {
             1 | 2 if self.troubles.restores && node != 0 => self.back_up_or_restore(node),
             3 if self.troubles.scope_changes && node != 0 => {
                 self.fleet.set_scopes(node, ["a", "b", "ab", "bc", "abc", "all"].choose(&mut self.random).unwrap());
+                self.trace(|| format!("{:?}", self.fleet.roll[&self.fleet.id(node)]));
                 self.questions.clear();
             }
             4 if self.troubles.lost_rows && node != 0 => {
                 let (safe, rows) = (self.fleet.store(0).snapshot(), visible_rows(&self.fleet.store(node).snapshot()));
-                let is_safe = |(key, row): &(_, siding_store::Document)| !safe.document(*key).unwrap().join(row.clone());
-                let lost = BTreeSet::from_iter(rows.into_iter().filter(is_safe).map(|(key, _)| key).choose_multiple(&mut self.random, 2));
+                let is_safe =
+                    |(key, row): &(_, siding_store::Document)| !safe.document(*key).unwrap().join(row.clone());
+                let lost = BTreeSet::from_iter(
+                    rows.into_iter().filter(is_safe).map(|(key, _)| key).choose_multiple(&mut self.random, 2),
+                );
                 self.ledger.damaged.extend(&lost);
                 self.fleet.store(node).lose_rows(lost).unwrap();
             }
@@ -201,8 +212,14 @@ impl Simulation {
 
     fn heads(&self, node: usize) -> BTreeMap<(ScopeId, WriterId), Position> {
         let snapshot = self.fleet.store(node).snapshot();
-        let of_scope = |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
-        SCOPES.chars().map(scope).flat_map(of_scope).map(|(scope, (writer, head))| ((scope, writer), head.position)).collect()
+        let of_scope =
+            |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
+        SCOPES
+            .chars()
+            .map(scope)
+            .flat_map(of_scope)
+            .map(|(scope, (writer, head))| ((scope, writer), head.position))
+            .collect()
     }
 
     fn ask(&mut self, link: usize, end: usize) {
@@ -210,7 +227,8 @@ impl Simulation {
         let ticket = self.fleet.links[&link].ends[end].session.ask();
         let is_informed = |node| *self.fleet.nodes[&node].membership.roll.lock() == self.fleet.roll;
         let is_shared = |scope| nodes.iter().all(|node| self.fleet.roll[&self.fleet.id(*node)].read.contains(scope));
-        let heads = nodes.iter().flat_map(|node| self.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
+        let heads =
+            nodes.iter().flat_map(|node| self.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
         if nodes.into_iter().all(is_informed) {
             self.questions.push(Question { link, end, ticket, heads });
         }
@@ -240,7 +258,8 @@ impl Simulation {
             assert!(flights < 5000, "the nodes never stop talking");
             let sequences = Vec::from_iter(self.fleet.nodes.values().map(|node| node.store.snapshot().sequence()));
             let has_moved = self.fleet.flight().unwrap();
-            let changed = (0..NODES.len()).filter(|node| self.fleet.store(*node).snapshot().sequence() != sequences[*node]);
+            let changed =
+                (0..NODES.len()).filter(|node| self.fleet.store(*node).snapshot().sequence() != sequences[*node]);
             changed.for_each(|node| self.check_whole(node));
             self.check_answers();
             if !has_moved {
@@ -280,6 +299,14 @@ impl Simulation {
     }
 
     fn assert_converged(&mut self) {
+        for end in
+            self.fleet.links.values().flat_map(|link| [(&link.ends[0], &link.ends[1]), (&link.ends[1], &link.ends[0])])
+        {
+            let awaited = self.fleet.nodes[&end.0.node].replica.awaited(&self.fleet.id(end.1.node));
+            self.trace(|| {
+                format!("{} of {}: {:?}, awaiting {awaited:?}", end.0.node, end.1.node, end.0.session.status())
+            });
+        }
         let depot = self.fleet.store(0).snapshot();
         for node in 0..NODES.len() {
             let (store, scopes) = (self.fleet.store(node), &self.fleet.roll[&self.fleet.id(node)].read);
