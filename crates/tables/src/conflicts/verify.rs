@@ -59,7 +59,7 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
         snapshot.reader.interrupt.check()?;
         match note {
             Note::Unique { key } if counter.count(key)? > 1 => {
-                drop(suspects.insert(Suspect::Duplicate { key: key.to_vec() }))
+                suspects.insert(Suspect::Duplicate { key: key.to_vec() });
             }
             Note::Child { constraint, key, row } if key.is_empty() || counter.count(key)? == 0 => {
                 suspects.insert(Suspect::Orphan { constraint, row });

@@ -139,3 +139,81 @@ fn ran_out(sequence: &Sequence) -> Error {
     )
     .with_hint(REMEDY)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use siding_members::SLOTS;
+    use siding_values::{SqlState, Type};
+
+    use super::*;
+
+    fn sequence(start: i64, increment: i64, limit: i64) -> (Sequence, Lanes) {
+        let (name, data_type, minimum, maximum) = ("s".into(), Type::INT8, start.min(limit), start.max(limit));
+        let sequence = Sequence {
+            oid: 0,
+            schema: 0,
+            name,
+            data_type,
+            start,
+            increment,
+            minimum,
+            maximum,
+            cache: 1,
+            cycle: false,
+            owner: None,
+        };
+        let lanes = Lanes::new(&sequence, i64::MAX);
+        (sequence, lanes)
+    }
+
+    fn values((sequence, lanes): &(Sequence, Lanes), slot: u16, is_alone: bool) -> impl Iterator<Item = i64> {
+        let mut counter = Counter::new(sequence);
+        std::iter::from_fn(move || {
+            let next = counter.next(sequence, lanes, Node { slot, is_alone: &|| is_alone });
+            next.inspect_err(|error| assert_eq!(error.state, SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED)).ok()
+        })
+    }
+
+    #[test]
+    fn a_lone_node_counts_through_the_whole_range() {
+        assert!(values(&sequence(1, 1, 32767), 0, true).eq(1..=32767));
+        assert!(values(&sequence(-1, -3, -1000), 0, true).eq((-1000..=-1).rev().step_by(3)));
+    }
+
+    #[test]
+    fn no_two_slots_ever_share_a_value() {
+        for definition in
+            [sequence(1, 1, 32767), sequence(1, 1, 300_000), sequence(100, 7, 900_000), sequence(-1, -2, -200_000)]
+        {
+            let mut seen = HashSet::new();
+            for slot in 0..SLOTS {
+                assert!(values(&definition, slot, false).all(|value| seen.insert(value)));
+            }
+            assert!(seen.iter().all(|value| (value - definition.0.start) % definition.0.increment == 0));
+        }
+    }
+
+    #[test]
+    fn every_slot_has_a_32_bit_share_for_more_than_a_week_of_inserts_into_one_table() {
+        let serial = sequence(1, 1, i32::MAX.into());
+        for slot in [22, 3040, SLOTS - 1] {
+            assert!(values(&serial, slot, false).count() > 260_000);
+        }
+    }
+
+    #[test]
+    fn leaps_stay_within_the_slot_and_below_two_to_the_53() {
+        let (sequence, lanes) = sequence(1, 1, i64::MAX);
+        for slot in [1, 3040, SLOTS - 1] {
+            let mut counter = Counter::new(&sequence);
+            for run in 0..5000 {
+                counter.leap(&sequence, &lanes, slot, (1 << 31) - run);
+                let value = counter.next(&sequence, &lanes, Node { slot, is_alone: &|| false }).unwrap();
+                assert!(value < 1 << 53);
+                assert_eq!(lanes.block_from(slot, lanes.place(value)).start, lanes.place(value));
+            }
+        }
+    }
+}
