@@ -80,7 +80,7 @@ pub struct Notice {
 }
 
 /// What a NOTIFY delivers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Notification {
     pub process_id: i32,
     pub channel: String,

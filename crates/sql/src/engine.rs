@@ -1,13 +1,40 @@
 //! What all of a node's sessions share.
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
-use siding_values::Result;
+use parking_lot::Mutex;
+use siding_net::Network;
+use siding_tables::Database;
+use siding_tables::catalog::Column;
+use siding_values::{Result, Value, bail, error, timestamp_now};
 
-use crate::{Login, Session};
+use crate::activity::Activity;
+use crate::logins::Logins;
+use crate::runner::Runner;
+use crate::settings::Values;
+use crate::state::SessionState;
+use crate::{Login, Notification, Session};
 
 /// The SQL side of one node.
-pub struct Engine {}
+pub struct Engine {
+    pub(crate) database: Arc<Database>,
+    pub(crate) network: Arc<Network>,
+    pub(crate) database_name: String,
+    pub(crate) logins: Logins,
+    pub(crate) started_at: i64,
+    last_transaction_id: AtomicI64,
+    sessions: Mutex<Sessions>,
+}
+
+#[derive(Default)]
+struct Sessions {
+    by_process_id: BTreeMap<i32, Arc<Activity>>,
+    last_process_id: i32,
+    shutting_down: bool,
+}
 
 /// What a client said about itself when it connected.
 pub struct Startup {
@@ -22,33 +49,131 @@ pub struct Startup {
 }
 
 impl Engine {
+    /// Serves `database` under the given name.
+    pub fn new(database: Arc<Database>, network: Arc<Network>, database_name: &str) -> Result<Arc<Self>> {
+        let started_at = timestamp_now();
+        let engine = Arc::new(Self {
+            logins: Logins::open(Arc::clone(database.store()))?,
+            database,
+            network,
+            database_name: database_name.to_owned(),
+            started_at,
+            // Starting from the clock keeps them rising across restarts.
+            last_transaction_id: AtomicI64::new(started_at),
+            sessions: Mutex::default(),
+        });
+        let weak = Arc::downgrade(&engine);
+        engine.database.set_default_source(move |table, position| {
+            let engine = weak.upgrade().ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
+            engine.default_value(&table.columns[position])
+        });
+        Ok(engine)
+    }
+
+    /// Evaluates a column's default with no client, for a row that came from a node that did not know the column.
+    fn default_value(self: Arc<Self>, column: &Column) -> Result<Value> {
+        let administrator = self.logins.roles().values().find(|role| role.superuser).cloned().unwrap_or_default();
+        let (connection, values) = (self.database.connect(), Values::new(&administrator.name, true));
+        let (login, database) = (administrator.login(), self.database_name.clone());
+        let startup = Startup { login, database, parameters: Vec::new(), address: None, wake: Box::new(|| ()) };
+        let activity = Arc::new(Activity::new(0, startup, Arc::clone(connection.interrupt())));
+        let runner = Runner::begin(&Rc::new(SessionState::new(self, connection, activity, values)), timestamp_now());
+        let value = runner.default_of(column)?.map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
+        runner.commit().map(|()| value)
+    }
+
     /// The login with this name.
-    pub fn login(&self, _name: &str) -> Result<Option<Login>> {
-        todo!()
+    pub fn login(&self, name: &str) -> Result<Option<Login>> {
+        Ok(self.logins.roles().get(name).map(|role| role.login()))
+    }
+
+    /// Whether any login was ever created.
+    pub fn has_logins(&self) -> bool {
+        !self.logins.roles().is_empty()
     }
 
     /// Creates an administrator's login, or sets its password if it exists.
-    pub fn set_administrator(&self, _name: &str, _password: &str) -> Result<()> {
-        todo!()
+    pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
+        self.logins.set_administrator(name, password)
     }
 
-    /// Fails with 57P03 while the node is catching up.
+    /// Fails with 57P03 while the node is catching up or shutting down.
     pub fn readiness(&self) -> Result<()> {
-        todo!()
+        if self.sessions.lock().shutting_down {
+            bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+        }
+        let starting = |reason| error!(CANNOT_CONNECT_NOW, "the database system is starting up").with_detail(reason);
+        self.network.readiness().map_err(starting)
     }
 
-    /// Opens a session. Fails with 57P03 while the node is catching up, and with 3D000 for another database's name.
-    pub fn connect(self: &Arc<Self>, _startup: Startup) -> Result<Session> {
-        todo!()
+    /// Opens a session. Fails as [`Self::readiness`] does, and with 3D000 for another database's name.
+    pub fn connect(self: &Arc<Self>, mut startup: Startup) -> Result<Session> {
+        self.readiness()?;
+        if startup.database != self.database_name {
+            let hint = format!("This node's database is \"{}\".", self.database_name);
+            return Err(
+                error!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", startup.database).with_hint(hint)
+            );
+        }
+        let parameters = std::mem::take(&mut startup.parameters);
+        let connection = self.database.connect();
+        let activity = {
+            let mut sessions = self.sessions.lock();
+            let process_id = sessions.next_process_id();
+            let activity = Arc::new(Activity::new(process_id, startup, Arc::clone(connection.interrupt())));
+            sessions.by_process_id.insert(process_id, Arc::clone(&activity));
+            if sessions.shutting_down {
+                activity.terminate();
+            }
+            activity
+        };
+        let process_id = activity.process_id;
+        Session::new(Arc::clone(self), connection, activity, &parameters).inspect_err(|_| self.disconnect(process_id))
     }
 
     /// Cancels the running statement of the session that has this key, if there is one.
-    pub fn cancel(&self, _process_id: i32, _secret: i32) {
-        todo!()
+    pub fn cancel(&self, process_id: i32, secret: i32) {
+        if let Some(activity) = self.activity(process_id).filter(|activity| activity.secret == secret) {
+            activity.cancel();
+        }
     }
 
     /// Ends every session with 57P01, as soon as each looks up from its work.
     pub fn shut_down(&self) {
-        todo!()
+        let mut sessions = self.sessions.lock();
+        sessions.shutting_down = true;
+        sessions.by_process_id.values().for_each(|activity| activity.terminate());
+    }
+
+    pub(crate) fn disconnect(&self, process_id: i32) {
+        self.sessions.lock().by_process_id.remove(&process_id);
+    }
+
+    pub(crate) fn activity(&self, process_id: i32) -> Option<Arc<Activity>> {
+        self.sessions.lock().by_process_id.get(&process_id).cloned()
+    }
+
+    pub(crate) fn activities(&self) -> Vec<Arc<Activity>> {
+        self.sessions.lock().by_process_id.values().cloned().collect()
+    }
+
+    /// The lock is held throughout, so that all listeners hear transactions in one order.
+    pub(crate) fn notify(&self, notifications: &[Notification]) {
+        self.sessions.lock().by_process_id.values().for_each(|activity| activity.deliver(notifications));
+    }
+
+    pub(crate) fn new_transaction_id(&self) -> i64 {
+        self.last_transaction_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+}
+
+impl Sessions {
+    fn next_process_id(&mut self) -> i32 {
+        loop {
+            self.last_process_id = self.last_process_id.checked_add(1).unwrap_or(1);
+            if !self.by_process_id.contains_key(&self.last_process_id) {
+                return self.last_process_id;
+            }
+        }
     }
 }

@@ -1,9 +1,35 @@
 //! Sessions, DDL, procedural code and the system catalogs.
+//!
+//! An [`Engine`] is what a node's connections share. Each connection has a [`Session`], which speaks to a [`Client`]
+//! and keeps track of transactions. Inside a transaction all work goes through one `Runner`: it hands queries and
+//! writes to the `query` crate, for which it is the host, and runs every other statement itself.
+//!
+//! To read the crate, start with `session.rs`, `runner.rs` and `commands.rs`.
 
+// Connections.
+mod activity;
 mod client;
 mod engine;
 mod logins;
 mod session;
+mod state;
+
+// Statements.
+mod commands;
+mod copy;
+mod ddl;
+mod names;
+mod portal;
+mod procedural;
+mod roles;
+mod runner;
+mod settings;
+mod statement;
+
+// Built-in functions and relations.
+mod administration;
+mod functions;
+mod system;
 
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};
 pub use engine::{Engine, Startup};

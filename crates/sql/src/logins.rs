@@ -1,4 +1,23 @@
 //! Who may connect to this node.
+//!
+//! Roles belong to the node, and are kept in the store's local key space as one value. A password is kept only as a
+//! SCRAM verifier, from which it cannot be recovered.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use aws_lc_rs::{digest, hmac, pbkdf2};
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use siding_store::Store;
+use siding_values::{Error, Result};
+
+const KEY: &[u8] = b"sql/roles";
+
+/// PostgreSQL's choice. Clients do this work at every connection.
+const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).expect("it is not zero");
 
 /// One of the node's logins.
 #[derive(Clone, Debug)]
@@ -9,10 +28,127 @@ pub struct Login {
 }
 
 /// What SCRAM-SHA-256 needs to check a password, without the password (RFC 5802).
-#[derive(Clone, Debug)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Verifier {
     pub iterations: u32,
     pub salt: Vec<u8>,
     pub stored_key: [u8; 32],
     pub server_key: [u8; 32],
+}
+
+/// A role. Each may read all that the node holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: u32,
+    pub name: String,
+    pub verifier: Option<Verifier>,
+    pub can_login: bool,
+    /// It may do anything, administration of the fleet and of roles included.
+    pub superuser: bool,
+    /// It may write rows and change the schema.
+    pub writes: bool,
+}
+
+pub type Roles = BTreeMap<String, Role>;
+
+impl Role {
+    pub fn login(&self) -> Login {
+        Login { name: self.name.clone(), verifier: self.verifier.clone().filter(|_| self.can_login) }
+    }
+
+    /// An OID that none of these has. The first is that of PostgreSQL's first superuser, and the rest are below those
+    /// of the schema's objects.
+    pub fn free_oid(roles: &Roles) -> u32 {
+        roles.values().map(|role| role.oid.max(15_100) + 1).max().unwrap_or(10)
+    }
+}
+
+impl std::fmt::Debug for Verifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Verifier")
+    }
+}
+
+impl Verifier {
+    /// From a password, or from a verifier that the client has worked out itself, as psql's `\password` does.
+    pub(crate) fn new(password: &str) -> Self {
+        Self::parse(password).unwrap_or_else(|| Self::derive(password, rand::random::<[u8; 16]>().to_vec()))
+    }
+
+    fn derive(password: &str, salt: Vec<u8>) -> Self {
+        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        let mut salted = [0; 32];
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password.as_bytes(), &mut salted);
+        let sign = |label: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salted), label);
+        let mut verifier = Self { iterations: ITERATIONS.get(), salt, stored_key: [0; 32], server_key: [0; 32] };
+        verifier.stored_key.copy_from_slice(digest::digest(&digest::SHA256, sign(b"Client Key").as_ref()).as_ref());
+        verifier.server_key.copy_from_slice(sign(b"Server Key").as_ref());
+        verifier
+    }
+
+    /// Reads `SCRAM-SHA-256$iterations:salt$stored key:server key`.
+    fn parse(text: &str) -> Option<Self> {
+        let parts: Vec<&str> = text.strip_prefix("SCRAM-SHA-256$")?.split([':', '$']).collect();
+        let [iterations, salt, stored_key, server_key] = parts[..] else { return None };
+        let decode = |text| BASE64_STANDARD.decode(text).ok();
+        Some(Self {
+            iterations: iterations.parse().ok()?,
+            salt: decode(salt)?,
+            stored_key: decode(stored_key)?.try_into().ok()?,
+            server_key: decode(server_key)?.try_into().ok()?,
+        })
+    }
+}
+
+/// The node's roles, in memory and on disk.
+pub struct Logins {
+    store: Arc<Store>,
+    roles: RwLock<Arc<Roles>>,
+    /// Held while a change is written, so that readers need not wait for the disk.
+    writing: Mutex<()>,
+}
+
+impl Logins {
+    pub fn open(store: Arc<Store>) -> Result<Self> {
+        let stored = store.snapshot().local(KEY).map_err(siding_tables::from_store)?;
+        let roles = stored.map(|bytes| postcard::from_bytes(&bytes)).transpose();
+        let roles = roles.map_err(|_| Error::corrupt("the node's logins cannot be read"))?.unwrap_or_default();
+        Ok(Self { store, roles: RwLock::new(roles), writing: Mutex::new(()) })
+    }
+
+    pub fn roles(&self) -> Arc<Roles> {
+        Arc::clone(&self.roles.read())
+    }
+
+    /// Defines and drops roles, and returns once that is on disk.
+    pub fn apply(&self, changes: Vec<(String, Option<Role>)>) -> Result<()> {
+        let _writing = self.writing.lock();
+        let roles = changed(&self.roles(), changes);
+        let mut draft = self.store.draft(&self.store.snapshot());
+        draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);
+        draft.skip_gate();
+        self.store.commit(draft).map_err(siding_tables::from_store)?;
+        *self.roles.write() = Arc::new(roles);
+        Ok(())
+    }
+
+    pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
+        let roles = self.roles();
+        let oid = roles.get(name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
+        let verifier = Some(Verifier::new(password));
+        let role = Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true };
+        self.apply(vec![(name.to_owned(), Some(role))])
+    }
+}
+
+/// The roles after some are defined and others dropped.
+pub fn changed(roles: &Roles, changes: Vec<(String, Option<Role>)>) -> Roles {
+    let mut roles = roles.clone();
+    for (name, role) in changes {
+        match role {
+            Some(role) => roles.insert(name, role),
+            None => roles.remove(&name),
+        };
+    }
+    roles
 }

@@ -1,90 +1,250 @@
 //! One client's conversation with the node.
+//!
+//! Each message runs inside a transaction, which is begun if there is none. Unless BEGIN has made it a block, it
+//! commits when the Query ends or at the next Sync. Any error, a panic included, comes out through one door,
+//! [`Session::guard`], which undoes as much as PostgreSQL would.
 
-use std::time::Duration;
+mod control;
+mod extended;
+pub(crate) mod output;
 
-use siding_values::{Error, Result};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use crate::{Client, Format, TransactionStatus};
+use siding_syntax::ast;
+use siding_tables::Connection;
+use siding_values::{Error, Result, bail, error, timestamp_now};
+
+use crate::activity::Activity;
+use crate::runner::{Mark, Runner};
+use crate::settings::{REPORTED, Values};
+use crate::state::SessionState;
+use crate::statement::{Inputs, PlanCache, Results, locate};
+use crate::{Client, Engine, Format, Reply, TransactionStatus};
 
 /// One connection's state. A method that fails has already aborted the transaction: the caller only reports the error.
 /// Dropping the session rolls back whatever is open. Panics inside a statement are caught and become errors.
-pub struct Session {}
+pub struct Session {
+    state: Rc<SessionState>,
+    /// A block that has failed with no savepoint to go back to has none, and so holds no locks.
+    runner: Option<Runner>,
+    status: TransactionStatus,
+    savepoints: Vec<(String, Mark)>,
+    /// The settings as the client last heard of them.
+    reported: Option<Rc<Values>>,
+    row_buffer: Vec<u8>,
+}
 
 impl Session {
+    pub(crate) fn new(
+        engine: Arc<Engine>,
+        connection: Connection,
+        activity: Arc<Activity>,
+        parameters: &[(String, String)],
+    ) -> Result<Self> {
+        let superuser = engine.logins.roles().get(&activity.user).is_some_and(|role| role.superuser);
+        let mut values = Values::new(&activity.user, superuser);
+        for (name, value) in parameters {
+            let settings =
+                if name == "options" { command_line_settings(value)? } else { vec![(name.clone(), value.clone())] };
+            for (name, value) in settings {
+                if ["role", "session_authorization", "replication"].iter().any(|other| name.eq_ignore_ascii_case(other))
+                {
+                    return Err(Error::unsupported(format_args!("\"{name}\" as a parameter of a connection")));
+                }
+                values.set(&name, &value)?;
+            }
+        }
+        let state = Rc::new(SessionState::new(engine, connection, activity, values));
+        let status = TransactionStatus::Idle;
+        Ok(Self { state, runner: None, status, savepoints: Vec::new(), reported: None, row_buffer: Vec::new() })
+    }
+
     /// The process id and the secret of BackendKeyData.
     pub fn cancel_key(&self) -> (i32, i32) {
-        todo!()
+        (self.state.activity.process_id, self.state.activity.secret)
     }
 
     /// Runs the statements of a Query message. [`Session::ready`] comes next, whatever the result.
-    pub fn simple_query(&mut self, _sql: &str, _client: &mut dyn Client) -> Result<()> {
-        todo!()
+    pub fn simple_query(&mut self, sql: &str, client: &mut dyn Client) -> Result<()> {
+        self.state.statements.borrow_mut().remove("");
+        self.answer(client, |session, client| {
+            let now = session.announce(sql.into());
+            let statements = siding_syntax::parse(sql)?;
+            let count = statements.len();
+            for (index, parsed) in statements.into_iter().enumerate() {
+                let statement = parsed.statement.map_err(|error| session.failed_block().unwrap_or(error))?;
+                let outcome = session.simple_statement(&statement, now, count > 1, client);
+                let tag = outcome.map_err(|error| locate(error, sql))?;
+                // The client must not hear of success before a commit that can still fail.
+                if index + 1 == count {
+                    session.commit_implicit()?;
+                }
+                session.complete(&tag, client)?;
+            }
+            if count == 0 { client.send(Reply::EmptyQuery) } else { Ok(()) }
+        })
     }
 
-    /// Prepares a statement. A type OID of 0 is inferred. The caller sends ParseComplete.
-    pub fn parse(&mut self, _name: &str, _sql: &str, _parameter_types: &[u32]) -> Result<()> {
-        todo!()
-    }
-
-    /// Makes a portal. Each list of formats is empty (all text), one for all, or one for each. The caller sends BindComplete.
-    pub fn bind(
+    fn simple_statement(
         &mut self,
-        _portal: &str,
-        _statement: &str,
-        _parameter_formats: &[Format],
-        _parameters: &[Option<bytes::Bytes>],
-        _result_formats: &[Format],
+        statement: &ast::Statement,
+        now: i64,
+        one_of_several: bool,
+        client: &mut dyn Client,
+    ) -> Result<std::borrow::Cow<'static, str>> {
+        self.start_statement(Some(statement), now)?;
+        if let Some(tag) = self.control_or_copy(statement, client)? {
+            return Ok(tag);
+        }
+        let (runner, buffer) = (self.runner.as_ref().expect("a statement has started"), &mut self.row_buffer);
+        runner.in_block.set(runner.in_block.get() || one_of_several);
+        let formats = match statement {
+            ast::Statement::Fetch { cursor, .. } => runner.session.portal(cursor, "cursor")?.formats.clone(),
+            _ => Vec::<Format>::new(),
+        };
+        let mut results: Results = runner.execute(statement, Inputs::new(&PlanCache::default(), &[], &[]))?;
+        if let Some(columns) = results.columns() {
+            output::describe(columns, &formats, client)?;
+        }
+        let mut sent = 0;
+        while let Some((row, columns)) = results.next_with_columns(runner)? {
+            output::send_row(runner, row, columns, &formats, buffer, client)?;
+            sent += 1;
+        }
+        Ok(results.tag(sent))
+    }
+
+    /// Shows others what the session is about to run, and returns the time.
+    fn announce(&self, text: Arc<str>) -> i64 {
+        let now = timestamp_now();
+        let mut progress = self.state.activity.progress.lock();
+        (progress.query, progress.query_started_at, progress.idle) = (text, Some(now), None);
+        now
+    }
+
+    /// Starts the clocks of a statement, in a transaction unless the statement is the way out of a failed block.
+    fn start_statement(&mut self, statement: Option<&ast::Statement>, now: i64) -> Result<()> {
+        match self.failed_block() {
+            Some(_) if statement.is_none_or(control::leaves_failed_block) => return Ok(()),
+            Some(error) => return Err(error),
+            None => {}
+        }
+        let runner = self.runner.get_or_insert_with(|| Runner::begin(&self.state, now));
+        runner.statement_started_at.set(now);
+        let deadline = runner.values().statement_timeout.map(|limit| Instant::now() + limit);
+        self.state.connection.interrupt().reset(deadline, runner.values().lock_timeout);
+        self.state.activity.check_alive()
+    }
+
+    fn failed_block(&self) -> Option<Error> {
+        (self.status == TransactionStatus::Failed).then(|| {
+            error!(
+                IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            )
+        })
+    }
+
+    fn complete(&mut self, tag: &str, client: &mut dyn Client) -> Result<()> {
+        if let Some(runner) = &self.runner {
+            runner.relay_warnings();
+        }
+        output::send_notices(&self.state, client)?;
+        client.send(Reply::CommandComplete(tag))
+    }
+
+    /// Does the work of one message, and aborts if it fails or panics.
+    fn guard(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let outcome = catch_unwind(AssertUnwindSafe(|| work(self))).unwrap_or_else(|panic| {
+            // Nothing is known of the state that the panic left, so no part of the transaction can be kept.
+            self.savepoints.clear();
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Error::internal(format_args!("internal error: {}", message.unwrap_or("a panic"))))
+        });
+        outcome.inspect_err(|_| self.abort())
+    }
+
+    /// The same for a message that has answers. Notices come before the error that followed them.
+    fn answer(
+        &mut self,
+        client: &mut dyn Client,
+        work: impl FnOnce(&mut Self, &mut dyn Client) -> Result<()>,
     ) -> Result<()> {
-        todo!()
+        let outcome = self.guard(|session| work(session, client));
+        output::send_notices(&self.state, client).and(outcome)
     }
 
-    /// Sends ParameterDescription, then RowDescription or NoData.
-    pub fn describe_statement(&mut self, _name: &str, _client: &mut dyn Client) -> Result<()> {
-        todo!()
-    }
-
-    /// Sends RowDescription or NoData.
-    pub fn describe_portal(&mut self, _name: &str, _client: &mut dyn Client) -> Result<()> {
-        todo!()
-    }
-
-    /// Runs a portal to its end, or for `max_rows` rows if that is not 0.
-    pub fn execute(&mut self, _portal: &str, _max_rows: u64, _client: &mut dyn Client) -> Result<()> {
-        todo!()
-    }
-
-    /// Forgets a prepared statement, if it exists. The caller sends CloseComplete.
-    pub fn close_statement(&mut self, _name: &str) {
-        todo!()
-    }
-
-    /// Forgets a portal, if it exists. The caller sends CloseComplete.
-    pub fn close_portal(&mut self, _name: &str) {
-        todo!()
-    }
-
-    /// Commits the implicit transaction, if one is open. [`Session::ready`] comes next, whatever the result.
-    pub fn sync(&mut self, _client: &mut dyn Client) -> Result<()> {
-        todo!()
-    }
-
-    /// Aborts the transaction because of an error that the caller found itself, such as invalid UTF-8.
-    pub fn abort(&mut self) {
-        todo!()
+    fn values(&self) -> Rc<Values> {
+        self.runner.as_ref().map_or_else(|| Rc::clone(&self.state.values.borrow()), |runner| Rc::clone(runner.values()))
     }
 
     /// Sends what must precede ReadyForQuery (changed settings, all of them the first time, and notifications).
-    pub fn ready(&mut self, _client: &mut dyn Client) -> Result<TransactionStatus> {
-        todo!()
+    pub fn ready(&mut self, client: &mut dyn Client) -> Result<TransactionStatus> {
+        let values = self.values();
+        let known = self.reported.replace(Rc::clone(&values));
+        if known.as_ref().is_none_or(|known| !Rc::ptr_eq(known, &values)) {
+            for name in
+                REPORTED.into_iter().filter(|name| known.as_ref().is_none_or(|old| old.get(name) != values.get(name)))
+            {
+                client.send(Reply::ParameterStatus { name, value: values.get(name).unwrap_or_default() })?;
+            }
+            self.state.activity.progress.lock().application_name =
+                values.get("application_name").unwrap_or_default().into();
+        }
+        self.state.activity.progress.lock().idle = Some(self.status);
+        self.row_buffer.shrink_to(1 << 16);
+        self.poll(client)?;
+        Ok(self.status)
     }
 
     /// Attends to a wake-up while idle: sends notifications. An error is fatal to the connection.
-    pub fn poll(&mut self, _client: &mut dyn Client) -> Result<()> {
-        todo!()
+    pub fn poll(&mut self, client: &mut dyn Client) -> Result<()> {
+        self.state.activity.check_alive()?;
+        if self.status == TransactionStatus::Idle && self.runner.is_none() {
+            for notification in self.state.activity.take_notifications() {
+                client.send(Reply::Notification(&notification))?;
+            }
+        }
+        Ok(())
     }
 
     /// How long the client may now stay silent, and the fatal error to send if it does.
     pub fn idle_limit(&self) -> Option<(Duration, Error)> {
-        todo!()
+        let values = self.values();
+        Some(match self.status {
+            TransactionStatus::Idle => (
+                values.idle_timeout?,
+                error!(IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout"),
+            ),
+            _ => (
+                values.idle_in_transaction_timeout?,
+                error!(
+                    IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                    "terminating connection due to idle-in-transaction timeout"
+                ),
+            ),
+        })
     }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.state.engine.disconnect(self.state.activity.process_id);
+    }
+}
+
+/// The settings in the `options` parameter: `-c name=value` or `--name=value`, with spaces escaped by backslashes.
+fn command_line_settings(options: &str) -> Result<Vec<(String, String)>> {
+    let mut settings = Vec::new();
+    for word in options.replace("\\ ", "\0").split_whitespace().filter(|word| *word != "-c") {
+        let Some((name, value)) = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word).split_once('=')
+        else {
+            bail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
+        };
+        settings.push((name.replace('-', "_"), value.replace('\0', " ")));
+    }
+    Ok(settings)
 }

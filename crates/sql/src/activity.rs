@@ -1,0 +1,97 @@
+//! The part of a session that other sessions can reach: to cancel it, end it, notify it or see what it is doing.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use siding_tables::Interrupt;
+use siding_values::{Error, Result, error, timestamp_now};
+
+use crate::{Notification, Startup, TransactionStatus};
+
+/// A session that lets this many notifications pile up is ended, rather than miss some unawares.
+const INBOX_LIMIT: usize = 100_000;
+
+/// One session, as others see it.
+pub struct Activity {
+    pub process_id: i32,
+    pub secret: i32,
+    pub user: String,
+    pub address: Option<SocketAddr>,
+    pub connected_at: i64,
+    pub progress: Mutex<Progress>,
+    pub channels: Mutex<BTreeSet<String>>,
+    inbox: Mutex<Vec<Notification>>,
+    terminated: AtomicBool,
+    interrupt: Arc<Interrupt>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+/// What a session is doing, for `pg_stat_activity`.
+#[derive(Clone, Default)]
+pub struct Progress {
+    pub application_name: String,
+    /// The running statement, or else the last one.
+    pub query: Arc<str>,
+    pub query_started_at: Option<i64>,
+    /// `None` while a statement runs.
+    pub idle: Option<TransactionStatus>,
+}
+
+impl Activity {
+    pub fn new(process_id: i32, startup: Startup, interrupt: Arc<Interrupt>) -> Self {
+        Self {
+            process_id,
+            secret: rand::random(),
+            user: startup.login.name,
+            address: startup.address,
+            connected_at: timestamp_now(),
+            progress: Mutex::default(),
+            channels: Mutex::default(),
+            inbox: Mutex::default(),
+            terminated: AtomicBool::new(false),
+            interrupt,
+            wake: startup.wake,
+        }
+    }
+
+    /// Fails the running statement. Between statements it does nothing.
+    pub fn cancel(&self) {
+        self.interrupt.raise(error!(QUERY_CANCELED, "canceling statement due to user request"));
+    }
+
+    /// Ends the session as soon as it looks up from its work.
+    pub fn terminate(&self) {
+        self.terminated.store(true, Ordering::SeqCst);
+        self.interrupt.raise(termination());
+        (self.wake)();
+    }
+
+    /// Fails once the session was told to end. Unlike an interrupt, that is never forgotten.
+    pub fn check_alive(&self) -> Result<()> {
+        if self.terminated.load(Ordering::SeqCst) { Err(termination()) } else { Ok(()) }
+    }
+
+    /// Takes those of a transaction's notifications that the session listens for.
+    pub fn deliver(&self, notifications: &[Notification]) {
+        let channels = self.channels.lock();
+        let mut inbox = self.inbox.lock();
+        let waiting = inbox.len();
+        inbox.extend(notifications.iter().filter(|sent| channels.contains(&sent.channel)).cloned());
+        if waiting > INBOX_LIMIT {
+            self.terminate();
+        } else if inbox.len() > waiting {
+            (self.wake)();
+        }
+    }
+
+    pub fn take_notifications(&self) -> Vec<Notification> {
+        std::mem::take(&mut self.inbox.lock())
+    }
+}
+
+fn termination() -> Error {
+    error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+}

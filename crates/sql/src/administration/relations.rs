@@ -1,0 +1,149 @@
+//! The relations of the `siding` schema.
+
+use std::sync::{Arc, LazyLock};
+use std::time::SystemTime;
+
+use siding_members::Scopes;
+use siding_query::{Relation, VirtualRelation};
+use siding_tables::catalog::ScopeRule;
+use siding_tables::{Oid, Snapshot};
+use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
+
+use super::{from_members, from_network, row_id};
+use crate::names::SIDING_SCHEMA;
+use crate::runner::Runner;
+
+type Rows = Result<Vec<Vec<Value>>>;
+type Reader = fn(&Runner, &Snapshot) -> Rows;
+
+/// Each relation's name, its columns with their types, and what reads it.
+const RELATIONS: [(&str, &str, Reader); 5] = [
+    (
+        "peers",
+        "name text, address text, connected bool, in_sync bool, last_synced_at timestamptz, bytes_sent int8, \
+         bytes_received int8, rows_sent int8, rows_received int8, last_error text, sending_done int8, \
+         sending_total int8, receiving_done int8, receiving_total int8, held_back bool, round_trip interval, \
+         clock_skew interval",
+        peers,
+    ),
+    (
+        "conflicts",
+        "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, written_by text, \
+         written_at timestamptz",
+        conflicts,
+    ),
+    (
+        "nodes",
+        "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text",
+        nodes,
+    ),
+    ("scope_rules", "table_name regclass, column_name text, parent_constraint text", scope_rules),
+    ("in_doubt", "id text, written_by text, written_at timestamptz, rows int8", in_doubt),
+];
+
+/// All of them. Their OIDs follow the schema's.
+pub fn relations() -> &'static [Arc<VirtualRelation>] {
+    static DESCRIPTIONS: LazyLock<Vec<Arc<VirtualRelation>>> = LazyLock::new(|| {
+        let column =
+            |text: &str| text.split_once(' ').and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)));
+        let describe = |(oid, (name, columns, _)): (Oid, (&str, &str, Reader))| {
+            let columns = columns.split(", ").map(column).collect::<Option<_>>().expect("the columns are well formed");
+            Arc::new(VirtualRelation { oid, schema: "siding".to_owned(), name: name.to_owned(), columns })
+        };
+        (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
+    });
+    &DESCRIPTIONS
+}
+
+pub fn relation(name: &str) -> Option<Relation> {
+    relations().iter().find(|relation| relation.name == name).cloned().map(Relation::Virtual)
+}
+
+/// The rows of a relation, if it is one of these.
+pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
+    let (_, _, read) = RELATIONS.get(oid.checked_sub(SIDING_SCHEMA + 1)? as usize)?;
+    Some(read(runner, snapshot))
+}
+
+fn count(count: u64) -> Value {
+    Value::Int(count.try_into().unwrap_or(i64::MAX))
+}
+
+fn time(time: SystemTime) -> Value {
+    let micros = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros();
+    Value::TimestampTz(timestamp_from_unix_micros(micros as i64))
+}
+
+fn peers(runner: &Runner, _: &Snapshot) -> Rows {
+    let interval = |micros: Option<i64>| micros.map(|micros| Interval { micros, ..Interval::default() }).into();
+    let row = |peer: siding_net::PeerReport| {
+        let mut row = vec![peer.name.into(), peer.address.into(), peer.connected.into(), peer.in_sync.into()];
+        row.push(peer.last_synced_at.map(time).into());
+        row.extend([peer.bytes_sent, peer.bytes_received, peer.rows_sent, peer.rows_received].map(count));
+        row.push(peer.last_error.into());
+        for progress in [peer.sending, peer.receiving] {
+            row.extend(progress.map_or_else(Default::default, |progress| [progress.done, progress.total].map(count)));
+        }
+        row.extend([peer.held_back.into(), interval(peer.round_trip_micros), interval(peer.clock_skew_micros)]);
+        row
+    };
+    Ok(runner.engine().network.peers().into_iter().map(row).collect())
+}
+
+fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
+    let row = |conflict: siding_tables::Conflict| {
+        vec![
+            conflict.kind.into(),
+            conflict.table_name.into(),
+            conflict.constraint_name.into(),
+            row_id(conflict.row_id),
+            conflict.row_data,
+            conflict.written_by.into(),
+            conflict.written_at,
+        ]
+    };
+    Ok(snapshot.conflicts()?.into_iter().map(row).collect())
+}
+
+fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
+    let local = runner.engine().database.store().node();
+    let row = |member: siding_members::Member| {
+        let scopes = match &member.scopes {
+            Scopes::Everything => Value::Null,
+            Scopes::Only(names) => Value::array(names),
+        };
+        vec![
+            member.name.into(),
+            member.node.to_string().into(),
+            (member.node == local).into(),
+            scopes,
+            member.rights.members.into(),
+            member.rights.schema.into(),
+            member.shut_out.map(|reason| reason.to_string()).into(),
+        ]
+    };
+    Ok(runner.engine().network.membership().roster().members().map_err(from_members)?.into_iter().map(row).collect())
+}
+
+fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
+    let catalog = runner.catalog();
+    let rows = catalog.tables().filter_map(|table| {
+        let (column, constraint) = match table.scope {
+            ScopeRule::Global => return None,
+            ScopeRule::Column(position) => (position, None),
+            ScopeRule::Parent(oid) => {
+                let constraint = table.constraint(oid)?;
+                (*constraint.foreign_key()?.columns.first()?, Some(&constraint.name))
+            }
+        };
+        Some(vec![table.oid.into(), Value::text(&table.columns.get(column)?.name), constraint.into()])
+    });
+    Ok(rows.collect())
+}
+
+fn in_doubt(runner: &Runner, _: &Snapshot) -> Rows {
+    let row = |found: siding_net::InDoubt| {
+        vec![found.id.into(), found.writer.into(), time(found.written_at), count(found.rows)]
+    };
+    Ok(runner.engine().network.in_doubt().map_err(from_network)?.into_iter().map(row).collect())
+}

@@ -1,0 +1,182 @@
+//! Statements that change the schema.
+//!
+//! The tables store definitions, and check rows against them. What is left for this module is PostgreSQL's side of
+//! the matter: which definitions a statement stands for, what unnamed things are called, what depends on what, and
+//! which mistakes get which errors.
+
+mod alter;
+mod column;
+mod constraint;
+mod dependency;
+mod expression;
+mod index;
+mod naming;
+mod object;
+mod rename;
+mod routine;
+mod sequence;
+mod table;
+mod types;
+mod view;
+
+use std::borrow::Cow;
+
+pub use dependency::contents_of_schema;
+pub use routine::with_arguments;
+use siding_syntax::ast::{self, Definition as Written, NamedOption, OptionValue};
+use siding_tables::catalog::{Definition, ObjectKind, Schema};
+use siding_values::{Error, Result, bail, error};
+
+use crate::runner::Runner;
+use crate::statement::Inputs;
+
+impl Runner {
+    /// Runs a statement of DDL, and gives its tag.
+    pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
+        let tag = tag(statement);
+        if !matches!(statement, Written::AlterRole { .. }) {
+            self.check_may_write(&tag)?;
+        }
+        match statement {
+            Written::CreateTable(create) => self.create_table(create),
+            Written::CreateTableAs(create) => {
+                return Ok(self.create_table_as(create, inputs)?.map_or(tag, |count| format!("SELECT {count}").into()));
+            }
+            Written::AlterTable(alter) => self.alter_table(alter),
+            Written::CreateIndex(create) => self.create_index(create),
+            Written::CreateView(create) => self.create_view(create),
+            Written::CreateSequence { name, persistence, if_not_exists, options } => {
+                self.create_sequence(name, *persistence, *if_not_exists, options)
+            }
+            Written::AlterSequence { name, if_exists, options } => self.alter_sequence(name, *if_exists, options),
+            Written::CreateSchema { name, owner, if_not_exists } => {
+                let name = name.clone().or_else(|| owner.as_ref().map(|owner| self.role_name(owner)));
+                self.create_schema(&name.unwrap_or_default(), *if_not_exists)
+            }
+            Written::CreateEnum { name, labels } => self.create_enum(name, labels),
+            Written::AlterEnum { name, action } => self.alter_enum(name, action),
+            Written::CreateDomain(create) => self.create_domain(create),
+            Written::AlterDomain { name, action } => self.alter_domain(name, action),
+            Written::CreateFunction(create) => self.create_function(create),
+            Written::AlterFunction { function, options } => self.alter_function(function, options),
+            Written::CreateTrigger(create) => self.create_trigger(create),
+            Written::CreateExtension { name, if_not_exists, .. } => self.create_extension(name, *if_not_exists),
+            Written::Drop { objects, if_exists, cascade, concurrently } => {
+                if *concurrently {
+                    self.check_outside_block("DROP INDEX CONCURRENTLY")?;
+                }
+                self.drop_objects(objects, *if_exists, *cascade)
+            }
+            Written::Rename { object, new_name, if_exists } => self.rename(object, new_name, *if_exists),
+            Written::SetSchema { object, schema, if_exists } => self.set_schema(object, schema, *if_exists),
+            // Roles belong to one node and objects to all, so no object has an owner.
+            Written::SetOwner { object: ast::Object::Database(_), .. } => Ok(()),
+            Written::SetOwner { object, .. } => self.object(object).map(drop),
+            Written::Comment { object, text } => self.comment(object, text.as_deref()),
+            Written::CreateRole { name, options } => self.create_role(name, options),
+            Written::AlterRole { role, options } => self.alter_role(&self.role_name(role), options),
+            Written::DropRole { roles, if_exists } => {
+                roles.iter().try_for_each(|role| self.drop_role(&self.role_name(role), *if_exists))
+            }
+            Written::Grant(grant) => self.grant(grant),
+            Written::GrantRole { roles, members, revoke, .. } => self.grant_roles(roles, members, *revoke),
+            Written::RefreshMaterializedView { .. } => Err(Error::unsupported("a materialized view")),
+            Written::CreateComposite { .. } => Err(Error::unsupported("CREATE TYPE of a composite type")),
+        }?;
+        Ok(tag)
+    }
+
+    /// Stores a new or changed definition.
+    fn store(&self, definition: Definition) -> Result<()> {
+        self.transaction.define(definition, self)
+    }
+
+    /// Fails with this error, or if `skip` is set only remarks on it.
+    pub fn fail_or_skip(&self, mut error: Error, skip: bool) -> Result<()> {
+        if !skip {
+            return Err(error);
+        }
+        if error.message.ends_with("does not exist") {
+            error.state = siding_values::SqlState::SUCCESSFUL_COMPLETION;
+        }
+        error.message += ", skipping";
+        error.position = None;
+        self.notice(error);
+        Ok(())
+    }
+
+    fn check_schema_name(&self, name: &str) -> Result<()> {
+        if self.schema_oid(name).is_some() {
+            bail!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists");
+        } else if name.starts_with("pg_") {
+            bail!(RESERVED_NAME, "unacceptable schema name \"{name}\"");
+        }
+        Ok(())
+    }
+
+    fn create_schema(&self, name: &str, if_not_exists: bool) -> Result<()> {
+        if let Err(error) = self.check_schema_name(name) {
+            return self.fail_or_skip(error, if_not_exists && self.schema_oid(name).is_some());
+        }
+        let oid = self.transaction.new_oid(ObjectKind::Schema, 0, name)?;
+        self.store(Definition::Schema(Schema { oid, name: name.to_owned() }))
+    }
+
+    /// There are no extensions, but schemas ask for two of them only to get random UUIDs, which are built in.
+    fn create_extension(&self, name: &str, if_not_exists: bool) -> Result<()> {
+        let function = match name {
+            "plpgsql" => {
+                return self
+                    .fail_or_skip(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists"), if_not_exists);
+            }
+            "pgcrypto" => "gen_random_uuid",
+            "uuid-ossp" => "uuid_generate_v4",
+            _ => return Err(Error::unsupported(format_args!("the extension \"{name}\""))),
+        };
+        self.warn(error!(WARNING, "of the extension \"{name}\" there is only {function}(), which is built in"));
+        Ok(())
+    }
+}
+
+/// Storage parameters, as they are kept to be shown.
+fn storage_options(options: &[NamedOption]) -> Vec<(String, String)> {
+    let text = |value: &OptionValue| if let OptionValue::Text(text) = value { text.clone() } else { "true".to_owned() };
+    options.iter().map(|option| (option.name.clone(), text(&option.value))).collect()
+}
+
+fn tag(statement: &Written) -> Cow<'static, str> {
+    let about = |verb: &str, object: &ast::Object| format!("{verb} {}", object::noun(object).to_uppercase()).into();
+    let fixed = match statement {
+        Written::AlterTable(alter) => return about("ALTER", &ast::Object::Relation(alter.kind, alter.name.clone())),
+        Written::AlterFunction { function, .. } => return about("ALTER", &ast::Object::Function(function.clone())),
+        Written::Drop { objects, .. } => return objects.first().map_or("DROP".into(), |object| about("DROP", object)),
+        Written::Rename { object, .. } | Written::SetSchema { object, .. } | Written::SetOwner { object, .. } => {
+            return about("ALTER", object);
+        }
+        Written::CreateTable(_) => "CREATE TABLE",
+        Written::CreateTableAs(_) => "CREATE TABLE AS",
+        Written::CreateIndex(_) => "CREATE INDEX",
+        Written::CreateView(_) => "CREATE VIEW",
+        Written::RefreshMaterializedView { .. } => "REFRESH MATERIALIZED VIEW",
+        Written::CreateSequence { .. } => "CREATE SEQUENCE",
+        Written::AlterSequence { .. } => "ALTER SEQUENCE",
+        Written::CreateSchema { .. } => "CREATE SCHEMA",
+        Written::CreateEnum { .. } | Written::CreateComposite { .. } => "CREATE TYPE",
+        Written::AlterEnum { .. } => "ALTER TYPE",
+        Written::CreateDomain(_) => "CREATE DOMAIN",
+        Written::AlterDomain { .. } => "ALTER DOMAIN",
+        Written::CreateFunction(create) if create.procedure => "CREATE PROCEDURE",
+        Written::CreateFunction(_) => "CREATE FUNCTION",
+        Written::CreateTrigger(_) => "CREATE TRIGGER",
+        Written::CreateExtension { .. } => "CREATE EXTENSION",
+        Written::Comment { .. } => "COMMENT",
+        Written::CreateRole { .. } => "CREATE ROLE",
+        Written::AlterRole { .. } => "ALTER ROLE",
+        Written::DropRole { .. } => "DROP ROLE",
+        Written::Grant(grant) if grant.revoke => "REVOKE",
+        Written::Grant(_) => "GRANT",
+        Written::GrantRole { revoke: true, .. } => "REVOKE ROLE",
+        Written::GrantRole { .. } => "GRANT ROLE",
+    };
+    fixed.into()
+}

@@ -1,0 +1,144 @@
+//! ALTER TABLE.
+//!
+//! As in PostgreSQL, one statement's actions run in passes rather than as written: drops, then changes of type, then
+//! new columns, then the rest. So a statement can drop a default, change the type and set a new default in any order.
+
+use std::sync::Arc;
+
+use siding_syntax::ast::{self, ColumnAction, TableAction, TriggerChoice};
+use siding_tables::catalog::{Constraint, ConstraintKind, Definition, Index, Relation, Trigger};
+use siding_tables::{Table, TableLock};
+use siding_values::{Error, Result, bail};
+
+use super::{constraint, naming, storage_options};
+use crate::names::{column_position, undefined_relation};
+use crate::runner::Runner;
+
+fn pass(action: &TableAction) -> u8 {
+    match action {
+        TableAction::DropColumn { .. } | TableAction::DropConstraint { .. } => 0,
+        TableAction::AlterColumn { action, .. } => match action {
+            ColumnAction::SetDefault(None) | ColumnAction::SetNotNull(false) => 0,
+            ColumnAction::DropIdentity { .. } | ColumnAction::DropExpression { .. } => 0,
+            ColumnAction::SetType { .. } => 1,
+            ColumnAction::SetNotNull(true) => 3,
+            _ => 4,
+        },
+        TableAction::AddColumn { .. } => 2,
+        TableAction::AddConstraint(constraint) => 5 + constraint::rank(constraint),
+        _ => 10,
+    }
+}
+
+fn lock_for(action: &TableAction) -> TableLock {
+    match action {
+        TableAction::AddConstraint(constraint) if matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_)) => {
+            TableLock::ShareRowExclusive
+        }
+        TableAction::EnableTriggers { .. } => TableLock::ShareRowExclusive,
+        TableAction::ValidateConstraint(_) | TableAction::SetStorage(_) | TableAction::ResetStorage(_) => {
+            TableLock::ShareUpdateExclusive
+        }
+        _ => TableLock::AccessExclusive,
+    }
+}
+
+/// Storage parameters after SET or RESET.
+fn changed_options(options: &[(String, String)], action: &TableAction) -> Vec<(String, String)> {
+    let (added, removed) = match action {
+        TableAction::SetStorage(given) => (storage_options(given), given.iter().map(|option| &option.name).collect()),
+        TableAction::ResetStorage(names) => (Vec::new(), names.iter().collect()),
+        _ => (Vec::new(), Vec::<&String>::new()),
+    };
+    options.iter().filter(|(name, _)| !removed.contains(&name)).cloned().chain(added).collect()
+}
+
+impl Runner {
+    pub(super) fn alter_table(&self, alter: &ast::AlterTable) -> Result<()> {
+        let mode = alter.actions.iter().map(lock_for).max().unwrap_or(TableLock::AccessExclusive);
+        let Some(relation) = self.lock_relation(&alter.name, mode, siding_tables::Wait::Block)? else {
+            return self.fail_or_skip(undefined_relation(&alter.name), alter.if_exists);
+        };
+        let mut actions: Vec<&TableAction> = alter.actions.iter().collect();
+        actions.sort_by_key(|action| pass(action));
+        for action in actions {
+            match (&relation, action) {
+                // No object has an owner, and every table is logged.
+                (_, TableAction::Owner(_) | TableAction::SetLogged(_)) => {}
+                (Relation::Table(table), _) => self.apply(&self.table(table.oid)?, action)?,
+                (Relation::Index(index), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
+                    let options = changed_options(&index.options, action);
+                    self.store(Definition::Index(Index { options, ..Index::clone(index) }))?;
+                }
+                (Relation::View(_), TableAction::AlterColumn { action: ColumnAction::SetDefault(_), .. }) => {
+                    return Err(Error::unsupported("a default for a column of a view"));
+                }
+                _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", alter.name.name),
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&self, table: &Arc<Table>, action: &TableAction) -> Result<()> {
+        match action {
+            TableAction::AddColumn { column, if_not_exists } => {
+                if let Err(error) = naming::check_column_name(table, &column.name) {
+                    return self.fail_or_skip(error, *if_not_exists);
+                }
+                self.add_column(table.oid, column)?;
+                let constraints = constraint::in_order_of_creation(column.constraints.iter().collect());
+                constraints.iter().try_for_each(|constraint| self.add_constraint(table.oid, constraint))
+            }
+            TableAction::DropColumn { column, if_exists, cascade } => match column_position(table, column) {
+                Ok(position) => self.drop_with_dependents(vec![table.columns[position].oid], *cascade),
+                Err(error) => self.fail_or_skip(error, *if_exists),
+            },
+            TableAction::AlterColumn { column, action } => self.alter_column(table, column, action),
+            TableAction::AddConstraint(constraint) => self.add_constraint(table.oid, constraint),
+            TableAction::DropConstraint { name, if_exists, cascade } => match constraint::named(table, name) {
+                Ok(constraint) => self.drop_with_dependents(vec![constraint.oid], *cascade),
+                Err(error) => self.fail_or_skip(error, *if_exists),
+            },
+            TableAction::ValidateConstraint(name) => self.store(Definition::Constraint(Constraint {
+                validated: true,
+                ..constraint::named(table, name)?.clone()
+            })),
+            TableAction::AlterConstraint { name, deferrable, initially_deferred } => {
+                let found = constraint::named(table, name)?;
+                if !matches!(found.kind, ConstraintKind::ForeignKey(_)) {
+                    bail!(
+                        WRONG_OBJECT_TYPE,
+                        "constraint \"{name}\" of relation \"{}\" is not a foreign key constraint",
+                        table.name
+                    );
+                }
+                let deferral = constraint::deferral(*deferrable, *initially_deferred);
+                self.store(Definition::Constraint(Constraint { deferral, ..found.clone() }))
+            }
+            TableAction::EnableTriggers { triggers, enabled } => self.enable_triggers(table, triggers, *enabled),
+            TableAction::SetStorage(_) | TableAction::ResetStorage(_) => {
+                let mut definition = table.definition.clone();
+                definition.options = changed_options(&table.options, action);
+                self.store(Definition::Table(definition))
+            }
+            TableAction::Owner(_) | TableAction::SetLogged(_) => Ok(()),
+        }
+    }
+
+    fn enable_triggers(&self, table: &Table, choice: &TriggerChoice, enabled: bool) -> Result<()> {
+        let catalog = self.catalog();
+        let has_foreign_keys = table.foreign_keys().next().is_some() || !catalog.references_to(table.oid).is_empty();
+        let mut triggers = catalog.triggers(table.oid).to_vec();
+        match choice {
+            TriggerChoice::All if has_foreign_keys && !enabled => {
+                return Err(Error::unsupported("disabling the triggers of foreign keys")
+                    .with_hint("Use DISABLE TRIGGER USER, and make the foreign keys deferrable."));
+            }
+            TriggerChoice::All | TriggerChoice::User => {}
+            TriggerChoice::Named(name) => triggers = vec![super::routine::trigger_named(&catalog, table.oid, name)?],
+        }
+        triggers
+            .iter()
+            .try_for_each(|trigger| self.store(Definition::Trigger(Trigger { enabled, ..Trigger::clone(trigger) })))
+    }
+}

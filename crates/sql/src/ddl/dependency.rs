@@ -1,0 +1,297 @@
+//! What depends on what, and dropping an object with all that must go with it.
+//!
+//! No graph is stored, since it could disagree with the definitions after a merge. Dependents are found by reading
+//! the catalog.
+
+use std::collections::BTreeSet;
+
+use siding_syntax::parse_expression;
+use siding_tables::catalog::{
+    Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, row_type_oid,
+};
+use siding_tables::{Catalog, Oid, Table};
+use siding_values::{Result, bail, error};
+
+use super::expression::{is_of_type, uses};
+use super::{index, routine};
+use crate::runner::Runner;
+
+/// Something that can be dropped.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Object(Oid),
+    /// The default of this column.
+    Default(Oid),
+}
+
+/// What depends on one object.
+#[derive(Default)]
+struct Dependents {
+    /// They go with it unasked.
+    parts: Vec<Target>,
+    /// They go only with CASCADE.
+    others: Vec<Target>,
+}
+
+/// The objects in a schema, apart from indexes, which are their tables'.
+pub fn contents_of_schema(catalog: &Catalog, schema: Oid) -> Vec<Oid> {
+    let relations = catalog.relations().filter(|relation| !matches!(relation, Relation::Index(_)));
+    let relations = relations.filter(|relation| catalog.schema_of(relation) == schema).map(Relation::oid);
+    let types = catalog.types().filter(|ty| ty.schema() == schema).map(UserType::oid);
+    let functions = catalog.functions().filter(|function| function.schema == schema).map(|function| function.oid);
+    relations.chain(types).chain(functions).collect()
+}
+
+/// The table or view that an object is part of.
+fn whole(definition: &Definition) -> Option<Oid> {
+    match definition {
+        Definition::Column(column) => Some(column.table),
+        Definition::Index(index) => Some(index.table),
+        Definition::Constraint(constraint) => Some(constraint.table),
+        Definition::Trigger(trigger) => Some(trigger.table),
+        _ => None,
+    }
+}
+
+impl Target {
+    fn oid(self) -> Oid {
+        let (Self::Object(oid) | Self::Default(oid)) = self;
+        oid
+    }
+
+    /// As in "column name of table routes".
+    fn describe(self, catalog: &Catalog) -> String {
+        let Some(definition) = catalog.definition(self.oid()) else { return "an object".to_owned() };
+        let table = whole(&definition).and_then(|table| catalog.relation(table)).map_or("", Relation::name);
+        match definition {
+            Definition::Column(column) if self != Self::Object(column.oid) => {
+                format!("default value for column {} of table {table}", column.name)
+            }
+            Definition::Column(column) => format!("column {} of table {table}", column.name),
+            Definition::Constraint(constraint) => format!("constraint {} on table {table}", constraint.name),
+            Definition::Trigger(trigger) => format!("trigger {} on table {table}", trigger.name),
+            Definition::Schema(schema) => format!("schema {}", schema.name),
+            Definition::Table(table) => format!("table {}", table.name),
+            Definition::Index(index) => format!("index {}", index.name),
+            Definition::Sequence(sequence) => format!("sequence {}", sequence.name),
+            Definition::View(view) => format!("view {}", view.name),
+            Definition::Enum(ty) => format!("type {}", ty.name),
+            Definition::Domain(ty) => format!("type {}", ty.name),
+            Definition::Function(function) => {
+                format!("function {}", routine::with_arguments(&function.name, &function.routine))
+            }
+            Definition::Comment(_) => "a comment".to_owned(),
+        }
+    }
+}
+
+impl Dependents {
+    fn add_parts(&mut self, parts: impl IntoIterator<Item = Oid>) {
+        self.parts.extend(parts.into_iter().map(Target::Object));
+    }
+
+    fn add_others(&mut self, others: impl IntoIterator<Item = Oid>) {
+        self.others.extend(others.into_iter().map(Target::Object));
+    }
+
+    fn add_users_of_column(&mut self, catalog: &Catalog, table: &Table, column: &Column) {
+        let Some(position) = table.position(&column.name) else { return };
+        let reads = |expression: &Expression| expression.bound.columns().contains(&position);
+        let indexes = table.indexes.iter().filter(|index| index::columns(index).contains(&position));
+        self.add_parts(indexes.map(|index| table.constraint_of(index.oid).map_or(index.oid, |owner| owner.oid)));
+        let constraints = table.constraints.iter().filter(|constraint| match &constraint.kind {
+            ConstraintKind::Check(condition) => reads(condition),
+            ConstraintKind::ForeignKey(key) => key.columns.contains(&position),
+            _ => false,
+        });
+        self.add_parts(constraints.map(|constraint| constraint.oid));
+        self.add_parts(
+            catalog.sequences().filter(|sequence| sequence.owner == Some(column.oid)).map(|sequence| sequence.oid),
+        );
+        self.add_others(
+            table.columns.iter().filter(|other| other.generated.as_ref().is_some_and(reads)).map(|other| other.oid),
+        );
+        let triggers = catalog.triggers(table.oid).iter().filter(|trigger| {
+            let names_it = |sql: &String| super::rename::mentions_column(sql, &column.name);
+            trigger.columns.contains(&position) || trigger.condition.as_ref().is_some_and(names_it)
+        });
+        self.add_others(triggers.map(|trigger| trigger.oid));
+    }
+
+    fn add_users_of_index(&mut self, catalog: &Catalog, table: Oid, index: Oid) {
+        let keys = catalog.references_to(table).iter();
+        self.add_others(
+            keys.filter(|key| key.foreign_key().is_some_and(|key| key.parent_index == index)).map(|key| key.oid),
+        );
+    }
+
+    fn add_users_of_type(&mut self, catalog: &Catalog, oid: Oid) {
+        let columns = catalog.tables().flat_map(|table| &table.columns);
+        self.add_others(columns.filter(|column| is_of_type(&column.data_type, oid)).map(|column| column.oid));
+        let is_based = |ty: &&UserType| matches!(ty, UserType::Domain(domain) if is_of_type(&domain.base, oid));
+        self.add_others(catalog.types().filter(is_based).map(UserType::oid));
+        let functions = catalog.functions().filter(|function| {
+            let parameters = function.routine.parameters.iter().map(|parameter| &parameter.data_type);
+            parameters.chain([&function.routine.returns]).any(|ty| is_of_type(ty, oid))
+        });
+        self.add_others(functions.map(|function| function.oid));
+    }
+
+    /// Adds whatever has an expression that uses a type, function or sequence. `spelling` is in the SQL of any such.
+    fn add_users_in_expressions(&mut self, runner: &Runner, catalog: &Catalog, oid: Oid, spelling: &str) {
+        let used = |expression: &Expression| uses(&expression.bound, oid);
+        for table in catalog.tables() {
+            for column in &table.columns {
+                let bind = |sql: &String| runner.bind_default(&parse_expression(sql)?, &column.name, &column.data_type);
+                let default =
+                    column.default.as_ref().filter(|sql| sql.contains(spelling) && !is_of_type(&column.data_type, oid));
+                if default.is_some_and(|sql| bind(sql).is_ok_and(|bound| uses(&bound, oid))) {
+                    self.others.push(Target::Default(column.oid));
+                }
+                self.add_others(column.generated.as_ref().is_some_and(used).then_some(column.oid));
+            }
+            for constraint in &table.constraints {
+                self.add_others(
+                    matches!(&constraint.kind, ConstraintKind::Check(check) if used(check)).then_some(constraint.oid),
+                );
+            }
+            for index in &table.indexes {
+                let in_keys =
+                    index.keys.iter().any(|key| matches!(&key.source, KeySource::Expression(key, _) if used(key)));
+                self.add_others((in_keys || index.predicate.as_ref().is_some_and(used)).then_some(index.oid));
+            }
+        }
+    }
+}
+
+impl Runner {
+    fn dependents(&self, catalog: &Catalog, target: Target) -> Dependents {
+        let mut found = Dependents::default();
+        let Target::Object(oid) = target else { return found };
+        found.add_others(catalog.views().filter(|view| view.query.depends_on.contains(&oid)).map(|view| view.oid));
+        found.add_parts(catalog.triggers(oid).iter().map(|trigger| trigger.oid));
+        if let Some(table) = catalog.table(oid) {
+            found.add_parts(table.columns.iter().map(|column| column.oid));
+            found.add_parts(table.constraints.iter().map(|constraint| constraint.oid));
+        }
+        match catalog.definition(oid) {
+            Some(Definition::Schema(_)) => found.add_others(contents_of_schema(catalog, oid)),
+            Some(Definition::Table(_) | Definition::View(_)) => found.add_users_of_type(catalog, row_type_oid(oid)),
+            Some(Definition::Column(column)) => {
+                found.parts.push(Target::Default(oid));
+                catalog.table(column.table).inspect(|table| found.add_users_of_column(catalog, table, &column));
+            }
+            Some(Definition::Index(index)) => found.add_users_of_index(catalog, index.table, oid),
+            Some(Definition::Constraint(constraint)) => {
+                constraint.index().inspect(|&index| found.add_users_of_index(catalog, constraint.table, index));
+            }
+            Some(Definition::Sequence(_)) => found.add_users_in_expressions(self, catalog, oid, &oid.to_string()),
+            Some(Definition::Enum(_) | Definition::Domain(_)) => {
+                found.add_users_of_type(catalog, oid);
+                found.add_users_in_expressions(self, catalog, oid, "::");
+            }
+            Some(Definition::Function(function)) => {
+                let triggers = catalog.relations().flat_map(|relation| catalog.triggers(relation.oid()));
+                found.add_others(triggers.filter(|trigger| trigger.function == oid).map(|trigger| trigger.oid));
+                found.add_users_in_expressions(self, catalog, oid, &function.name);
+            }
+            _ => {}
+        }
+        found
+    }
+
+    /// All that goes with `objects`, each thing after what it depends on. Those that need CASCADE come again, each
+    /// with what it depends on.
+    fn doomed(&self, catalog: &Catalog, objects: &[Oid]) -> (Vec<Target>, Vec<(Target, Target)>) {
+        let (mut doomed, mut seen, mut cascaded) = (Vec::new(), BTreeSet::new(), Vec::new());
+        let mut parts: Vec<Target> = objects.iter().rev().copied().map(Target::Object).collect();
+        let mut others = std::collections::VecDeque::new();
+        // Parts come first, so that nothing is put down to CASCADE that would have gone anyway.
+        while let Some((target, cause)) = parts.pop().map(|part| (part, None)).or_else(|| others.pop_front()) {
+            if seen.insert(target) {
+                doomed.push(target);
+                cascaded.extend(cause.map(|cause| (target, cause)));
+                let dependents = self.dependents(catalog, target);
+                parts.extend(dependents.parts);
+                others.extend(dependents.others.into_iter().map(|other| (other, Some(target))));
+            }
+        }
+        (doomed, cascaded)
+    }
+
+    /// DROP, with or without CASCADE.
+    pub(super) fn drop_with_dependents(&self, objects: Vec<Oid>, cascade: bool) -> Result<()> {
+        let catalog = self.catalog();
+        objects.iter().try_for_each(|&oid| check_not_required(&catalog, oid))?;
+        let (doomed, cascaded) = self.doomed(&catalog, &objects);
+        let lines = |line: &dyn Fn(String, String) -> String| {
+            let lines =
+                cascaded.iter().map(|(target, cause)| line(target.describe(&catalog), cause.describe(&catalog)));
+            lines.collect::<Vec<_>>().join("\n")
+        };
+        let notices = || lines(&|target, _| format!("drop cascades to {target}"));
+        match (cascaded.len(), &objects[..]) {
+            (0, _) => {}
+            (1, _) if cascade => self.notice(error!(SUCCESSFUL_COMPLETION, "{}", notices())),
+            (count, _) if cascade => {
+                self.notice(
+                    error!(SUCCESSFUL_COMPLETION, "drop cascades to {count} other objects").with_detail(notices()),
+                );
+            }
+            (_, objects) => {
+                let message = match objects {
+                    &[only] => {
+                        format!("{} because other objects depend on it", Target::Object(only).describe(&catalog))
+                    }
+                    _ => "desired object(s) because other objects depend on them".to_owned(),
+                };
+                return Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {message}")
+                    .with_detail(lines(&|target, cause| format!("{target} depends on {cause}")))
+                    .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+            }
+        }
+        self.remove(&catalog, &doomed)
+    }
+
+    /// Drops objects with all that depends on them, and tells the client nothing.
+    pub fn drop_quietly(&self, objects: Vec<Oid>) -> Result<()> {
+        let catalog = self.catalog();
+        self.remove(&catalog, &self.doomed(&catalog, &objects).0)
+    }
+
+    fn remove(&self, catalog: &Catalog, doomed: &[Target]) -> Result<()> {
+        let goes = |oid| doomed.contains(&Target::Object(oid));
+        for &target in doomed.iter().rev() {
+            match (target, catalog.definition(target.oid())) {
+                (_, Some(definition)) if whole(&definition).is_some_and(goes) => {}
+                (Target::Default(oid), Some(Definition::Column(column))) if !goes(oid) => {
+                    self.change_column(column.table, &column.name, |column| column.default = None)?;
+                }
+                (Target::Object(oid), _) if self.catalog().definition(oid).is_some() => {
+                    self.transaction.drop_object(oid)?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Fails for the index of a constraint and the sequence of an identity, which go only with their owners.
+fn check_not_required(catalog: &Catalog, oid: Oid) -> Result<()> {
+    let owner = match catalog.relation(oid) {
+        Some(Relation::Index(index)) => {
+            catalog.table(index.table).and_then(|table| Some(table.constraint_of(oid)?.oid))
+        }
+        Some(Relation::Sequence(sequence)) => sequence.owner.filter(|&owner| {
+            let is_identity = |column: Column| column.identity.is_some_and(|identity| identity.sequence == oid);
+            matches!(catalog.definition(owner), Some(Definition::Column(column)) if is_identity(column.clone()))
+        }),
+        _ => None,
+    };
+    if let Some(owner) = owner {
+        let [object, owner] = [oid, owner].map(|oid| Target::Object(oid).describe(catalog));
+        bail!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {object} because {owner} requires it");
+    }
+    Ok(())
+}

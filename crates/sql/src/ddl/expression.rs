@@ -1,0 +1,194 @@
+//! Expressions that are kept in the schema.
+//!
+//! They are kept as SQL, and read again by other sessions on other nodes. So before one is stored it is *pinned*:
+//! users' types and functions get their schemas, and a sequence that is named in a string is named by its OID.
+
+use siding_syntax::ast::{self, Literal, Name, TypeName};
+use siding_syntax::visit::{Visitor, walk_expression};
+use siding_tables::catalog::{Column, Expression};
+use siding_tables::{Oid, Table};
+use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail};
+
+use crate::names::parse_name;
+use crate::runner::Runner;
+
+/// Pins the names that it visits. One that means nothing is left for the binder to report.
+pub struct Pin<'a>(pub &'a Runner);
+
+impl Pin<'_> {
+    fn relation(&self, expr: &mut ast::Expr) {
+        match expr {
+            ast::Expr::Literal(Literal::String(text), _) => {
+                if let Ok(Some(found)) = parse_name(text).and_then(|name| self.0.find_relation(&name)) {
+                    *text = found.oid().to_string();
+                }
+            }
+            ast::Expr::Cast { operand, target } if target.name.name == "regclass" => self.relation(operand),
+            _ => {}
+        }
+    }
+}
+
+impl Visitor for Pin<'_> {
+    fn expression(&mut self, expr: &mut ast::Expr) {
+        if let ast::Expr::Call(call) = expr {
+            if let ("nextval" | "currval" | "setval", [sequence, ..]) =
+                (call.name.name.as_str(), &mut call.arguments[..])
+            {
+                self.relation(sequence);
+            }
+            let candidates = self.0.functions_named(&call.name).unwrap_or_default();
+            if let [first, rest @ ..] = &candidates[..]
+                && first.schema != "pg_catalog"
+                && rest.iter().all(|other| other.schema == first.schema)
+            {
+                call.name.schema = Some(first.schema.clone());
+            }
+        } else if matches!(expr, ast::Expr::Cast { .. }) {
+            self.relation(expr);
+        }
+        walk_expression(self, expr);
+    }
+
+    fn type_name(&mut self, written: &mut TypeName) {
+        if let Ok(Some(ty)) = self.0.find_type(&written.name)
+            && let Some(name) = ty.user_name()
+        {
+            written.name.schema = Some(name.schema.clone());
+        }
+    }
+}
+
+/// A name for a type, without its modifier.
+fn type_name(ty: &Type) -> TypeName {
+    match (ty.element().filter(|_| ty.is_array()), ty.user_name()) {
+        (Some(element), _) => TypeName { array: true, ..type_name(&element) },
+        (_, Some(name)) => {
+            TypeName { name: Name::qualified(&name.schema, &name.name), modifiers: Vec::new(), array: false }
+        }
+        _ => TypeName::built_in(&ty.name()),
+    }
+}
+
+pub fn fields(table: &Table) -> Vec<Field> {
+    table.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone())).collect()
+}
+
+/// Whether a type is, or is an array of, the one with this OID.
+pub fn is_of_type(ty: &Type, oid: Oid) -> bool {
+    ty.oid() == oid || (ty.is_array() && ty.element().is_some_and(|element| element.oid() == oid))
+}
+
+/// Whether an expression uses a type, a function or a relation.
+pub fn uses(expr: &Expr, oid: Oid) -> bool {
+    expr.any(&mut |part| match &part.kind {
+        ExprKind::Call { function, .. } if function.oid == oid => true,
+        ExprKind::Constant(constant) if part.ty.is(&Type::REGCLASS) => constant.0 == Value::from(oid),
+        _ => is_of_type(&part.ty, oid),
+    })
+}
+
+pub fn check_immutable(expression: &Expression, message: &str) -> Result<()> {
+    if expression.bound.volatility() != Volatility::Immutable {
+        bail!(INVALID_OBJECT_DEFINITION, "{message}");
+    }
+    Ok(())
+}
+
+/// The name to keep for a collation. Text is always compared by its bytes.
+pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
+    let Some(Name { name, .. }) = name else { return Ok(None) };
+    match name.as_str() {
+        _ if !ty.is_collatable() => bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"),
+        "default" => Ok(None),
+        "C" | "POSIX" | "ucs_basic" | "C.utf8" => Ok(Some(name.clone())),
+        _ => Err(Error::unsupported(format_args!("the collation \"{name}\""))),
+    }
+}
+
+impl Runner {
+    pub(super) fn pinned(&self, expr: &ast::Expr) -> ast::Expr {
+        let mut expr = expr.clone();
+        Pin(self).expression(&mut expr);
+        expr
+    }
+
+    /// Binds an expression over a relation's columns. `convert` gives it its final type.
+    pub(super) fn stored_expression(
+        &self,
+        expr: &ast::Expr,
+        (relation, columns): (&str, &[Field]),
+        place: &'static str,
+        convert: impl FnOnce(Expr) -> Result<Expr>,
+    ) -> Result<Expression> {
+        let bound = convert(siding_query::bind_expression(self, expr, relation, columns, place)?)?;
+        let mut expr = self.pinned(expr);
+        Unqualify(relation).expression(&mut expr);
+        Ok(Expression { sql: expr.to_string(), bound })
+    }
+
+    pub(super) fn condition(&self, expr: &ast::Expr, table: &Table, place: &'static str) -> Result<Expression> {
+        self.stored_expression(expr, (&table.name, &fields(table)), place, |bound| {
+            bound.require(&Type::BOOL, "CHECK", self)
+        })
+    }
+
+    pub(super) fn generation(&self, expr: &ast::Expr, table: &Table, column: &Column) -> Result<Expression> {
+        let assign = |bound: Expr| bound.assign_to(&column.name, &column.data_type, self);
+        let expression =
+            self.stored_expression(expr, (&table.name, &fields(table)), "column generation expressions", assign)?;
+        check_immutable(&expression, "generation expression is not immutable")?;
+        let mut inputs = expression.bound.columns().into_iter().map(|position| &table.columns[position]);
+        match inputs.find(|input| input.generated.is_some() || input.oid == column.oid) {
+            Some(input) => {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "cannot use generated column \"{}\" in column generation expression",
+                    input.name
+                )
+            }
+            None => Ok(expression),
+        }
+    }
+
+    pub fn bind_default(&self, expr: &ast::Expr, column: &str, ty: &Type) -> Result<Expr> {
+        let bound = siding_query::bind_expression(self, expr, "", &[], "DEFAULT expressions").map_err(|error| {
+            match error.state {
+                siding_values::SqlState::UNDEFINED_COLUMN => {
+                    Error::unsupported("a column reference in a DEFAULT expression")
+                }
+                _ => error,
+            }
+        })?;
+        bound.assign_to(column, ty, self)
+    }
+
+    /// Checks a default, and gives the SQL to keep. A bare string is read now, so `'today'` means the day of the DDL.
+    pub(super) fn default_sql(&self, expr: Option<&ast::Expr>, column: &str, ty: &Type) -> Result<Option<String>> {
+        let Some(expr) = expr else { return Ok(None) };
+        self.bind_default(expr, column, ty)?;
+        Ok(match expr {
+            ast::Expr::Literal(Literal::Null, _) if ty.as_domain().is_none() => None,
+            ast::Expr::Literal(Literal::String(text), _) if !ty.is_object_name() => {
+                let base = ty.base().without_typmod();
+                let text = Value::from_text(text, &base, self)?.to_text(&base, &siding_values::NoSession);
+                Some(ast::Expr::literal(Literal::String(text)).cast(type_name(&base)).to_string())
+            }
+            _ => Some(self.pinned(expr).to_string()),
+        })
+    }
+}
+
+/// Takes a table's name off its columns, so that the table can be renamed.
+struct Unqualify<'a>(&'a str);
+
+impl Visitor for Unqualify<'_> {
+    fn expression(&mut self, expr: &mut ast::Expr) {
+        match expr {
+            ast::Expr::Column(path, _) if path.len() > 1 && path[path.len() - 2] == self.0 => {
+                _ = path.drain(..path.len() - 1)
+            }
+            _ => walk_expression(self, expr),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Indexes.
+
+use siding_syntax::ast::{self, NamedOption, OptionValue};
+use siding_syntax::parse_expression;
+use siding_tables::catalog::{Definition, Index, IndexKey, KeySource, ObjectKind};
+use siding_tables::{Oid, Table, TableLock};
+use siding_values::{Error, Result, bail, error};
+
+use super::expression::{check_immutable, collation, fields};
+use super::storage_options;
+use crate::runner::Runner;
+
+const MOST_KEYS: usize = 32;
+
+/// The columns that an index reads.
+pub fn columns(index: &Index) -> Vec<usize> {
+    let of_key = |key: &IndexKey| match &key.source {
+        KeySource::Column(position) => vec![*position],
+        KeySource::Expression(expression, _) => expression.bound.columns(),
+    };
+    let of_predicate = index.predicate.iter().flat_map(|predicate| predicate.bound.columns());
+    index.keys.iter().flat_map(of_key).chain(of_predicate).chain(index.include.iter().copied()).collect()
+}
+
+/// The statement that would create this index.
+pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
+    let key = |key: &IndexKey| {
+        let expr = match &key.source {
+            KeySource::Column(position) => ast::Expr::column(&table.columns[*position].name),
+            KeySource::Expression(expression, _) => parse_expression(&expression.sql)?,
+        };
+        let [collation, operator_class] =
+            [&key.collation, &key.operator_class].map(|name| name.as_ref().map(ast::Name::bare));
+        Ok(ast::IndexKey {
+            expr,
+            collation,
+            operator_class,
+            descending: key.descending,
+            nulls_first: Some(key.nulls_first),
+        })
+    };
+    let option =
+        |(name, value): &(String, String)| NamedOption { name: name.clone(), value: OptionValue::Text(value.clone()) };
+    Ok(ast::CreateIndex {
+        name: Some(index.name.clone()),
+        table: ast::Name::bare(&table.name),
+        unique: index.unique,
+        nulls_not_distinct: index.nulls_not_distinct,
+        concurrently: false,
+        if_not_exists: false,
+        method: index.method.clone(),
+        keys: index.keys.iter().map(key).collect::<Result<_>>()?,
+        include: index.include.iter().map(|&position| table.columns[position].name.clone()).collect(),
+        filter: index.predicate.as_ref().map(|predicate| parse_expression(&predicate.sql)).transpose()?,
+        storage: index.options.iter().map(option).collect(),
+    })
+}
+
+/// The parts of the name of an index that was given none. A part that repeats gets a number.
+fn name_parts(written: &ast::CreateIndex) -> Vec<String> {
+    let mut parts = Vec::new();
+    for name in written.keys.iter().map(|key| siding_query::column_name(&key.expr)).chain(written.include.clone()) {
+        let name = if name == "?column?" { "expr".to_owned() } else { name };
+        let mut candidates = std::iter::once(name.clone()).chain((1..).map(|number| format!("{name}{number}")));
+        parts.extend(candidates.find(|candidate| !parts.contains(candidate)));
+    }
+    parts
+}
+
+impl Runner {
+    pub(super) fn create_index(&self, create: &ast::CreateIndex) -> Result<()> {
+        if create.concurrently {
+            self.check_outside_block("CREATE INDEX CONCURRENTLY")?;
+        }
+        let table = self.lock_table(&create.table, TableLock::Share)?;
+        match &create.name {
+            Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => Ok(()),
+            _ => self.build_index(&table, create, "idx").map(drop),
+        }
+    }
+
+    /// Creates an index. `label` ends its name if it was given none.
+    pub(super) fn build_index(&self, table: &Table, written: &ast::CreateIndex, label: &str) -> Result<Index> {
+        let parts = if label == "pkey" { Vec::new() } else { name_parts(written) };
+        let name = written.name.clone().unwrap_or_else(|| self.choose_name(table, &parts, label));
+        self.relation_is_new(table.schema, &name, false)?;
+        let index =
+            self.bind_index(table, written, self.transaction.new_oid(ObjectKind::Index, table.oid, &name)?, name)?;
+        self.store(Definition::Index(index.clone()))?;
+        Ok(index)
+    }
+
+    pub(super) fn bind_index(
+        &self,
+        table: &Table,
+        written: &ast::CreateIndex,
+        oid: Oid,
+        name: String,
+    ) -> Result<Index> {
+        match written.method.as_str() {
+            "btree" => {}
+            method @ ("hash" | "gin" | "brin") if written.unique => {
+                bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support unique indexes")
+            }
+            "hash" | "gin" | "brin" => {}
+            method @ ("gist" | "spgist") => {
+                return Err(Error::unsupported(format_args!("the access method \"{method}\"")));
+            }
+            method => bail!(UNDEFINED_OBJECT, "access method \"{method}\" does not exist"),
+        }
+        if written.keys.len() + written.include.len() > MOST_KEYS {
+            bail!(TOO_MANY_COLUMNS, "cannot use more than {MOST_KEYS} columns in an index");
+        }
+        let predicate =
+            written.filter.as_ref().map(|filter| self.condition(filter, table, "index predicates")).transpose()?;
+        let message = "functions in index predicate must be marked IMMUTABLE";
+        predicate.iter().try_for_each(|predicate| check_immutable(predicate, message))?;
+        Ok(Index {
+            oid,
+            table: table.oid,
+            name,
+            method: written.method.clone(),
+            keys: written.keys.iter().map(|key| self.bind_key(table, key)).collect::<Result<_>>()?,
+            include: written.include.iter().map(|name| key_column(table, name)).collect::<Result<_>>()?,
+            predicate,
+            unique: written.unique,
+            nulls_not_distinct: written.nulls_not_distinct,
+            options: storage_options(&written.storage),
+        })
+    }
+
+    fn bind_key(&self, table: &Table, key: &ast::IndexKey) -> Result<IndexKey> {
+        let (expr, written_collation) = match &key.expr {
+            ast::Expr::Collate { operand, collation } => (&**operand, key.collation.as_ref().or(Some(collation))),
+            expr => (expr, key.collation.as_ref()),
+        };
+        let columns = fields(table);
+        let expression =
+            self.stored_expression(expr, (&table.name, &columns), "index expressions", |bound| bound.settle(self))?;
+        check_immutable(&expression, "functions in index expression must be marked IMMUTABLE")?;
+        let ty = expression.bound.ty.clone();
+        if !ty.is_comparable() {
+            bail!(UNDEFINED_OBJECT, "data type {ty} has no default operator class for access method \"btree\"");
+        }
+        let collation = collation(written_collation, &ty)?;
+        let source = match expression.bound.kind {
+            siding_values::ExprKind::Column(position) => KeySource::Column(position),
+            _ => KeySource::Expression(expression, ty),
+        };
+        let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
+        let (descending, nulls_first) = (key.descending, key.nulls_first.unwrap_or(key.descending));
+        Ok(IndexKey { source, descending, nulls_first, operator_class, collation })
+    }
+}
+
+fn key_column(table: &Table, name: &str) -> Result<usize> {
+    table.position(name).ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+}

@@ -1,0 +1,260 @@
+//! Functions, procedures and triggers, as objects of the schema. Running them is the business of `procedural`.
+
+use std::sync::Arc;
+
+use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
+use siding_tables::catalog::{
+    Definition, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
+};
+use siding_tables::{Catalog, Oid, TableLock, Wait};
+use siding_values::{Error, Result, Type, Volatility, bail, error};
+
+use crate::names::{column_position, undefined_relation, written};
+use crate::runner::Runner;
+
+pub fn input_types(routine: &Routine) -> Vec<Oid> {
+    routine.inputs().map(|parameter| parameter.data_type.oid()).collect()
+}
+
+/// A function as messages name it: `area(integer, integer)`.
+pub fn with_arguments(name: &str, routine: &Routine) -> String {
+    format!("{name}({})", routine.inputs().map(|input| input.data_type.to_string()).collect::<Vec<_>>().join(", "))
+}
+
+pub fn trigger_named(catalog: &Catalog, table: Oid, name: &str) -> Result<Arc<Trigger>> {
+    let table_name = catalog.relation(table).map_or("", Relation::name);
+    let found = catalog.triggers(table).iter().find(|trigger| trigger.name == name).cloned();
+    found.ok_or_else(|| error!(UNDEFINED_OBJECT, "trigger \"{name}\" for table \"{table_name}\" does not exist"))
+}
+
+fn body_text(body: &FunctionBody) -> Result<String> {
+    let statement = |statement: &ast::Statement| match statement {
+        ast::Statement::Data(statement) => Ok(format!("{statement};\n")),
+        _ => Err(Error::unsupported("a utility statement in an unquoted SQL function body")),
+    };
+    match body {
+        FunctionBody::Text(text) => Ok(text.clone()),
+        FunctionBody::Return(expr) => Ok(format!("SELECT {expr}")),
+        FunctionBody::Atomic(statements) => statements.iter().map(statement).collect(),
+    }
+}
+
+impl Runner {
+    pub(super) fn create_function(&self, create: &ast::CreateFunction) -> Result<()> {
+        let (schema, name) = (self.creation_schema(&create.name, false)?, create.name.name.clone());
+        let routine = self.routine(create)?;
+        let catalog = self.catalog();
+        let same = |other: &&Arc<Function>| input_types(&other.routine) == input_types(&routine);
+        let oid = match catalog.functions_named(schema, &name).iter().find(same) {
+            None => self.transaction.new_oid(ObjectKind::Function, schema, &with_arguments(&name, &routine))?,
+            Some(_) if !create.or_replace => {
+                bail!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types")
+            }
+            Some(old) if old.routine.is_procedure != routine.is_procedure => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
+            }
+            Some(old)
+                if !old.routine.returns.is(&routine.returns) || old.routine.returns_set != routine.returns_set =>
+            {
+                bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
+            }
+            Some(old) => old.oid,
+        };
+        let function = Arc::new(Function { oid, schema, name, routine });
+        self.store(Definition::Function(Function::clone(&function)))?;
+        if self.values().get("check_function_bodies") == Some("on") { self.check_body(&function) } else { Ok(()) }
+    }
+
+    fn routine(&self, create: &ast::CreateFunction) -> Result<Routine> {
+        let parameters =
+            create.parameters.iter().map(|parameter| self.parameter(parameter)).collect::<Result<Vec<_>>>()?;
+        let outputs: Vec<&Parameter> =
+            parameters.iter().filter(|parameter| crate::procedural::is_output(parameter)).collect();
+        let implied = match outputs[..] {
+            [] => None,
+            [only] if !create.procedure => Some(only.data_type.clone()),
+            _ => Some(Type::RECORD),
+        };
+        let returns = match (create.returns.as_ref().map(|written| self.resolve_type(written)).transpose()?, implied) {
+            (Some(stated), Some(implied)) if !stated.is(&implied) => {
+                bail!(INVALID_FUNCTION_DEFINITION, "function result type must be {implied} because of OUT parameters")
+            }
+            (Some(ty), _) | (None, Some(ty)) => ty.without_typmod(),
+            (None, None) if create.procedure => Type::VOID,
+            (None, None) => bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified"),
+        };
+        let language = match (create.language.as_deref().map(str::to_ascii_lowercase), &create.body) {
+            (Some(language), _) => crate::procedural::check_language(&language).map(|()| language)?,
+            (None, FunctionBody::Text(_)) => bail!(INVALID_FUNCTION_DEFINITION, "no language specified"),
+            (None, _) => "sql".to_owned(),
+        };
+        let mut routine = Routine {
+            is_procedure: create.procedure,
+            parameters,
+            returns,
+            returns_set: create.returns_set,
+            language,
+            body: body_text(&create.body)?,
+            volatility: Volatility::Volatile,
+            strict: false,
+            security_definer: false,
+            settings: Vec::new(),
+        };
+        if routine.inputs().skip_while(|input| input.default.is_none()).any(|input| input.default.is_none()) {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "input parameters after one with a default value must also have defaults"
+            );
+        }
+        self.apply_function_options(&mut routine, &create.options)?;
+        Ok(routine)
+    }
+
+    fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
+        let data_type = self.resolve_type(&written.type_name)?.without_typmod();
+        let mode = match written.mode {
+            ast::ParameterMode::In => ParameterMode::In,
+            ast::ParameterMode::Out => ParameterMode::Out,
+            ast::ParameterMode::InOut => ParameterMode::InOut,
+            ast::ParameterMode::Variadic => ParameterMode::Variadic,
+            ast::ParameterMode::Table => ParameterMode::Table,
+        };
+        if let Some(expr) = &written.default {
+            self.bind_default(expr, written.name.as_deref().unwrap_or_default(), &data_type)?;
+        }
+        let default = written.default.as_ref().map(|expr| self.pinned(expr).to_string());
+        Ok(Parameter { name: written.name.clone(), data_type, mode, default })
+    }
+
+    /// COST, ROWS, PARALLEL and LEAKPROOF only advise PostgreSQL's planner, and are not kept.
+    fn apply_function_options(&self, routine: &mut Routine, options: &ast::FunctionOptions) -> Result<()> {
+        routine.volatility = match options.volatility {
+            Some(ast::Volatility::Immutable) => Volatility::Immutable,
+            Some(ast::Volatility::Stable) => Volatility::Stable,
+            Some(ast::Volatility::Volatile) => Volatility::Volatile,
+            None => routine.volatility,
+        };
+        routine.strict = options.strict.unwrap_or(routine.strict);
+        routine.security_definer = options.security_definer.unwrap_or(routine.security_definer);
+        for (name, value) in &options.settings {
+            routine.settings.retain(|(other, _)| other != name);
+            routine.settings.extend(self.setting_text(name, value)?.map(|text| (name.clone(), text)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn alter_function(&self, signature: &ast::Signature, options: &ast::FunctionOptions) -> Result<()> {
+        let mut function = Function::clone(&*self.function(signature)?);
+        self.apply_function_options(&mut function.routine, options)?;
+        self.store(Definition::Function(function))
+    }
+
+    pub(super) fn function(&self, signature: &ast::Signature) -> Result<Arc<Function>> {
+        let (catalog, name) = (self.catalog(), &signature.name);
+        self.check_schema_of(name)?;
+        let types = signature.arguments.iter().flatten().map(|ty| self.resolve_type(ty)).collect::<Result<Vec<_>>>()?;
+        let fits = |function: &&Arc<Function>| {
+            signature.arguments.is_none() || input_types(&function.routine).into_iter().eq(types.iter().map(Type::oid))
+        };
+        let schemas = self.schemas_for(name)?;
+        let mut found = schemas.iter().flat_map(|&schema| catalog.functions_named(schema, &name.name)).filter(fits);
+        let noun = super::object::noun(&ast::Object::Function(signature.clone()));
+        match (found.next(), found.next()) {
+            (None, _) => {
+                let types: Vec<String> = types.iter().map(Type::to_string).collect();
+                bail!(UNDEFINED_FUNCTION, "{noun} {}({}) does not exist", written(name), types.join(", "))
+            }
+            (_, Some(_)) if signature.arguments.is_none() => {
+                bail!(AMBIGUOUS_FUNCTION, "{noun} name \"{}\" is not unique", name.name)
+            }
+            (Some(function), _) => match (signature.kind, function.routine.is_procedure) {
+                (RoutineKind::Function, true) | (RoutineKind::Procedure, false) => {
+                    bail!(WRONG_OBJECT_TYPE, "{} is not a {noun}", with_arguments(&name.name, &function.routine))
+                }
+                _ => Ok(Arc::clone(function)),
+            },
+        }
+    }
+
+    pub(super) fn create_trigger(&self, create: &ast::CreateTrigger) -> Result<()> {
+        let relation = self.lock_relation(&create.table, TableLock::ShareRowExclusive, Wait::Block)?;
+        let relation = relation.ok_or_else(|| undefined_relation(&create.table))?;
+        check_trigger_fits(create, &relation)?;
+        let signature =
+            ast::Signature { kind: RoutineKind::Function, name: create.function.clone(), arguments: Some(Vec::new()) };
+        let function = self.function(&signature)?;
+        if !function.routine.returns.is(&Type::TRIGGER) {
+            bail!(INVALID_OBJECT_DEFINITION, "function {} must return type trigger", function.name);
+        }
+        let (table, name) = (relation.oid(), create.name.clone());
+        let oid = match trigger_named(&self.catalog(), table, &name) {
+            Ok(old) if create.or_replace => old.oid,
+            Ok(_) => bail!(DUPLICATE_OBJECT, "trigger \"{name}\" for relation \"{}\" already exists", relation.name()),
+            Err(_) => self.transaction.new_oid(ObjectKind::Trigger, table, &name)?,
+        };
+        let column = |name: &String| column_position(&*self.table(table)?, name);
+        self.store(Definition::Trigger(Trigger {
+            oid,
+            table,
+            name,
+            function: function.oid,
+            arguments: create.arguments.clone(),
+            timing: match create.timing {
+                TriggerTiming::Before => Timing::Before,
+                TriggerTiming::After => Timing::After,
+                TriggerTiming::InsteadOf => Timing::InsteadOf,
+            },
+            events: Events {
+                insert: create.on_insert,
+                update: create.on_update,
+                delete: create.on_delete,
+                truncate: create.on_truncate,
+            },
+            columns: create.update_columns.iter().map(column).collect::<Result<_>>()?,
+            for_each_row: create.for_each_row,
+            condition: create
+                .condition
+                .as_ref()
+                .map(|condition| self.trigger_condition(create, condition, table))
+                .transpose()?,
+            old_table: None,
+            new_table: None,
+            deferral: None,
+            enabled: true,
+        }))
+    }
+
+    /// Checks a WHEN condition, and gives the SQL to keep.
+    fn trigger_condition(&self, create: &ast::CreateTrigger, condition: &ast::Expr, table: Oid) -> Result<String> {
+        let row_type = siding_query::row_type(&self.catalog(), table).unwrap_or(Type::RECORD);
+        let used = self.rows_in_condition(condition, &row_type)?;
+        for (name, absent) in [("new", create.on_delete), ("old", create.on_insert)] {
+            if used.contains(&name) && (absent || !create.for_each_row) {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "this trigger's WHEN condition cannot reference {} values",
+                    name.to_uppercase()
+                );
+            }
+        }
+        Ok(self.pinned(condition).to_string())
+    }
+}
+
+fn check_trigger_fits(create: &ast::CreateTrigger, relation: &Relation) -> Result<()> {
+    let instead = create.timing == TriggerTiming::InsteadOf;
+    match relation {
+        Relation::Table(_) if instead => bail!(WRONG_OBJECT_TYPE, "\"{}\" is a table", relation.name()),
+        Relation::View(_) if create.on_truncate || (create.for_each_row && !instead) => {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is a view", relation.name())
+        }
+        Relation::Index(_) | Relation::Sequence(_) => {
+            bail!(WRONG_OBJECT_TYPE, "relation \"{}\" cannot have triggers", relation.name())
+        }
+        _ if create.on_truncate && create.for_each_row => Err(Error::unsupported("a TRUNCATE trigger FOR EACH ROW")),
+        _ if instead && (!create.for_each_row || create.condition.is_some() || !create.update_columns.is_empty()) => {
+            bail!(FEATURE_NOT_SUPPORTED, "INSTEAD OF triggers must be FOR EACH ROW, with no WHEN condition or columns")
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,203 @@
+//! Enums and domains.
+
+use siding_syntax::ast::{self, DomainAction, EnumAction, Name};
+use siding_syntax::parse_expression;
+use siding_tables::catalog::{Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType};
+use siding_tables::{Oid, TableLock, Wait};
+use siding_values::{Category, Field, Result, Type, Value, bail, error};
+
+use super::expression::collation;
+use super::naming;
+use crate::runner::Runner;
+
+fn check_label(labels: &[EnumLabel], name: &str) -> Result<()> {
+    if name.len() > 63 {
+        bail!(INVALID_NAME, "invalid enum label \"{name}\"");
+    } else if labels.iter().any(|label| label.name == name) {
+        bail!(DUPLICATE_OBJECT, "enum label \"{name}\" already exists");
+    }
+    Ok(())
+}
+
+fn label_position(labels: &[EnumLabel], name: &str) -> Result<usize> {
+    let position = labels.iter().position(|label| label.name == name);
+    position.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "\"{name}\" is not an existing enum label"))
+}
+
+fn check_position(domain: &Domain, name: &str) -> Result<usize> {
+    let position = domain.checks.iter().position(|check| check.name == name);
+    position
+        .ok_or_else(|| error!(UNDEFINED_OBJECT, "constraint \"{name}\" of domain \"{}\" does not exist", domain.name))
+}
+
+impl Runner {
+    /// The schema and OID for a new type.
+    fn place_type(&self, name: &Name, kind: ObjectKind) -> Result<(Oid, Oid)> {
+        let schema = self.creation_schema(name, false)?;
+        self.check_type_name(schema, &name.name)?;
+        Ok((schema, self.transaction.new_oid(kind, schema, &name.name)?))
+    }
+
+    pub(super) fn user_type(&self, name: &Name) -> Result<UserType> {
+        let ty = self.resolve_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false })?;
+        let found = self.catalog().user_type(ty.oid()).cloned();
+        found.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "{ty} is neither an enum nor a domain"))
+    }
+
+    pub(super) fn create_enum(&self, name: &Name, labels: &[String]) -> Result<()> {
+        let (schema, oid) = self.place_type(name, ObjectKind::Enum)?;
+        let mut definition = Enum { oid, schema, name: name.name.clone(), labels: Vec::new() };
+        labels
+            .iter()
+            .enumerate()
+            .try_for_each(|(position, label)| self.insert_label(&mut definition, position, label))?;
+        self.store(Definition::Enum(definition))
+    }
+
+    /// Indexes store a label's order, so a new one gets an order between its neighbours' and theirs never change.
+    fn insert_label(&self, definition: &mut Enum, position: usize, name: &str) -> Result<()> {
+        check_label(&definition.labels, name)?;
+        let (before, after) = definition.labels.split_at(position);
+        let order = match (before.last().map(|label| label.order), after.first().map(|label| label.order)) {
+            (Some(low), Some(high)) => Some(low.midpoint(high)).filter(|&middle| low < middle && middle < high),
+            (None, Some(high)) => Some(high - 1.0),
+            (low, None) => Some(low.unwrap_or(0.0) + 1.0),
+        };
+        let order =
+            order.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there is no room for another label at this place"))?;
+        let oid = self.transaction.new_oid(ObjectKind::EnumLabel, definition.oid, name)?;
+        definition.labels.insert(position, EnumLabel { oid, name: name.to_owned(), order });
+        Ok(())
+    }
+
+    pub(super) fn alter_enum(&self, name: &Name, action: &EnumAction) -> Result<()> {
+        let UserType::Enum(found) = self.user_type(name)? else {
+            bail!(WRONG_OBJECT_TYPE, "{} is not an enum", name.name)
+        };
+        let mut definition = Enum::clone(&found);
+        match action {
+            EnumAction::Add { label, neighbour, after, if_not_exists } => {
+                if let Err(error) = check_label(&found.labels, label) {
+                    return self.fail_or_skip(error, *if_not_exists && label_position(&found.labels, label).is_ok());
+                }
+                let position = match neighbour {
+                    Some(neighbour) => label_position(&found.labels, neighbour)? + usize::from(*after),
+                    None => found.labels.len(),
+                };
+                self.insert_label(&mut definition, position, label)?;
+                self.store(Definition::Enum(definition))
+            }
+            EnumAction::Rename { from, to } => {
+                definition.labels[label_position(&found.labels, from)?].name.clone_from(to);
+                check_label(&found.labels, to)?;
+                self.store(Definition::Enum(definition))?;
+                self.follow_label(&found, from, to)
+            }
+        }
+    }
+
+    pub(super) fn create_domain(&self, create: &ast::CreateDomain) -> Result<()> {
+        let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain)?;
+        let (name, base) = (create.name.name.clone(), self.resolve_type(&create.type_name)?);
+        if matches!(base.category(), Category::Pseudo | Category::Unknown) {
+            bail!(DATATYPE_MISMATCH, "\"{base}\" is not a valid base type for a domain");
+        }
+        collation(create.collation.as_ref(), &base)?;
+        let default = self.domain_default(create.default.as_ref(), &name, &base)?;
+        let mut domain = Domain { oid, schema, name, base, not_null: create.not_null, default, checks: Vec::new() };
+        create.constraints.iter().try_for_each(|constraint| self.add_check(&mut domain, constraint))?;
+        self.store(Definition::Domain(domain))
+    }
+
+    fn domain_default(&self, expr: Option<&ast::Expr>, name: &str, base: &Type) -> Result<Option<Expression>> {
+        let bind =
+            |sql: String| Ok(Expression { bound: self.bind_default(&parse_expression(&sql)?, name, base)?, sql });
+        self.default_sql(expr, name, base)?.map(bind).transpose()
+    }
+
+    fn add_check(&self, domain: &mut Domain, written: &ast::Constraint) -> Result<()> {
+        let ast::ConstraintKind::Check(expr) = &written.kind else {
+            bail!(SYNTAX_ERROR, "only check constraints are possible for domains");
+        };
+        let is_taken = |name: &str| check_position(domain, name).is_ok();
+        let name = written.name.clone().unwrap_or_else(|| naming::choose(&domain.name, &[], "check", is_taken));
+        if is_taken(&name) {
+            bail!(DUPLICATE_OBJECT, "constraint \"{name}\" for domain \"{}\" already exists", domain.name);
+        }
+        let value = [Field::new("value", domain.base.clone())];
+        let condition = self.stored_expression(expr, ("", &value), "check constraints", |bound| {
+            bound.require(&Type::BOOL, "CHECK", self)
+        })?;
+        let oid = self.transaction.new_oid(ObjectKind::Constraint, domain.oid, &name)?;
+        domain.checks.push(DomainCheck { oid, name, condition, validated: !written.not_valid });
+        Ok(())
+    }
+
+    pub(super) fn domain(&self, name: &Name) -> Result<Domain> {
+        match self.user_type(name)? {
+            UserType::Domain(domain) => Ok(Domain::clone(&domain)),
+            UserType::Enum(_) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a domain", name.name),
+        }
+    }
+
+    pub(super) fn alter_domain(&self, name: &Name, action: &DomainAction) -> Result<()> {
+        let mut domain = self.domain(name)?;
+        match action {
+            DomainAction::SetDefault(expr) => {
+                domain.default = self.domain_default(expr.as_ref(), &domain.name, &domain.base)?
+            }
+            DomainAction::SetNotNull(not_null) => domain.not_null = *not_null,
+            DomainAction::AddConstraint(constraint) => self.add_check(&mut domain, constraint)?,
+            DomainAction::DropConstraint { name, if_exists } => match check_position(&domain, name) {
+                Ok(position) => _ = domain.checks.remove(position),
+                Err(error) => return self.fail_or_skip(error, *if_exists),
+            },
+            DomainAction::ValidateConstraint(name) => {
+                let position = check_position(&domain, name)?;
+                domain.checks[position].validated = true;
+            }
+        }
+        if !matches!(action, DomainAction::SetDefault(_) | DomainAction::DropConstraint { .. }) {
+            self.check_stored_values(&domain)?;
+        }
+        self.store(Definition::Domain(domain))
+    }
+
+    pub(super) fn rename_domain_check(&self, domain: &Name, from: &str, to: &str) -> Result<()> {
+        let mut domain = self.domain(domain)?;
+        if check_position(&domain, to).is_ok() {
+            bail!(DUPLICATE_OBJECT, "constraint \"{to}\" for domain {} already exists", domain.name);
+        }
+        let position = check_position(&domain, from)?;
+        domain.checks[position].name = to.to_owned();
+        self.store(Definition::Domain(domain))
+    }
+
+    /// Fails if a column of this domain, or of one based on it, holds a value that the domain would now refuse.
+    fn check_stored_values(&self, domain: &Domain) -> Result<()> {
+        let is_based = |ty| {
+            std::iter::successors(Some(ty), |ty: &&Type| Some(&ty.as_domain()?.base)).any(|ty| ty.oid() == domain.oid)
+        };
+        let catalog = self.catalog();
+        for table in catalog.tables() {
+            for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| is_based(&column.data_type))
+            {
+                self.transaction.lock_table(table.oid, TableLock::Share, Wait::Block)?;
+                let place = format!("column \"{}\" of table \"{}\"", column.name, table.name);
+                let mut row = vec![Value::Null; table.columns.len()];
+                let mut scan = self.transaction.snapshot().scan(table, &[position])?;
+                while scan.next(&mut row)?.is_some() {
+                    if domain.not_null && row[position].is_null() {
+                        bail!(NOT_NULL_VIOLATION, "{place} contains null values");
+                    }
+                    for check in domain.checks.iter().filter(|check| check.validated) {
+                        if check.condition.bound.eval(&row[position..=position], self)? == Value::Bool(false) {
+                            bail!(CHECK_VIOLATION, "{place} contains values that violate the new constraint");
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Views.
+
+use siding_query::{Parameters, Prepared};
+use siding_syntax::ast::{self, DataStatement};
+use siding_syntax::visit::Visitor;
+use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery};
+use siding_tables::{TableLock, Wait};
+use siding_values::{Result, bail, error};
+
+use super::column::{check_storable, named_outputs};
+use super::expression::Pin;
+use super::naming;
+use crate::runner::Runner;
+
+impl Runner {
+    pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
+        let query = self.view_query(create)?;
+        let (catalog, name) = (self.catalog(), &create.name.name);
+        let mut relations = query.depends_on.iter().filter_map(|&oid| catalog.relation(oid));
+        let reads_temporary = relations.any(|relation| catalog.schema_of(relation) == TEMPORARY_SCHEMA);
+        if reads_temporary && !create.temporary {
+            self.notice(error!(SUCCESSFUL_COMPLETION, "view \"{name}\" will be a temporary view"));
+        }
+        let schema = self.creation_schema(&create.name, create.temporary || reads_temporary)?;
+        let oid = match catalog.relation_named(schema, name) {
+            Some(Relation::View(old)) if create.or_replace => {
+                self.transaction.lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
+                check_replacement(&old.query, &query)?;
+                old.oid
+            }
+            Some(_) if create.or_replace => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
+            _ => {
+                self.relation_is_new(schema, name, false)?;
+                self.check_type_name(schema, name)?;
+                self.transaction.new_oid(ObjectKind::View, schema, name)?
+            }
+        };
+        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options: Vec::new() }))
+    }
+
+    fn view_query(&self, create: &ast::CreateView) -> Result<ViewQuery> {
+        let statement = DataStatement::Query(Box::new(create.query.clone()));
+        let mut plan = Prepared::new(self, &statement, &Parameters::default())?;
+        while !plan.lock(self)? {
+            plan = Prepared::new(self, &statement, &Parameters::default())?;
+        }
+        let mut common_tables = create.query.with.iter().flat_map(|with| &with.tables);
+        if common_tables.any(|table| !matches!(table.statement, DataStatement::Query(_))) {
+            bail!(FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
+        }
+        let columns = named_outputs(plan.columns().unwrap_or_default(), &create.columns)?;
+        naming::check_distinct(columns.iter().map(|(name, _)| name))?;
+        columns.iter().try_for_each(|(name, ty)| check_storable(name, ty))?;
+        let mut query = create.query.clone();
+        Pin(self).query(&mut query);
+        Ok(ViewQuery { sql: query.to_string(), columns, depends_on: plan.dependencies() })
+    }
+}
+
+/// Other views read this one by its columns, so it may only gain some.
+fn check_replacement(old: &ViewQuery, new: &ViewQuery) -> Result<()> {
+    if new.columns.len() < old.columns.len() {
+        bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for ((name, ty), (new_name, new_type)) in old.columns.iter().zip(&new.columns) {
+        if name != new_name {
+            bail!(INVALID_TABLE_DEFINITION, "cannot change name of view column \"{name}\" to \"{new_name}\"");
+        } else if !ty.is(new_type) || ty.typmod() != new_type.typmod() {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change data type of view column \"{name}\" from {ty:?} to {new_type:?}"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,302 @@
+//! What names mean: the search path, and the relations, types and functions that are found along it.
+
+use std::sync::Arc;
+
+use siding_query::VirtualRelation;
+use siding_syntax::ast::{Name, TypeName};
+use siding_tables::catalog::{Relation, TEMPORARY_SCHEMA, array_type_oid, row_type_oid};
+use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
+use siding_values::{Error, Field, Function, Result, Type, bail, builtins, error};
+
+use crate::runner::Runner;
+use crate::{administration, functions, system};
+
+pub const CATALOG_SCHEMA: Oid = 11;
+pub const INFORMATION_SCHEMA: Oid = 13000;
+pub const SIDING_SCHEMA: Oid = 15000;
+
+/// The schemas that every database has, and that the catalog does not store.
+pub const SYSTEM_SCHEMAS: [(Oid, &str); 4] = [
+    (CATALOG_SCHEMA, "pg_catalog"),
+    (INFORMATION_SCHEMA, "information_schema"),
+    (SIDING_SCHEMA, "siding"),
+    (TEMPORARY_SCHEMA, "pg_temp"),
+];
+
+/// What a relation's name stands for.
+pub enum Found {
+    Stored(Relation),
+    System(siding_query::Relation),
+}
+
+impl Found {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Stored(relation) => relation.oid(),
+            Self::System(siding_query::Relation::Table(table)) => table.oid,
+            Self::System(siding_query::Relation::View(view)) => view.oid,
+            Self::System(siding_query::Relation::Virtual(relation)) => relation.oid,
+        }
+    }
+}
+
+/// Reads a list such as `public, "My Schema"` or `public.routes`. `None` if it is malformed.
+pub fn split_identifiers(text: &str, separator: char) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), text.trim());
+    while !rest.is_empty() {
+        let mut name = String::new();
+        if !rest.starts_with('"') {
+            let end = rest.find(|next: char| next == separator || next.is_whitespace()).unwrap_or(rest.len());
+            (name, rest) = (Some(rest[..end].to_ascii_lowercase()).filter(|name| !name.is_empty())?, &rest[end..]);
+        }
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let (part, after) = quoted.split_once('"')?;
+            name.extend([part, if after.starts_with('"') { "\"" } else { "" }]);
+            rest = after;
+        }
+        name.truncate(name.floor_char_boundary(63));
+        names.push(name);
+        rest = rest.trim_start();
+        if !rest.is_empty() {
+            rest = Some(rest.strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
+        }
+    }
+    Some(names)
+}
+
+/// Reads a name that may be qualified, as `regclass` does.
+pub fn parse_name(text: &str) -> Result<Name> {
+    let mut parts = split_identifiers(text, '.').unwrap_or_default();
+    match (parts.pop(), parts.pop(), parts.pop()) {
+        (Some(name), schema, database) if parts.is_empty() => Ok(Name { database, schema, ..Name::bare(name) }),
+        _ => bail!(INVALID_NAME, "invalid name syntax"),
+    }
+}
+
+/// A name as messages give it.
+pub fn written(name: &Name) -> String {
+    name.schema.as_ref().map_or_else(|| name.name.clone(), |schema| format!("{schema}.{}", name.name))
+}
+
+/// Points an error at a name.
+pub fn at(name: &Name, error: Error) -> Error {
+    match name.position.0 {
+        Some(offset) => error.with_position(offset as usize + 1),
+        None => error,
+    }
+}
+
+pub fn undefined_relation(name: &Name) -> Error {
+    error!(UNDEFINED_TABLE, "relation \"{}\" does not exist", written(name))
+}
+
+pub fn undefined_schema(name: &str) -> Error {
+    error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist")
+}
+
+/// The position of a column, or 42703.
+pub fn column_position(table: &Table, name: &str) -> Result<usize> {
+    let missing = || error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", table.name);
+    table.position(name).ok_or_else(missing)
+}
+
+fn schema_named(catalog: &Catalog, name: &str) -> Option<Oid> {
+    let system = SYSTEM_SCHEMAS.iter().find(|(_, known)| *known == name).map(|(oid, _)| *oid);
+    system.or_else(|| catalog.schema_named(name).map(|schema| schema.oid))
+}
+
+fn system_schema_name(oid: Oid) -> Option<&'static str> {
+    SYSTEM_SCHEMAS.iter().find(|(known, _)| *known == oid).map(|(_, name)| *name)
+}
+
+impl Runner {
+    pub fn schema_oid(&self, name: &str) -> Option<Oid> {
+        schema_named(&self.catalog(), name)
+    }
+
+    pub fn schema_name(&self, oid: Oid) -> Option<String> {
+        system_schema_name(oid).map(str::to_owned).or_else(|| Some(self.catalog().schema(oid)?.name.clone()))
+    }
+
+    /// The schemas that `search_path` names and that exist. `"$user"` never means `siding`.
+    pub fn explicit_search_path(&self) -> Vec<Oid> {
+        let catalog = self.catalog();
+        let find = |name: &String| match name.as_str() {
+            "$user" => catalog.schema_named(self.current_user()).map(|schema| schema.oid),
+            name => schema_named(&catalog, name),
+        };
+        self.values().search_path.iter().filter_map(find).collect()
+    }
+
+    /// The same after the temporary schema and `pg_catalog`, unless it gives them places of their own.
+    pub fn search_path(&self) -> Vec<Oid> {
+        let mut path = self.explicit_search_path();
+        for implicit in [CATALOG_SCHEMA, TEMPORARY_SCHEMA] {
+            if !path.contains(&implicit) {
+                path.insert(0, implicit);
+            }
+        }
+        path
+    }
+
+    /// The schemas in which to look for a name: none if it names one that does not exist.
+    pub fn schemas_for(&self, name: &Name) -> Result<Vec<Oid>> {
+        if name.database.as_ref().is_some_and(|database| *database != self.engine().database_name) {
+            bail!(FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: {}", written(name));
+        }
+        Ok(name.schema.as_ref().map_or_else(|| self.search_path(), |schema| Vec::from_iter(self.schema_oid(schema))))
+    }
+
+    /// Fails if the name is qualified by a schema that does not exist.
+    pub fn check_schema_of(&self, name: &Name) -> Result<()> {
+        match &name.schema {
+            Some(schema) if self.schema_oid(schema).is_none() => Err(at(name, undefined_schema(schema))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The schema in which an object of this name is created.
+    pub fn creation_schema(&self, name: &Name, temporary: bool) -> Result<Oid> {
+        self.check_schema_of(name)?;
+        let schema = match (&name.schema, temporary) {
+            (Some(_), _) => self.schemas_for(name)?.first().copied(),
+            (None, true) => Some(TEMPORARY_SCHEMA),
+            (None, false) => self.explicit_search_path().first().copied(),
+        };
+        match schema {
+            None => bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+            Some(TEMPORARY_SCHEMA) => Ok(TEMPORARY_SCHEMA),
+            Some(_) if temporary => {
+                bail!(INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema")
+            }
+            Some(schema) => match system_schema_name(schema) {
+                Some(system) => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{system}.{}\"", name.name),
+                None => Ok(schema),
+            },
+        }
+    }
+
+    pub fn find_relation(&self, name: &Name) -> Result<Option<Found>> {
+        let catalog = self.catalog();
+        let find = |schema| match system_schema_name(schema) {
+            None | Some("pg_temp") => catalog.relation_named(schema, &name.name).cloned().map(Found::Stored),
+            Some("siding") => administration::relation(&name.name).map(Found::System),
+            Some(schema) => system::relation(schema, &name.name).map(Found::System),
+        };
+        Ok(self.schemas_for(name)?.into_iter().find_map(find))
+    }
+
+    /// What a query reads under this name.
+    pub fn readable_relation(&self, name: &Name) -> Result<siding_query::Relation> {
+        use siding_query::Relation as Readable;
+        Ok(match self.find_relation(name)?.ok_or_else(|| at(name, undefined_relation(name)))? {
+            Found::System(relation) => relation,
+            Found::Stored(Relation::Table(table)) => Readable::Table(table),
+            Found::Stored(Relation::View(view)) => Readable::View(view),
+            Found::Stored(Relation::Index(_)) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", name.name),
+            Found::Stored(Relation::Sequence(sequence)) => {
+                let columns = [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)];
+                Readable::Virtual(Arc::new(VirtualRelation {
+                    oid: sequence.oid,
+                    schema: self.schema_name(sequence.schema).unwrap_or_default(),
+                    name: sequence.name.clone(),
+                    columns: columns.map(|(name, ty)| Field::new(name, ty)).into(),
+                }))
+            }
+        })
+    }
+
+    /// Finds a user's relation and locks it (for an index, its table). The name may mean another by the time that the
+    /// lock is granted, so it is looked up again.
+    pub fn lock_relation(&self, name: &Name, mode: TableLock, wait: Wait) -> Result<Option<Relation>> {
+        let mut locked = None;
+        loop {
+            let relation = match self.find_relation(name)? {
+                None => return Ok(None),
+                Some(Found::Stored(relation)) if locked == Some(relation.oid()) => return Ok(Some(relation)),
+                Some(Found::Stored(relation)) => relation,
+                Some(Found::System(_)) => {
+                    bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system catalog", name.name)
+                }
+            };
+            let target = if let Relation::Index(index) = &relation { index.table } else { relation.oid() };
+            self.transaction.lock_table(target, mode, wait)?;
+            locked = Some(relation.oid());
+        }
+    }
+
+    /// Finds a table and locks it.
+    pub fn lock_table(&self, name: &Name, mode: TableLock) -> Result<Arc<Table>> {
+        self.check_schema_of(name)?;
+        match self.lock_relation(name, mode, Wait::Block)? {
+            Some(Relation::Table(table)) => Ok(table),
+            Some(_) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", name.name),
+            None => Err(undefined_relation(name)),
+        }
+    }
+
+    /// The current version of a table that is known to exist.
+    pub fn table(&self, oid: Oid) -> Result<Arc<Table>> {
+        self.catalog().table(oid).cloned().ok_or_else(|| error!(UNDEFINED_TABLE, "the table was dropped meanwhile"))
+    }
+
+    pub fn find_type(&self, name: &Name) -> Result<Option<Type>> {
+        let catalog = self.catalog();
+        let own = |schema, name| match catalog.type_named(schema, name) {
+            Some(user_type) => self.type_by_oid(user_type.oid()),
+            None => self.type_by_oid(row_type_oid(catalog.relation_named(schema, name)?.oid())),
+        };
+        let find = |schema| match schema {
+            CATALOG_SCHEMA => Type::from_name(&name.name),
+            _ => own(schema, &name.name).or_else(|| own(schema, name.name.strip_prefix('_')?)?.array().ok()),
+        };
+        Ok(self.schemas_for(name)?.into_iter().find_map(find))
+    }
+
+    pub fn resolve_type(&self, written_type: &TypeName) -> Result<Type> {
+        let name = &written_type.name;
+        let Some(mut ty) = self.find_type(name)? else {
+            self.check_schema_of(name)?;
+            if MISSING_TYPES.split(' ').any(|missing| missing == name.name) {
+                return Err(at(name, Error::unsupported(format_args!("the type {}", name.name))));
+            }
+            return Err(at(name, error!(UNDEFINED_OBJECT, "type \"{}\" does not exist", written(name))));
+        };
+        if !written_type.modifiers.is_empty() {
+            ty = ty.with_modifiers(&written_type.modifiers)?;
+        }
+        if written_type.array { ty.array() } else { Ok(ty) }
+    }
+
+    /// Any type: built in, a user's, a relation's row type, or an array of one.
+    pub fn type_by_oid(&self, oid: Oid) -> Option<Type> {
+        let row_type = |oid: Oid| siding_query::row_type(&self.catalog(), oid.checked_sub(row_type_oid(0))?);
+        let array_of_rows = || row_type(oid.checked_sub(array_type_oid(0))?)?.array().ok();
+        Type::from_oid(oid).or_else(|| self.catalog().data_type(oid)).or_else(|| row_type(oid)).or_else(array_of_rows)
+    }
+
+    pub fn functions_named(&self, name: &Name) -> Result<Vec<Arc<Function>>> {
+        self.check_schema_of(name)?;
+        let catalog = self.catalog();
+        let mut found = Vec::new();
+        for schema in self.schemas_for(name)? {
+            if let Some(system) = system_schema_name(schema).filter(|_| schema != TEMPORARY_SCHEMA) {
+                let libraries = [builtins(), functions::library(), system::functions()];
+                let named = libraries.into_iter().flat_map(|library| library.named(&name.name));
+                found.extend(named.filter(|function| function.schema == system).cloned());
+            } else if schema != TEMPORARY_SCHEMA || name.schema.is_some() {
+                for function in catalog.functions_named(schema, &name.name) {
+                    if !function.routine.is_procedure || self.binding_call.get() {
+                        found.push(Arc::new(self.signature(function)?));
+                    }
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// PostgreSQL's types that Siding lacks. Naming one is 0A000, not a misspelling.
+const MISSING_TYPES: &str = "box circle datemultirange daterange int4multirange int4range int8multirange int8range \
+    jsonpath line lseg macaddr8 money nummultirange numrange path pg_snapshot point polygon tsmultirange tsquery \
+    tsrange tstzmultirange tstzrange tsvector txid_snapshot xml";

@@ -1,0 +1,223 @@
+//! Portals and cursors, which are one thing under one set of names: a statement with its arguments, part of the way
+//! through its rows.
+//!
+//! A cursor streams, and keeps no rows while it only moves forwards. The first time that it must go back, or outlive
+//! its transaction, it runs its query again on the same snapshot and keeps the whole result.
+
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use siding_query::{OutputColumn, Prepared};
+use siding_syntax::ast::{self, FetchDirection};
+use siding_tables::Snapshot;
+use siding_values::{Context, Result, Value, error};
+
+use crate::Format;
+use crate::runner::Runner;
+use crate::statement::{Budget, Inputs, Results, Statement};
+
+pub struct Portal {
+    /// How many portals the session had opened before this one.
+    pub number: u64,
+    pub text: Arc<str>,
+    pub opened_at: i64,
+    /// What Bind made it from. A declared cursor has started already, and needs none.
+    pub bound: Option<(Rc<Statement>, Vec<Value>)>,
+    pub columns: Option<Vec<OutputColumn>>,
+    /// None, one for all columns, or one for each.
+    pub formats: Vec<Format>,
+    pub hold: bool,
+    pub scroll: Option<bool>,
+    cursor: RefCell<Option<Cursor>>,
+}
+
+/// A place in a statement's rows.
+pub struct Cursor {
+    pub results: Results,
+    /// How to run the query again.
+    origin: Option<(Rc<Prepared>, Snapshot, Vec<Value>)>,
+    /// Rows count from 1, with a place before the first and one after the last.
+    position: usize,
+    exhausted: bool,
+    /// All rows, once they are kept.
+    kept: Option<Vec<Vec<Value>>>,
+}
+
+impl Portal {
+    pub fn new(runner: &Runner, text: Arc<str>, columns: Option<Vec<OutputColumn>>, formats: Vec<Format>) -> Self {
+        let opened = &runner.session.portals_opened;
+        let (number, opened_at) = (opened.replace(opened.get() + 1), runner.statement_time());
+        let cursor = RefCell::new(None);
+        Self { number, text, opened_at, bound: None, columns, formats, hold: false, scroll: Some(false), cursor }
+    }
+
+    /// The cursor, after starting the statement if that is still to do.
+    pub fn cursor(&self, runner: &Runner) -> Result<RefMut<'_, Cursor>> {
+        let busy = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run");
+        let mut cursor = self.cursor.try_borrow_mut().map_err(|_| busy())?;
+        if cursor.is_none()
+            && let Some((statement, arguments)) = &self.bound
+            && let Some(tree) = &statement.tree
+        {
+            let results = runner.execute(tree, statement.inputs(arguments))?;
+            statement.check_columns(&results)?;
+            *cursor = Some(Cursor::new(results));
+        }
+        RefMut::filter_map(cursor, Option::as_mut).map_err(|_| busy())
+    }
+}
+
+impl Cursor {
+    fn new(results: Results) -> Self {
+        Self { results, origin: None, position: 0, exhausted: false, kept: None }
+    }
+
+    /// Moves forwards by one row.
+    pub fn next(&mut self, runner: &Runner) -> Result<Option<(&[Value], &[OutputColumn])>> {
+        if let Some(rows) = &self.kept {
+            self.position = (self.position + 1).min(rows.len() + 1);
+            let columns = self.results.columns().unwrap_or_default();
+            return Ok(rows.get(self.position - 1).map(|row| (row.as_slice(), columns)));
+        } else if self.exhausted {
+            return Ok(None);
+        }
+        self.position += 1;
+        let row = self.results.next_with_columns(runner)?;
+        self.exhausted = row.is_none();
+        Ok(row)
+    }
+
+    /// Keeps every row from now on. Those that were passed are left empty unless they are wanted.
+    fn keep(&mut self, runner: &Runner, passed_too: bool) -> Result<&[Vec<Value>]> {
+        if self.kept.is_none() {
+            let mut rows = Vec::new();
+            match self.origin.take() {
+                Some((plan, snapshot, values)) if passed_too && self.position > 0 => {
+                    self.results = Results::Running { rows: plan.run(runner, snapshot, values)?, plan };
+                    self.exhausted = false;
+                }
+                _ => rows.resize(self.position - usize::from(self.exhausted), Vec::new()),
+            }
+            if !self.exhausted {
+                rows.append(&mut self.results.rest(runner)?);
+            }
+            let columns = self.results.columns().unwrap_or_default().to_vec();
+            (self.results, self.kept) = (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
+        }
+        Ok(self.kept.as_deref().unwrap_or_default())
+    }
+
+    /// Moves, and shows `visit` each row that FETCH returns.
+    fn fetch(&mut self, runner: &Runner, direction: FetchDirection, scroll: bool, visit: Visitor) -> Result<()> {
+        let ahead = |target: i64| target.saturating_sub(self.position as i64);
+        let (skip, take) = match direction {
+            FetchDirection::Forward(count) if count > 0 => (0, count),
+            FetchDirection::Backward(count) if count < 0 => (0, count.saturating_neg()),
+            FetchDirection::Relative(count) if count > 0 => (count - 1, 1),
+            FetchDirection::Absolute(target) if ahead(target) > 0 => (ahead(target) - 1, 1),
+            FetchDirection::Forward(0) | FetchDirection::Absolute(0) if self.position == 0 => return Ok(()),
+            _ if scroll => return self.fetch_backwards(runner, direction, visit),
+            _ => {
+                let hint = "Declare it with SCROLL option to enable backward scan.";
+                return Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward").with_hint(hint));
+            }
+        };
+        for index in 0..skip + take {
+            match self.next(runner)? {
+                Some((row, _)) if index >= skip => visit(row)?,
+                Some(_) => {}
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_backwards(&mut self, runner: &Runner, direction: FetchDirection, visit: Visitor) -> Result<()> {
+        let position = self.position as i64;
+        let rows = self.keep(runner, true)?;
+        let back = |count: i64| position.saturating_sub(count.saturating_abs()).max(0);
+        let (first, last) = match direction {
+            FetchDirection::Forward(count) | FetchDirection::Backward(count) if count != 0 => {
+                (position - 1, back(count))
+            }
+            FetchDirection::Forward(count) | FetchDirection::Backward(count) | FetchDirection::Relative(count) => {
+                (back(count), back(count))
+            }
+            FetchDirection::Absolute(target) => {
+                let target = if target < 0 { (rows.len() as i64 + 1 + target).max(0) } else { target };
+                (target, target)
+            }
+        };
+        (last.max(1)..=first)
+            .rev()
+            .filter_map(|number| rows.get(number as usize - 1))
+            .try_for_each(|row| visit(row))?;
+        self.position = last as usize;
+        Ok(())
+    }
+}
+
+type Visitor<'a> = &'a mut dyn FnMut(&[Value]) -> Result<()>;
+
+impl Runner {
+    /// The portals that have names.
+    pub fn cursors(&self) -> Vec<(String, Rc<Portal>)> {
+        self.session.portals.borrow().clone().into_iter().filter(|(name, _)| !name.is_empty()).collect()
+    }
+
+    /// DECLARE.
+    pub fn declare(&self, declare: &ast::DeclareCursor, inputs: Inputs) -> Result<()> {
+        if let Some(error) = self.needs_block("DECLARE CURSOR").filter(|_| !declare.hold) {
+            return Err(error);
+        }
+        let plan = self.plan(&declare.statement, inputs)?;
+        let text = Arc::clone(&self.session.activity.progress.lock().query);
+        let formats = if declare.binary { vec![Format::Binary] } else { Vec::new() };
+        let mut portal = Portal::new(self, text, plan.columns().map(<[_]>::to_vec), formats);
+        (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
+        let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
+        cursor.origin = Some((plan, self.snapshot(), inputs.values.to_vec()));
+        if declare.scroll == Some(true) {
+            cursor.keep(self, true)?;
+        }
+        *portal.cursor.get_mut() = Some(cursor);
+        self.session.keep_portal(&declare.name, portal)
+    }
+
+    /// FETCH, or MOVE if the rows are to be discarded.
+    pub fn fetch(&self, name: &str, direction: FetchDirection, discard: bool) -> Result<Results> {
+        let portal = self.session.portal(name, "cursor")?;
+        let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
+        portal.cursor(self)?.fetch(self, direction, portal.scroll != Some(false), &mut |row| {
+            count += 1;
+            if !discard {
+                budget.spend(row)?;
+                rows.push(row.to_vec());
+            }
+            Ok(())
+        })?;
+        Ok(match discard {
+            true => Results::done(format!("MOVE {count}")),
+            false => Results::listed(portal.columns.clone().unwrap_or_default(), rows, format!("FETCH {count}")),
+        })
+    }
+
+    /// CLOSE, of all cursors if none is named.
+    pub fn close(&self, name: Option<&str>) -> Result<()> {
+        if let Some(name) = name {
+            self.session.portal(name, "cursor")?;
+        }
+        self.session.portals.borrow_mut().retain(|other, _| name.is_some_and(|name| name != other));
+        Ok(())
+    }
+
+    /// Before a commit: closes the portals, except for cursors WITH HOLD, which read the rest of their rows.
+    pub fn hold_cursors(&self) -> Result<()> {
+        self.session.portals.borrow_mut().retain(|_, portal| portal.hold);
+        for (_, portal) in self.cursors() {
+            portal.cursor(self)?.keep(self, portal.scroll != Some(false))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,316 @@
+//! Runs users' code: functions in SQL and PL/pgSQL, procedures, triggers and DO blocks.
+//!
+//! A body is parsed once for each session, and each statement in it keeps its own plan. Variables reach a statement as
+//! named parameters, so the binder and executor know nothing of procedures.
+
+mod cursors;
+mod embedded;
+mod interpreter;
+mod parser;
+mod program;
+mod raise;
+mod sql;
+mod tokens;
+mod trigger;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use interpreter::Frame;
+use program::Program;
+use siding_syntax::ast::{self, DataStatement};
+use siding_tables::Oid;
+use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
+use siding_values::{Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error};
+
+use crate::runner::Runner;
+use crate::statement::{Inputs, Results};
+
+/// The bodies that a session has parsed, by function and (for a trigger) table, since their plans differ by table.
+#[derive(Default)]
+pub struct RoutineCache {
+    bodies: RefCell<BTreeMap<(Oid, Oid), Cached<Function, Body>>>,
+    conditions: trigger::Conditions,
+}
+
+/// What was made from a definition, and is good for as long as the definition stays the same.
+type Cached<Definition, Made> = (Arc<Definition>, Rc<Made>);
+
+enum Body {
+    Sql(sql::Script),
+    Procedural(Program),
+}
+
+/// What a function must give back.
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    ty: &'a Type,
+    set: bool,
+}
+
+pub fn check_language(language: &str) -> Result<()> {
+    match language {
+        "sql" | "plpgsql" => Ok(()),
+        "c" | "internal" | "plperl" | "plpython3u" | "pltcl" => {
+            Err(Error::unsupported(format_args!("the language \"{language}\"")))
+        }
+        _ => bail!(UNDEFINED_OBJECT, "language \"{language}\" does not exist"),
+    }
+}
+
+pub fn is_output(parameter: &Parameter) -> bool {
+    matches!(parameter.mode, ParameterMode::Out | ParameterMode::InOut | ParameterMode::Table)
+}
+
+/// Whether a caller passes a value for it. CALL has a place for every parameter.
+fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
+    routine.is_procedure || !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+}
+
+/// CALL, as the query that reads the procedure like a function.
+pub fn call_as_query(call: &ast::Call) -> DataStatement {
+    let functions = vec![ast::FromFunction { call: ast::Expr::Call(Box::new(call.clone())), columns: Vec::new() }];
+    let select = ast::Select {
+        targets: vec![ast::Target { expr: ast::Expr::Star(Vec::new(), ast::Position::default()), alias: None }],
+        from: vec![ast::FromItem::Functions { functions, lateral: false, ordinality: false, alias: None }],
+        ..ast::Select::default()
+    };
+    DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()))
+}
+
+/// Converts a value as PL/pgSQL does: by an assignment cast if there is one, and otherwise through its text.
+fn convert(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Value> {
+    match (&value, to.fields()) {
+        _ if from == to || (to.is(&Type::RECORD) && to.fields().is_none()) => Ok(value),
+        (Value::Null, _) => crate::copy::read_value(runner, None, to, crate::Format::Text),
+        (Value::Record(record), Some(_)) => {
+            make_record(runner, &record.values, record.fields().iter().map(|field| &field.ty), to)
+        }
+        _ if siding_values::can_coerce(from, to, Coercion::Assignment) => {
+            value.cast(from, to, Coercion::Assignment, runner)
+        }
+        _ => Value::from_text(&value.to_text(from, runner), to, runner),
+    }
+}
+
+/// A row of type `to`, from values that must be as many as its fields.
+fn make_record<'a>(
+    runner: &Runner,
+    values: &[Value],
+    types: impl Iterator<Item = &'a Type>,
+    to: &Type,
+) -> Result<Value> {
+    let fields = to.fields().unwrap_or_default();
+    if fields.len() != values.len() {
+        let detail = format!(
+            "Number of returned columns ({}) does not match expected column count ({}).",
+            values.len(),
+            fields.len()
+        );
+        return Err(
+            error!(DATATYPE_MISMATCH, "structure of query does not match function result type").with_detail(detail)
+        );
+    }
+    let converted =
+        values.iter().zip(types).zip(fields).map(|((value, ty), field)| convert(runner, value.clone(), ty, &field.ty));
+    Ok(Value::record(to.clone(), converted.collect::<Result<_>>()?))
+}
+
+fn record_type(columns: &[siding_query::OutputColumn]) -> Type {
+    Type::new_record(columns.iter().map(|column| Field::new(&column.name, column.ty.clone())).collect())
+}
+
+/// A query's row as one value of a function's result type.
+fn row_as(runner: &Runner, row: &[Value], columns: &[siding_query::OutputColumn], ty: &Type) -> Result<Value> {
+    match (row, columns) {
+        ([only], [column]) if !ty.is_record() || column.ty.is(ty) => convert(runner, only.clone(), &column.ty, ty),
+        _ if ty.is(&Type::RECORD) && ty.fields().is_none() => Ok(Value::record(record_type(columns), row.to_vec())),
+        _ => make_record(runner, row, columns.iter().map(|column| &column.ty), ty),
+    }
+}
+
+impl Runner {
+    /// A user's function, as the binder knows functions.
+    pub fn signature(&self, function: &Function) -> Result<siding_values::Function> {
+        self.check_stack()?;
+        let routine = &function.routine;
+        let inputs: Vec<&Parameter> =
+            routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).collect();
+        let outputs: Vec<&Parameter> = routine.parameters.iter().filter(|parameter| is_output(parameter)).collect();
+        let field = |(index, output): (usize, &&Parameter)| {
+            Field::new(
+                output.name.clone().unwrap_or_else(|| format!("column{}", index + 1)),
+                self.current(&output.data_type),
+            )
+        };
+        let result = match routine.returns.is(&Type::RECORD) && !outputs.is_empty() {
+            true => Type::new_record(outputs.iter().enumerate().map(field).collect()),
+            false => self.current(&routine.returns),
+        };
+        let default = |input: &&Parameter| {
+            let bind = |sql: &String| {
+                self.bind_default(&siding_syntax::parse_expression(sql)?, "", &self.current(&input.data_type))
+            };
+            input.default.as_ref().map(bind)
+        };
+        let (schema, types) = (
+            self.schema_name(function.schema).unwrap_or_default(),
+            inputs.iter().map(|input| self.current(&input.data_type)),
+        );
+        Ok(siding_values::Function {
+            argument_names: inputs.iter().map(|input| input.name.clone().unwrap_or_default()).collect(),
+            defaults: inputs.iter().filter_map(default).collect::<Result<_>>()?,
+            variadic: inputs.last().is_some_and(|input| input.mode == ParameterMode::Variadic),
+            returns_set: routine.returns_set,
+            result_name: outputs.first().filter(|_| outputs.len() == 1).and_then(|output| output.name.clone()),
+            volatility: routine.volatility,
+            strict: routine.strict,
+            ..siding_values::Function::host(function.oid, &schema, &function.name, types.collect(), result)
+        })
+    }
+
+    /// A stored type as it is now: a table's row type changes with the table.
+    fn current(&self, ty: &Type) -> Type {
+        ty.definition().and_then(|_| self.type_by_oid(ty.oid())).unwrap_or_else(|| ty.clone())
+    }
+
+    fn body(&self, function: &Arc<Function>, table: Oid) -> Result<Rc<Body>> {
+        let bodies = &self.session.routines.bodies;
+        if let Some((known, body)) = bodies.borrow().get(&(function.oid, table))
+            && (Arc::ptr_eq(known, function) || known == function)
+        {
+            return Ok(Rc::clone(body));
+        }
+        let body = Rc::new(match function.routine.language.as_str() {
+            "sql" => Body::Sql(sql::Script::parse(function)?),
+            _ => Body::Procedural(parser::parse(
+                &function.routine.body,
+                &function.name,
+                &given_names(&function.routine),
+            )?),
+        });
+        bodies.borrow_mut().insert((function.oid, table), (Arc::clone(function), Rc::clone(&body)));
+        Ok(body)
+    }
+
+    /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
+    pub fn check_body(&self, function: &Arc<Function>) -> Result<()> {
+        let checked = self.body(function, 0).and_then(|body| match &*body {
+            Body::Sql(script) => script.check(self, &self.signature(function)?),
+            Body::Procedural(_) => Ok(()),
+        });
+        checked.map_err(without_position)
+    }
+
+    /// Runs users' code one level deeper, under the volatility and settings of its routine if it has one.
+    fn nested<T>(&self, routine: Option<&Routine>, run: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check_stack()?;
+        self.check_interrupt()?;
+        let settings = routine.map_or(&[][..], |routine| &routine.settings);
+        let outer: Vec<Option<String>> = settings.iter().map(|(name, _)| self.show(name).ok()).collect();
+        settings.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+        let snapshot = self.current_snapshot.borrow().clone();
+        let was_stable =
+            self.in_stable_function.replace(routine.is_some_and(|routine| routine.volatility != Volatility::Volatile));
+        self.depth.set(self.depth.get() + 1);
+        let outcome = run();
+        self.depth.set(self.depth.get() - 1);
+        self.in_stable_function.set(was_stable);
+        if snapshot.is_some() {
+            self.current_snapshot.replace(snapshot);
+        }
+        let value = outcome.map_err(without_position)?;
+        settings.iter().zip(outer).try_for_each(|((name, _), value)| self.set(name, value.as_deref(), true))?;
+        Ok(value)
+    }
+
+    fn stored_function(&self, oid: Oid) -> Result<Arc<Function>> {
+        self.catalog()
+            .function(oid)
+            .cloned()
+            .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function with OID {oid} does not exist"))
+    }
+
+    /// Runs a function that is not built in. One that returns a set gives it as an array.
+    pub fn call_function(&self, call: &Call) -> Result<Value> {
+        // A stored expression keeps only the signature of one of this crate's own functions.
+        let own = [crate::functions::library(), crate::system::functions()]
+            .into_iter()
+            .find_map(|library| library.find(call.function));
+        if let Some(siding_values::Body::Scalar(body)) = own.map(|function| function.body) {
+            return body(call);
+        }
+        let function = self.stored_function(call.function.oid)?;
+        let routine = &function.routine;
+        if routine.returns.is(&Type::TRIGGER) {
+            bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+        }
+        let actual =
+            |(index, ty): (usize, &Type)| if ty.is_polymorphic() { call.ty(index).clone() } else { ty.clone() };
+        let types: Vec<Type> = call.function.arguments.iter().enumerate().map(actual).collect();
+        let wanted = Wanted { ty: call.result, set: routine.returns_set };
+        self.nested(Some(routine), || match &*self.body(&function, 0)? {
+            Body::Sql(script) => script.run(self, &types, call.values, wanted),
+            Body::Procedural(program) => {
+                let mut frame = Frame::new(self, program, super::ddl::with_arguments(&function.name, routine), wanted);
+                let mut arguments = call.values.iter().cloned().zip(types);
+                for (slot, parameter) in routine.parameters.iter().enumerate() {
+                    let declared = if parameter.data_type.is_polymorphic() {
+                        call.result.clone()
+                    } else {
+                        self.current(&parameter.data_type)
+                    };
+                    let passed = is_passed(routine, parameter).then(|| arguments.next()).flatten();
+                    frame.give(slot, passed.unwrap_or((Value::Null, declared)), is_output(parameter));
+                }
+                frame.run()
+            }
+        })
+    }
+
+    /// CALL. Its result is one row of the output parameters, if there are any.
+    pub fn call_procedure(&self, call: &ast::Call, inputs: Inputs) -> Result<Results> {
+        self.binding_call.set(true);
+        let plan = self.plan(&call_as_query(call), inputs);
+        self.binding_call.set(false);
+        let (plan, catalog) = (plan?, self.catalog());
+        let mut routines = plan.dependencies().into_iter().filter_map(|oid| catalog.function(oid));
+        if !routines.any(|function| function.routine.is_procedure) {
+            bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name.name);
+        }
+        let columns = plan.columns().unwrap_or_default().to_vec();
+        let rows = self.start_plan(plan, inputs.values)?.rest(self)?;
+        let has_outputs = !columns.iter().all(|column| column.ty.is(&Type::VOID));
+        Ok(if has_outputs { Results::listed(columns, rows, "CALL") } else { Results::done("CALL") })
+    }
+
+    /// DO.
+    pub fn run_block(&self, language: Option<&str>, body: &str) -> Result<()> {
+        if let Some(language) = language.filter(|language| *language != "plpgsql") {
+            check_language(language)?;
+            bail!(FEATURE_NOT_SUPPORTED, "language \"{language}\" does not support inline code execution");
+        }
+        let program = parser::parse(body, "inline_code_block", &[])?;
+        let wanted = Wanted { ty: &Type::VOID, set: false };
+        self.nested(None, || Frame::new(self, &program, "inline_code_block".to_owned(), wanted).run().map(drop))
+    }
+}
+
+/// The names of each variable that a function's caller supplies.
+fn given_names(routine: &Routine) -> Vec<Vec<String>> {
+    if routine.returns.is(&Type::TRIGGER) {
+        return trigger::VARIABLES.map(|name| vec![name.to_owned()]).into();
+    }
+    let names = |(index, parameter): (usize, &Parameter)| {
+        [format!("${}", index + 1)].into_iter().chain(parameter.name.clone()).collect()
+    };
+    routine.parameters.iter().enumerate().map(names).collect()
+}
+
+/// A position in a body would be taken for one in the statement that called it.
+fn without_position(mut error: Error) -> Error {
+    error.position = None;
+    error
+}

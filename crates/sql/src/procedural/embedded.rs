@@ -1,0 +1,251 @@
+//! The SQL inside PL/pgSQL: evaluating expressions, running statements, and assigning what they give to variables.
+
+use std::sync::Arc;
+
+use siding_query::{Command, OutputColumn};
+use siding_syntax::ast;
+use siding_values::{Error, Expr, Result, Subscript, Type, Value, bail, error};
+
+use super::interpreter::Frame;
+use super::program::{DeclaredType, Into, Source, Sql, Target};
+use super::{convert, record_type};
+use crate::statement::{Inputs, PlanCache, Results};
+
+impl Sql {
+    /// The expression, if that is all that the statement selects.
+    fn expression(&self) -> Option<&ast::Expr> {
+        let ast::Statement::Data(ast::DataStatement::Query(query)) = &self.statement else { return None };
+        let ast::QueryBody::Select(select) = &query.body else { return None };
+        let plain =
+            select.from.is_empty() && select.filter.is_none() && select.having.is_none() && query.limit.is_none();
+        select.targets.first().map(|target| &target.expr).filter(|_| plain && select.targets.len() == 1)
+    }
+}
+
+impl Frame<'_> {
+    pub fn inputs<'a>(&'a self, sql: &'a Sql) -> Inputs<'a> {
+        // Slots are handed out in the order of the text, so later ones cannot matter, and must not spoil the plan.
+        let visible = sql.names.iter().map(|variable| variable.index + 1).max().unwrap_or(0);
+        Inputs {
+            cache: &sql.plan,
+            types: &self.types[..visible],
+            values: &self.values[..visible],
+            variables: &sql.names,
+            refuse_ambiguity: true,
+        }
+    }
+
+    pub fn evaluate(&self, sql: &Sql) -> Result<(Value, Type)> {
+        if let Some(expr) = sql.expression() {
+            return self.runner.evaluate(expr, None, self.inputs(sql));
+        }
+        let mut results = self.runner.execute(&sql.statement, self.inputs(sql))?;
+        let Some([OutputColumn { ty, .. }]) = results.columns() else {
+            bail!(SYNTAX_ERROR, "query must return one column")
+        };
+        let ty = ty.clone();
+        let value = results.next(self.runner)?.map(|row| row[0].clone());
+        if results.next(self.runner)?.is_some() {
+            bail!(CARDINALITY_VIOLATION, "query returned more than one row");
+        }
+        Ok((value.unwrap_or_default(), ty))
+    }
+
+    pub fn evaluate_as(&self, sql: &Sql, wanted: &Type) -> Result<Value> {
+        let (value, ty) = self.evaluate(sql)?;
+        convert(self.runner, value, &ty, wanted)
+    }
+
+    pub fn holds(&self, condition: &Sql) -> Result<bool> {
+        Ok(self.evaluate_as(condition, &Type::BOOL)?.is_true())
+    }
+
+    pub fn assign(&mut self, target: &Target, (value, ty): (Value, Type)) -> Result<()> {
+        let (slot, variable) = (target.slot, &self.program.variables[target.slot]);
+        if target.field.is_some() {
+            let (position, wanted) = self.field(target)?;
+            let value = convert(self.runner, value, &ty, &wanted)?;
+            if self.values[slot].is_null() {
+                let count = self.types[slot].fields().map_or(0, <[_]>::len);
+                self.values[slot] = Value::record(self.types[slot].clone(), vec![Value::Null; count]);
+            }
+            if let Value::Record(record) = &mut self.values[slot] {
+                Arc::make_mut(record).values[position] = value;
+            }
+        } else if matches!(variable.declared_type, DeclaredType::Record) {
+            match &value {
+                Value::Record(record) => self.types[slot] = record.ty.clone(),
+                Value::Null => {}
+                _ => bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable"),
+            }
+            self.values[slot] = value;
+        } else if value.is_null() && variable.not_null {
+            bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                variable.name
+            );
+        } else {
+            self.values[slot] = convert(self.runner, value, &ty, &self.types[slot])?;
+        }
+        Ok(())
+    }
+
+    /// The position and type of the field that a target names.
+    fn field(&self, target: &Target) -> Result<(usize, Type)> {
+        let (record, name) = (&self.program.variables[target.slot].name, target.field.as_deref().unwrap_or_default());
+        let fields = self.types[target.slot].fields();
+        let fields = fields
+            .ok_or_else(|| error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet"))?;
+        match fields.iter().position(|field| field.name == name) {
+            Some(position) => Ok((position, fields[position].ty.clone())),
+            None => bail!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
+        }
+    }
+
+    /// `target[index] := value`.
+    pub fn assign_element(&mut self, target: &Target, index: &Sql, value: &Sql) -> Result<()> {
+        let constant = |(value, ty): (Value, Type)| Expr::constant(value, ty);
+        let mut container = Expr::constant(self.values[target.slot].clone(), self.types[target.slot].clone());
+        if let Some(field) = &target.field {
+            container = container.field(field)?;
+        }
+        let element = container.ty.element().unwrap_or(container.ty.clone());
+        let (index, value) = (constant(self.evaluate(index)?), constant((self.evaluate_as(value, &element)?, element)));
+        let changed = container.assign_subscript(vec![Subscript::Index(index)], value, self.runner)?;
+        self.assign(target, (changed.eval(&[], self.runner)?, changed.ty))
+    }
+
+    /// Assigns a row to one variable that takes all of it, or else column by column. What is missing is NULL.
+    pub fn assign_row(&mut self, targets: &[Target], row: Option<&[Value]>, columns: &[OutputColumn]) -> Result<()> {
+        let at = |index: usize| {
+            let value = row.and_then(|row| row.get(index)).cloned().unwrap_or_default();
+            (value, columns.get(index).map_or(Type::TEXT, |column| column.ty.clone()))
+        };
+        let &[Target { slot, field: None }] = targets else {
+            return targets.iter().enumerate().try_for_each(|(index, target)| self.assign(target, at(index)));
+        };
+        let ty = match self.program.variables[slot].declared_type {
+            DeclaredType::Record => record_type(columns),
+            _ => self.types[slot].clone(),
+        };
+        let Some(fields) = ty.fields() else { return self.assign(&targets[0], at(0)) };
+        let field = |(index, field): (usize, &siding_values::Field)| {
+            let (value, from) = at(index);
+            convert(self.runner, value, &from, &field.ty)
+        };
+        let values = fields.iter().enumerate().map(field).collect::<Result<_>>()?;
+        self.give(slot, (Value::record(ty.clone(), values), ty), false);
+        Ok(())
+    }
+
+    /// Does something with the statement that a source stands for. EXECUTE may give several: all but the last are run.
+    pub fn with_statement<T>(
+        &mut self,
+        source: &Source,
+        work: impl FnOnce(&ast::Statement, Inputs) -> Result<T>,
+    ) -> Result<T> {
+        let sql = match source {
+            Source::Written(sql) => sql,
+            Source::Cursor { cursor, arguments } => self.cursor_query(*cursor, arguments)?,
+            Source::Dynamic { text, arguments } => {
+                let text = self.evaluate_as(text, &Type::TEXT)?;
+                let text = text
+                    .as_str()
+                    .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null"))?;
+                let arguments = arguments.iter().map(|argument| self.evaluate(argument));
+                let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
+                let mut statements = siding_syntax::parse(text)?;
+                let last = statements.pop().ok_or_else(|| Error::unsupported("EXECUTE of an empty string"))?;
+                for parsed in statements {
+                    self.runner
+                        .execute(&parsed.statement?, Inputs::new(&PlanCache::default(), &types, &values))?
+                        .finish(self.runner)?;
+                }
+                return work(&last.statement?, Inputs::new(&PlanCache::default(), &types, &values));
+            }
+        };
+        work(&sql.statement, self.inputs(sql))
+    }
+
+    pub fn start(&mut self, source: &Source) -> Result<Results> {
+        let runner = self.runner;
+        self.with_statement(source, |statement, inputs| runner.execute(statement, inputs))
+    }
+
+    pub fn perform(&mut self, query: &Sql) -> Result<()> {
+        self.row_count = self.runner.execute(&query.statement, self.inputs(query))?.finish(self.runner)?;
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+
+    pub fn run_statement(&mut self, source: &Source, into: Option<&Into>) -> Result<()> {
+        let Source::Written(sql) = source else {
+            let mut results = self.start(source)?;
+            self.row_count = self.consume(&mut results, into, false)?;
+            return Ok(());
+        };
+        let mut run = || {
+            let mut results = self.start(source)?;
+            if let ast::Statement::Call(call) = &sql.statement {
+                return self.take_outputs(call, sql, &mut results);
+            } else if into.is_none() && results.columns().is_some() {
+                return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
+                    .with_hint("If you want to discard the results of a SELECT, use PERFORM instead."));
+            }
+            let writes = matches!(&results, Results::Running { plan, .. } if plan.command() != Command::Select);
+            self.row_count = self.consume(&mut results, into, writes)?;
+            if matches!(sql.statement, ast::Statement::Data(_)) {
+                self.set_found(self.row_count > 0);
+            }
+            Ok(())
+        };
+        run().map_err(|error| error.with_context(format!("SQL statement \"{}\"", sql.text.trim())))
+    }
+
+    /// Runs a statement, into its targets if it has any, and counts its rows.
+    fn consume(&mut self, results: &mut Results, into: Option<&Into>, at_most_one: bool) -> Result<u64> {
+        let Some(into) = into else { return results.finish(self.runner) };
+        let columns = results
+            .columns()
+            .ok_or_else(|| error!(SYNTAX_ERROR, "INTO used with a command that cannot return data"))?
+            .to_vec();
+        let row = results.next(self.runner)?.map(<[Value]>::to_vec);
+        if row.is_none() && into.strict {
+            bail!(NO_DATA_FOUND, "query returned no rows");
+        } else if row.is_some() && (into.strict || at_most_one) && results.next(self.runner)?.is_some() {
+            bail!(TOO_MANY_ROWS, "query returned more than one row");
+        }
+        self.assign_row(&into.targets, row.as_deref(), &columns)?;
+        Ok(row.is_some().into())
+    }
+
+    /// After CALL, gives the procedure's outputs to the variables that were passed for them.
+    fn take_outputs(&mut self, call: &ast::Call, sql: &Sql, results: &mut Results) -> Result<()> {
+        let Some((row, columns)) = results.next_with_columns(self.runner)? else { return Ok(()) };
+        self.runner.binding_call.set(true);
+        let candidates = self.runner.functions_named(&call.name);
+        self.runner.binding_call.set(false);
+        let candidates = candidates?;
+        for (value, column) in row.iter().zip(columns) {
+            let position = candidates
+                .iter()
+                .find_map(|candidate| candidate.argument_names.iter().position(|name| *name == column.name));
+            let named =
+                call.named_arguments.iter().find(|(name, _)| *name == column.name).map(|(_, argument)| argument);
+            let variable = match named.or(position.and_then(|position| call.arguments.get(position))) {
+                Some(ast::Expr::Column(path, _)) => super::program::find(&sql.names, path),
+                _ => None,
+            };
+            let Some((slot, fields)) = variable else {
+                bail!(
+                    SYNTAX_ERROR,
+                    "procedure parameter \"{}\" is an output parameter but its argument is not writable",
+                    column.name
+                );
+            };
+            self.assign(&Target { slot, field: fields.first().cloned() }, (value.clone(), column.ty.clone()))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,323 @@
+//! Runs a PL/pgSQL program: its blocks, branches, loops and returns.
+
+use std::rc::Rc;
+
+use siding_values::{Context, Error, Result, SqlState, Type, Value, bail, error};
+
+use super::program::{Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target};
+use super::{Wanted, convert, make_record, row_as};
+use crate::names::column_position;
+use crate::runner::Runner;
+use crate::statement::Budget;
+
+/// One running call.
+pub struct Frame<'a> {
+    pub runner: &'a Runner,
+    pub program: &'a Program,
+    /// By slot. They are also the parameters of every embedded statement.
+    pub values: Vec<Value>,
+    pub types: Vec<Type>,
+    /// The rows that the last statement touched.
+    pub row_count: u64,
+    /// The error that the innermost running handler caught.
+    pub caught: Option<Error>,
+    name: String,
+    wanted: Wanted<'a>,
+    outputs: Vec<Slot>,
+    rows: Vec<Value>,
+    budget: Budget,
+    /// The running statement's line and kind.
+    place: (u32, &'static str),
+}
+
+/// How a statement ended.
+enum Flow {
+    Next,
+    Leave { label: Option<Rc<str>>, repeat: bool },
+    Return(Value),
+}
+
+/// Whether a handler's condition covers an error. A code that ends in zeros stands for its whole class.
+fn catches(condition: Option<SqlState>, state: SqlState) -> bool {
+    match condition {
+        None => ![SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&state),
+        Some(condition) => {
+            state.as_str().starts_with(condition.as_str().strip_suffix("000").unwrap_or(condition.as_str()))
+        }
+    }
+}
+
+impl<'a> Frame<'a> {
+    pub(super) fn new(runner: &'a Runner, program: &'a Program, name: String, wanted: Wanted<'a>) -> Self {
+        let mut frame = Self {
+            runner,
+            program,
+            values: vec![Value::Null; program.variables.len()],
+            types: vec![Type::RECORD; program.variables.len()],
+            row_count: 0,
+            caught: None,
+            name,
+            wanted,
+            outputs: Vec::new(),
+            rows: Vec::new(),
+            budget: Budget::new(runner),
+            place: (program.body.line, "statement block"),
+        };
+        frame.set_found(false);
+        frame
+    }
+
+    /// Sets a variable together with its type.
+    pub fn give(&mut self, slot: Slot, (value, ty): (Value, Type), is_output: bool) {
+        (self.values[slot], self.types[slot]) = (value, ty);
+        self.outputs.extend(is_output.then_some(slot));
+    }
+
+    pub fn set_found(&mut self, found: bool) {
+        self.give(self.program.found, (found.into(), Type::BOOL), false);
+    }
+
+    /// The line of context for an error or a notice.
+    pub fn context(&self) -> String {
+        format!("PL/pgSQL function {} line {} at {}", self.name, self.place.0, self.place.1)
+    }
+
+    /// Runs the program, and gives its result.
+    pub fn run(mut self) -> Result<Value> {
+        let flow = self.block(&self.program.body).map_err(|error| error.with_context(self.context()))?;
+        match flow {
+            _ if self.wanted.set => Ok(Value::array(self.rows)),
+            _ if self.wanted.ty.is(&Type::VOID) => Ok(Value::text("")),
+            _ if !self.outputs.is_empty() => self.output(),
+            Flow::Return(value) => Ok(value),
+            _ => Err(error!(FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "control reached end of function without RETURN")
+                .with_context(format!("PL/pgSQL function {}", self.name))),
+        }
+    }
+
+    /// The output parameters as one value.
+    fn output(&self) -> Result<Value> {
+        let values: Vec<Value> = self.outputs.iter().map(|&slot| self.values[slot].clone()).collect();
+        match &values[..] {
+            [only] if !self.wanted.ty.is(&Type::RECORD) => Ok(only.clone()),
+            _ => make_record(self.runner, &values, self.outputs.iter().map(|&slot| &self.types[slot]), self.wanted.ty),
+        }
+    }
+
+    fn block(&mut self, block: &'a Block) -> Result<Flow> {
+        block.declarations.iter().try_for_each(|(slot, default)| self.declare(*slot, default.as_ref()))?;
+        let flow = match &block.handlers {
+            Some(handlers) => self.guarded(&block.body, handlers)?,
+            None => self.steps(&block.body)?,
+        };
+        Ok(match flow {
+            Flow::Leave { label: label @ Some(_), repeat: false } if label == block.label => Flow::Next,
+            flow => flow,
+        })
+    }
+
+    pub fn declare(&mut self, slot: Slot, default: Option<&Sql>) -> Result<()> {
+        let (runner, variable) = (self.runner, &self.program.variables[slot]);
+        let declared = match &variable.declared_type {
+            _ if variable.cursor.is_some() => (Value::text(&variable.name), Type::REFCURSOR),
+            DeclaredType::Given | DeclaredType::Record => (Value::Null, Type::RECORD),
+            DeclaredType::Named(written) => (Value::Null, runner.resolve_type(written)?),
+            DeclaredType::LikeVariable(other) => (Value::Null, self.types[*other].clone()),
+            DeclaredType::LikeColumn(table, column) => {
+                let table = runner.lock_table(table, siding_tables::TableLock::AccessShare)?;
+                (Value::Null, table.columns[column_position(&table, column)?].data_type.clone())
+            }
+            DeclaredType::Row(name) => {
+                (Value::Null, runner.find_type(name)?.ok_or_else(|| crate::names::undefined_relation(name))?)
+            }
+        };
+        self.give(slot, declared, false);
+        default.map_or(Ok(()), |default| self.assign(&Target { slot, field: None }, self.evaluate(default)?))
+    }
+
+    /// Runs statements so that an error undoes their writes, but not their assignments, and goes to a handler.
+    fn guarded(&mut self, body: &'a [Step], handlers: &'a Handlers) -> Result<Flow> {
+        let mark = self.runner.mark();
+        let error = match self.steps(body) {
+            Ok(flow) => return Ok(flow),
+            Err(error) => error,
+        };
+        let covers =
+            |conditions: &Vec<Option<SqlState>>| conditions.iter().any(|condition| catches(*condition, error.state));
+        let Some((_, handler)) = handlers.cases.iter().find(|(conditions, _)| covers(conditions)) else {
+            return Err(error);
+        };
+        self.runner.roll_back_to(&mark);
+        self.give(handlers.state, (error.state.as_str().into(), Type::TEXT), false);
+        self.give(handlers.message, (Value::text(&error.message), Type::TEXT), false);
+        let outer = self.caught.replace(error.with_context(self.context()));
+        let flow = self.steps(handler);
+        self.caught = outer;
+        flow
+    }
+
+    fn steps(&mut self, steps: &'a [Step]) -> Result<Flow> {
+        self.runner.check_interrupt()?;
+        for step in steps {
+            self.place = (step.line, step.action.description());
+            match self.step(&step.action)? {
+                Flow::Next => {}
+                flow => return Ok(flow),
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    fn step(&mut self, action: &'a Action) -> Result<Flow> {
+        match action {
+            Action::Block(block) => return self.block(block),
+            Action::If { branches, otherwise, operand } => return self.branch(branches, otherwise.as_deref(), operand),
+            Action::Loop { label, kind, body } => return self.repeat(kind, label, body),
+            Action::Leave { label, repeat, condition } => {
+                if condition.as_ref().map_or(Ok(true), |condition| self.holds(condition))? {
+                    return Ok(Flow::Leave { label: label.clone(), repeat: *repeat });
+                }
+            }
+            Action::Return(None) => return Ok(Flow::Return(Value::Null)),
+            Action::Return(Some(value)) => return self.result(value).map(Flow::Return),
+            Action::ReturnNext(value) => {
+                self.add_row(value.as_ref().map_or_else(|| self.output(), |value| self.result(value))?)?
+            }
+            Action::ReturnQuery(source) => self.return_query(source)?,
+            Action::Assign { target, index: None, value } => self.assign(target, self.evaluate(value)?)?,
+            Action::Assign { target, index: Some(index), value } => self.assign_element(target, index, value)?,
+            Action::Raise(raise) => self.raise(raise)?,
+            Action::Reraise => return Err(self.caught("RAISE without parameters")?.clone()),
+            Action::Assert { condition, message } => self.assert(condition, message.as_deref())?,
+            Action::Perform(query) => self.perform(query)?,
+            Action::Run { source, into } => self.run_statement(source, into.as_ref())?,
+            Action::Diagnostics { stacked, items } => {
+                items.iter().try_for_each(|(target, item)| self.assign(target, self.diagnostic(item, *stacked)?))?;
+            }
+            Action::Open { cursor, source } => self.open(*cursor, source)?,
+            Action::Fetch { cursor, direction, targets } => self.fetch(*cursor, *direction, targets)?,
+            Action::Close(cursor) => self.runner.close(Some(self.cursor_name(*cursor)?))?,
+            Action::Nothing => {}
+        }
+        Ok(Flow::Next)
+    }
+
+    fn branch(
+        &mut self,
+        branches: &'a [(Sql, Vec<Step>)],
+        otherwise: Option<&'a [Step]>,
+        operand: &Option<(Slot, Box<Sql>)>,
+    ) -> Result<Flow> {
+        if let Some((slot, value)) = operand {
+            self.give(*slot, self.evaluate(value)?, false);
+        }
+        for (condition, steps) in branches {
+            if self.holds(condition)? {
+                return self.steps(steps);
+            }
+        }
+        self.steps(otherwise.ok_or_else(|| error!(CASE_NOT_FOUND, "case not found"))?)
+    }
+
+    /// A value to return, converted to the function's type.
+    fn result(&self, sql: &Sql) -> Result<Value> {
+        let (value, ty) = self.evaluate(sql)?;
+        if self.wanted.ty.is_record() && !value.is_null() && value.as_record().is_none() {
+            bail!(DATATYPE_MISMATCH, "cannot return non-composite value from function returning composite type");
+        }
+        convert(self.runner, value, &ty, self.wanted.ty)
+    }
+
+    fn add_row(&mut self, row: Value) -> Result<()> {
+        if !self.wanted.set {
+            bail!(DATATYPE_MISMATCH, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function");
+        }
+        self.budget.spend(std::slice::from_ref(&row))?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    fn return_query(&mut self, source: &Source) -> Result<()> {
+        let (mut results, before) = (self.start(source)?, self.rows.len());
+        while let Some((row, columns)) = results.next_with_columns(self.runner)? {
+            self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
+        }
+        self.row_count = (self.rows.len() - before) as u64;
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+
+    fn repeat(&mut self, kind: &'a Loop, label: &Option<Rc<str>>, body: &'a [Step]) -> Result<Flow> {
+        let (mut advance, mut ran, place) = (self.iteration(kind)?, false, self.place);
+        let mut flow = Flow::Next;
+        while advance(self)? {
+            ran = true;
+            match self.steps(body)? {
+                Flow::Next => {}
+                Flow::Leave { label: target, repeat: true } if target.is_none() || target == *label => {}
+                Flow::Leave { label: target, .. } if target.is_none() || target == *label => break,
+                other => {
+                    flow = other;
+                    break;
+                }
+            }
+            self.place = place;
+        }
+        if !matches!(kind, Loop::Endless | Loop::While(_)) {
+            self.set_found(ran);
+        }
+        Ok(flow)
+    }
+
+    /// What sets a loop's variables for the next round, and says whether there is one.
+    fn iteration(&mut self, kind: &'a Loop) -> Result<Advance<'a>> {
+        Ok(match kind {
+            Loop::Endless => Box::new(|_| Ok(true)),
+            Loop::While(condition) => Box::new(|frame| frame.holds(condition)),
+            Loop::Counted { counter, reverse, from, to, step } => {
+                let (from, to) = (self.bound(from)?, self.bound(to)?);
+                let step = step.as_ref().map_or(Ok(1), |step| self.bound(step))?;
+                if step < 1 {
+                    bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+                }
+                let (range, step) = if *reverse { (to..=from, -step) } else { (from..=to, step) };
+                let mut numbers =
+                    (0..).map(move |round| from + round * step).take_while(move |number| range.contains(number));
+                Box::new(move |frame| {
+                    Ok(numbers.next().map(|number| frame.give(*counter, (number.into(), Type::INT4), false)).is_some())
+                })
+            }
+            Loop::Rows { targets, source } => {
+                let mut results = self.start(source)?;
+                Box::new(move |frame| match results.next_with_columns(frame.runner)? {
+                    Some((row, columns)) => frame.assign_row(targets, Some(row), columns).map(|()| true),
+                    None => Ok(false),
+                })
+            }
+            Loop::Elements { targets, array } => {
+                let (array, ty) = self.evaluate(array)?;
+                let element = ty.element().ok_or_else(|| {
+                    error!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}")
+                })?;
+                let array = array
+                    .as_array()
+                    .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))?;
+                let mut elements = Vec::from(array.elements()).into_iter();
+                let [target] = &targets[..] else { return Err(Error::unsupported("FOREACH with several targets")) };
+                Box::new(move |frame| {
+                    elements
+                        .next()
+                        .map_or(Ok(false), |value| frame.assign(target, (value, element.clone())).map(|()| true))
+                })
+            }
+        })
+    }
+
+    fn bound(&self, sql: &Sql) -> Result<i64> {
+        self.evaluate_as(sql, &Type::INT4)?
+            .as_int()
+            .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null"))
+    }
+}
+
+type Advance<'a> = Box<dyn FnMut(&mut Frame<'a>) -> Result<bool> + 'a>;

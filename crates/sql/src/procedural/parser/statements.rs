@@ -1,0 +1,326 @@
+//! Parses PL/pgSQL's statements, each up to its semicolon.
+
+use std::rc::Rc;
+
+use siding_syntax::ast;
+use siding_values::{Error, Result, bail};
+
+use super::Parser;
+use crate::procedural::program::{Action, DeclaredType, Into, Loop, Raise, Slot, Source, Sql};
+use crate::procedural::tokens::Kind;
+
+const SEVERITIES: [(&str, &str); 5] =
+    [("debug", "DEBUG"), ("log", "LOG"), ("info", "INFO"), ("notice", "NOTICE"), ("warning", "WARNING")];
+
+/// The name of the hidden variable that holds the operand of a CASE.
+const CASE_OPERAND: &str = "case operand";
+
+impl Parser<'_> {
+    pub(super) fn statement(&mut self) -> Result<Action> {
+        let label = self.label()?;
+        if self.sees_any(&["declare", "begin"]) {
+            return Ok(Action::Block(self.block(label)?));
+        } else if self.sees_any(&["loop", "while", "for", "foreach"]) {
+            return self.repetition(label);
+        } else if label.is_some() {
+            return Err(self.unexpected());
+        } else if self.sees_assignment() {
+            return self.assignment();
+        }
+        let Kind::Word(word) = self.token().kind.clone() else { return self.plain_sql() };
+        self.advance();
+        match word.as_str() {
+            "if" => self.conditional(),
+            "case" => self.case(),
+            "exit" | "continue" => self.leave(word == "continue"),
+            "return" => self.returning(),
+            "raise" => self.raise(),
+            "assert" => self.assertion(),
+            "perform" => Ok(Action::Perform(Box::new(self.expression(&[";"])?))),
+            "execute" => self.execute(),
+            "get" => self.diagnostics(),
+            "open" => self.open(),
+            "fetch" | "move" => self.fetch(word == "fetch"),
+            "close" => Ok(Action::Close(self.cursor()?)),
+            "null" => Ok(Action::Nothing),
+            "commit" | "rollback" => Err(Error::unsupported("ending a transaction inside PL/pgSQL")),
+            _ => {
+                self.at -= 1;
+                self.plain_sql()
+            }
+        }
+    }
+
+    fn sees_assignment(&self) -> bool {
+        let mut next = self.at + 1;
+        while self.is(next, ".") {
+            next += 2;
+        }
+        self.is(next, ":=") || self.is(next, "=") || self.is(next, "[")
+    }
+
+    fn assignment(&mut self) -> Result<Action> {
+        let target = self.target()?;
+        let index = if self.take("[") { Some(Box::new(self.expression(&["]"])?)) } else { None };
+        self.take("]");
+        if !self.take_any(&[":=", "="]) {
+            return Err(Error::unsupported("assigning to more than one subscript or field"));
+        }
+        Ok(Action::Assign { target, index, value: Box::new(self.expression(&[";"])?) })
+    }
+
+    /// An SQL statement, whose INTO clause may stand anywhere.
+    fn plain_sql(&mut self) -> Result<Action> {
+        let mut text = self.text_until(&[";", "into"])?.to_owned();
+        let mut into = None;
+        while self.take("into") {
+            let before = self.at.saturating_sub(2);
+            if self.is(before, "insert") || self.is(before, "merge") {
+                text += " INTO";
+            } else if into.replace(self.destination()?).is_some() {
+                bail!(SYNTAX_ERROR, "INTO specified more than once");
+            }
+            text += " ";
+            text += self.text_until(&[";", "into"])?;
+        }
+        Ok(Action::Run { source: Source::Written(Box::new(self.sql(text)?)), into })
+    }
+
+    fn destination(&mut self) -> Result<Into> {
+        Ok(Into { strict: self.take("strict"), targets: self.targets()? })
+    }
+
+    fn execute(&mut self) -> Result<Action> {
+        let text = Box::new(self.expression(&[";", "into", "using"])?);
+        let (mut into, mut arguments) = (None, Vec::new());
+        loop {
+            if into.is_none() && self.take("into") {
+                into = Some(self.destination()?);
+            } else if arguments.is_empty() && self.take("using") {
+                arguments = self.expressions(&[";", "into"])?;
+            } else {
+                return Ok(Action::Run { source: Source::Dynamic { text, arguments }, into });
+            }
+        }
+    }
+
+    /// A query, or `EXECUTE text [USING ..]`.
+    fn source(&mut self, end: &str) -> Result<Source> {
+        if !self.take("execute") {
+            return Ok(Source::Written(Box::new(self.query(&[end])?)));
+        }
+        let text = Box::new(self.expression(&[end, "using"])?);
+        let arguments = if self.take("using") { self.expressions(&[end])? } else { Vec::new() };
+        Ok(Source::Dynamic { text, arguments })
+    }
+
+    fn conditional(&mut self) -> Result<Action> {
+        let mut branches = Vec::new();
+        while branches.is_empty() || self.take_any(&["elsif", "elseif"]) {
+            let condition = self.expression(&["then"])?;
+            self.advance();
+            branches.push((condition, self.steps()?));
+        }
+        let otherwise = if self.take("else") { self.steps()? } else { Vec::new() };
+        self.expect("end")?;
+        self.expect("if")?;
+        Ok(Action::If { branches, otherwise: Some(otherwise), operand: None })
+    }
+
+    fn case(&mut self) -> Result<Action> {
+        let outer = self.names.clone();
+        let mut operand = None;
+        if !self.sees("when") {
+            let value = Box::new(self.expression(&["when"])?);
+            operand = Some((self.declare(&None, CASE_OPERAND, DeclaredType::Given), value));
+        }
+        let mut branches = Vec::new();
+        while self.take("when") {
+            let text = match (self.text_until(&["then"])?, &operand) {
+                (text, Some(_)) => format!("SELECT \"{CASE_OPERAND}\" IN ({text})"),
+                (text, None) => format!("SELECT {text}"),
+            };
+            self.advance();
+            branches.push((self.sql(text)?, self.steps()?));
+        }
+        let otherwise = if self.take("else") { Some(self.steps()?) } else { None };
+        self.expect("end")?;
+        self.expect("case")?;
+        self.names = outer;
+        Ok(Action::If { branches, otherwise, operand })
+    }
+
+    fn repetition(&mut self, label: Option<Rc<str>>) -> Result<Action> {
+        let outer = self.names.clone();
+        let kind = if self.take("while") {
+            Loop::While(Box::new(self.expression(&["loop"])?))
+        } else if self.take("for") {
+            self.for_loop(&label)?
+        } else if self.take("foreach") {
+            let targets = self.targets()?;
+            if self.sees("slice") {
+                return Err(Error::unsupported("FOREACH with SLICE"));
+            }
+            self.expect("in")?;
+            self.expect("array")?;
+            Loop::Elements { targets, array: Box::new(self.expression(&["loop"])?) }
+        } else {
+            Loop::Endless
+        };
+        self.expect("loop")?;
+        self.enclosing.push((label.clone(), true));
+        let body = self.steps()?;
+        self.enclosing.pop();
+        self.expect("end")?;
+        self.expect("loop")?;
+        self.end_label(&label)?;
+        self.names = outer;
+        Ok(Action::Loop { label, kind, body })
+    }
+
+    /// What follows IN decides the kind of loop, and so whether the name before it is a new variable.
+    fn for_loop(&mut self, label: &Option<Rc<str>>) -> Result<Loop> {
+        let targets_at = self.at;
+        let name = self.name()?;
+        self.text_until(&["in"])?;
+        self.advance();
+        let source_at = self.at;
+        self.text_until(&["..", "loop"])?;
+        let counted = self.sees("..");
+        self.at = source_at;
+        if counted {
+            let reverse = self.take("reverse");
+            let from = Box::new(self.expression(&[".."])?);
+            self.advance();
+            let to = Box::new(self.expression(&["by", "loop"])?);
+            let step = if self.take("by") { Some(Box::new(self.expression(&["loop"])?)) } else { None };
+            let counter = self.declare(label, &name, DeclaredType::Given);
+            return Ok(Loop::Counted { counter, reverse, from, to, step });
+        }
+        let source = match self.cursor() {
+            Ok(cursor) if self.variables[cursor].cursor.is_some() => {
+                let source = self.cursor_source(cursor)?;
+                self.declare(label, &name, DeclaredType::Record);
+                source
+            }
+            _ => {
+                self.at = source_at;
+                self.source("loop")?
+            }
+        };
+        let end = std::mem::replace(&mut self.at, targets_at);
+        let targets = self.targets()?;
+        self.at = end;
+        Ok(Loop::Rows { targets, source })
+    }
+
+    fn leave(&mut self, repeat: bool) -> Result<Action> {
+        let label: Option<Rc<str>> = if self.sees_any(&[";", "when"]) { None } else { Some(self.name()?.into()) };
+        let reaches = |(enclosing, is_loop): &(Option<Rc<str>>, bool)| match label {
+            Some(_) => *enclosing == label && (*is_loop || !repeat),
+            None => *is_loop,
+        };
+        if !self.enclosing.iter().any(reaches) {
+            bail!(SYNTAX_ERROR, "{} has no loop or label to go to", if repeat { "CONTINUE" } else { "EXIT" });
+        }
+        let condition = if self.take("when") { Some(Box::new(self.expression(&[";"])?)) } else { None };
+        Ok(Action::Leave { label, repeat, condition })
+    }
+
+    fn returning(&mut self) -> Result<Action> {
+        if self.take("query") {
+            return Ok(Action::ReturnQuery(self.source(";")?));
+        }
+        let next = self.take("next");
+        let value = if self.sees(";") { None } else { Some(Box::new(self.expression(&[";"])?)) };
+        Ok(if next { Action::ReturnNext(value) } else { Action::Return(value) })
+    }
+
+    fn assertion(&mut self) -> Result<Action> {
+        let condition = Box::new(self.expression(&[";", ","])?);
+        let message = if self.take(",") { Some(Box::new(self.expression(&[";"])?)) } else { None };
+        Ok(Action::Assert { condition, message })
+    }
+
+    fn raise(&mut self) -> Result<Action> {
+        if self.sees(";") {
+            return Ok(Action::Reraise);
+        }
+        let severity = SEVERITIES.iter().find(|(word, _)| self.take(word)).map(|(_, severity)| *severity);
+        self.take("exception");
+        let mut raise = Raise { severity, condition: None, format: None, arguments: Vec::new(), options: Vec::new() };
+        if self.token().kind == Kind::String {
+            let format = self.string()?;
+            if self.take(",") {
+                raise.arguments = self.expressions(&[";", "using"])?;
+            }
+            let wanted = format.replace("%%", "").matches('%').count();
+            if wanted != raise.arguments.len() {
+                let amount = if wanted > raise.arguments.len() { "few" } else { "many" };
+                bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
+            }
+            raise.format = Some(format);
+        } else if !self.sees("using") {
+            raise.condition = Some(self.condition()?);
+        }
+        while self.take(if raise.options.is_empty() { "using" } else { "," }) {
+            let option = self.name()?;
+            if !self.take_any(&["=", ":="]) {
+                return Err(self.unexpected());
+            }
+            raise.options.push((option, self.expression(&[";", ","])?));
+        }
+        Ok(Action::Raise(raise))
+    }
+
+    fn diagnostics(&mut self) -> Result<Action> {
+        let stacked = !self.take("current") && self.take("stacked");
+        self.expect("diagnostics")?;
+        let mut items = Vec::new();
+        while items.is_empty() || self.take(",") {
+            let target = self.target()?;
+            if !self.take_any(&["=", ":="]) {
+                return Err(self.unexpected());
+            }
+            items.push((target, self.name()?));
+        }
+        Ok(Action::Diagnostics { stacked, items })
+    }
+
+    fn cursor(&mut self) -> Result<Slot> {
+        Ok(self.target()?.slot)
+    }
+
+    fn cursor_source(&mut self, cursor: Slot) -> Result<Source> {
+        let arguments: Vec<Sql> = if self.take("(") { self.expressions(&[")"])? } else { Vec::new() };
+        self.take(")");
+        let variable = &self.variables[cursor];
+        if variable.cursor.as_ref().is_none_or(|(parameters, _)| parameters.len() != arguments.len()) {
+            bail!(SYNTAX_ERROR, "wrong number of arguments for cursor \"{}\"", variable.name);
+        }
+        Ok(Source::Cursor { cursor, arguments })
+    }
+
+    fn open(&mut self) -> Result<Action> {
+        let cursor = self.cursor()?;
+        self.take("no");
+        self.take("scroll");
+        let source = if self.take("for") { self.source(";")? } else { self.cursor_source(cursor)? };
+        Ok(Action::Open { cursor, source })
+    }
+
+    /// The direction is read by the SQL parser, whose FETCH has the same forms.
+    fn fetch(&mut self, into_targets: bool) -> Result<Action> {
+        let mut direction = ast::FetchDirection::Forward(1);
+        if !self.is(self.at + 1, "into") && !self.is(self.at + 1, ";") {
+            let text = format!("FETCH {} FROM c", self.text_until(&["from", "in"])?);
+            self.advance();
+            if let ast::Statement::Fetch { direction: given, .. } = self.sql(text)?.statement {
+                direction = given;
+            }
+        }
+        let cursor = self.cursor()?;
+        let targets = if into_targets { self.expect("into").and_then(|()| self.targets())? } else { Vec::new() };
+        Ok(Action::Fetch { cursor, direction, targets })
+    }
+}

@@ -1,0 +1,96 @@
+//! Functions written in SQL: a list of statements, of which the last gives the result.
+
+use siding_query::{OutputColumn, Variable};
+use siding_syntax::ast;
+use siding_tables::catalog::Function;
+use siding_values::{Coercion, Result, Type, Value, can_coerce, error};
+
+use super::{Wanted, is_passed, row_as};
+use crate::runner::Runner;
+use crate::statement::{Budget, Inputs, PlanCache};
+
+/// A parsed body.
+pub struct Script {
+    name: String,
+    statements: Vec<(ast::Statement, PlanCache)>,
+    variables: Vec<Variable>,
+}
+
+impl Script {
+    pub fn parse(function: &Function) -> Result<Self> {
+        let routine = &function.routine;
+        if routine.returns.is(&Type::TRIGGER) {
+            return Err(error!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger"));
+        }
+        let parsed = siding_syntax::parse(&routine.body)?.into_iter();
+        let statements = parsed.map(|parsed| Ok((parsed.statement?, PlanCache::default()))).collect::<Result<_>>()?;
+        let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).enumerate();
+        let label = Some(function.name.clone());
+        let variables = inputs
+            .filter_map(|(index, input)| Some(Variable { label: label.clone(), name: input.name.clone()?, index }));
+        Ok(Self { name: function.name.clone(), statements, variables: variables.collect() })
+    }
+
+    fn inputs<'a>(&'a self, cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Inputs<'a> {
+        Inputs { variables: &self.variables, ..Inputs::new(cache, types, values) }
+    }
+
+    /// Binds the statements, unless that depends on the types of a call or on DDL among them.
+    pub fn check(&self, runner: &Runner, signature: &siding_values::Function) -> Result<()> {
+        let mut columns = None;
+        for (statement, cache) in &self.statements {
+            let ast::Statement::Data(statement) = statement else { return Ok(()) };
+            if signature.arguments.iter().any(Type::is_polymorphic) {
+                return Ok(());
+            }
+            columns =
+                runner.plan(statement, self.inputs(cache, &signature.arguments, &[]))?.columns().map(<[_]>::to_vec);
+        }
+        check_result(columns.as_deref(), &signature.result)
+    }
+
+    pub fn run(&self, runner: &Runner, types: &[Type], values: &[Value], wanted: Wanted) -> Result<Value> {
+        let mut rows = Vec::new();
+        for (index, (statement, cache)) in self.statements.iter().enumerate() {
+            let gives_result = index + 1 == self.statements.len() && !wanted.ty.is(&Type::VOID);
+            let mut run = || {
+                let mut results = runner.execute(statement, self.inputs(cache, types, values))?;
+                if !gives_result {
+                    return results.finish(runner).map(drop);
+                }
+                check_result(results.columns(), wanted.ty)?;
+                let mut budget = Budget::new(runner);
+                while let Some((row, columns)) = results.next_with_columns(runner)? {
+                    budget.spend(row)?;
+                    rows.push(row_as(runner, row, columns, wanted.ty)?);
+                    if !wanted.set {
+                        break;
+                    }
+                }
+                Ok(())
+            };
+            run().map_err(|error| {
+                error.with_context(format!("SQL function \"{}\" statement {}", self.name, index + 1))
+            })?;
+        }
+        Ok(if wanted.set { Value::array(rows) } else { rows.pop().unwrap_or_default() })
+    }
+}
+
+fn check_result(columns: Option<&[OutputColumn]>, result: &Type) -> Result<()> {
+    let fits = |column: &OutputColumn, ty: &Type| can_coerce(&column.ty, ty, Coercion::Assignment);
+    let good = match (columns, result.fields()) {
+        _ if result.is(&Type::VOID) => true,
+        (None, _) => false,
+        (Some([only]), _) if fits(only, result) => true,
+        (Some(columns), Some(fields)) => {
+            columns.len() == fields.len() && columns.iter().zip(fields).all(|(column, field)| fits(column, &field.ty))
+        }
+        (Some(_), None) => result.is(&Type::RECORD),
+    };
+    if good {
+        Ok(())
+    } else {
+        Err(error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}"))
+    }
+}

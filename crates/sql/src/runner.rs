@@ -1,0 +1,375 @@
+//! Runs the statements of one transaction.
+//!
+//! A [`Runner`] is a transaction of the tables together with all else that commits or rolls back with it: settings,
+//! notifications, changes to roles. It is also what queries and functions know as their host. Each subject (names,
+//! settings, DDL, cursors, routines) adds its methods in its own module.
+
+use std::any::Any;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::HashSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use elsa::FrozenVec;
+use siding_query::{Firing, Host, Relation};
+use siding_syntax::ast::{self, OnCommit, TransactionModes};
+use siding_tables::{Catalog, Oid, Snapshot, Transaction};
+use siding_values::{Call, Context, Error, Function, Result, Type, Value, bail, error};
+
+use crate::logins::Role;
+use crate::settings::{Modes, Values};
+use crate::state::SessionState;
+use crate::{Engine, Notice, Notification};
+
+/// How much of its thread's stack a chain of functions and triggers may use, leaving room for the deepest query.
+const STACK_LIMIT: usize = 16 << 20;
+
+/// Notices are sent between rows and statements, so one statement's pile up. This many are kept.
+const NOTICE_LIMIT: usize = 100_000;
+
+/// One transaction of a session. Dropping it rolls it back.
+pub struct Runner {
+    pub session: Rc<SessionState>,
+    pub transaction: Transaction,
+    /// Whether more statements than the current one share the transaction.
+    pub in_block: Cell<bool>,
+    /// How many functions, triggers and DO blocks are running.
+    pub depth: Cell<usize>,
+    pub statement_started_at: Cell<i64>,
+    /// The snapshot of the innermost running statement.
+    pub current_snapshot: RefCell<Option<Snapshot>>,
+    /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
+    pub in_stable_function: Cell<bool>,
+    /// Whether a CALL is being bound, to which procedures are visible.
+    pub binding_call: Cell<bool>,
+    started_at: i64,
+    stack_base: usize,
+    id: OnceCell<i64>,
+    modes: Cell<Modes>,
+    /// Every version of the settings that has been in force, the current one last. [`Context::settings`] lends them
+    /// out while `set_config` may run, so none is dropped before the transaction is.
+    values: FrozenVec<Box<Rc<Values>>>,
+    lasting_values: RefCell<Rc<Values>>,
+    effects: RefCell<Vec<Effect>>,
+    first_portal: u64,
+}
+
+/// Something that happens outside the tables, if and when the transaction commits.
+pub enum Effect {
+    Notify(Notification),
+    Listen(String),
+    /// With no channel, all of them.
+    Unlisten(Option<String>),
+    /// Defines the role with this name, or drops it.
+    Role(String, Option<Role>),
+}
+
+/// A point in a transaction to roll back to.
+pub struct Mark {
+    savepoint: siding_tables::Savepoint,
+    values: Rc<Values>,
+    lasting_values: Rc<Values>,
+    modes: Modes,
+    effects: usize,
+    first_portal: u64,
+}
+
+fn stack_position() -> usize {
+    let marker = 0u8;
+    std::ptr::from_ref(std::hint::black_box(&marker)).addr()
+}
+
+impl Runner {
+    pub fn begin(session: &Rc<SessionState>, now: i64) -> Self {
+        let values = Rc::clone(&session.values.borrow());
+        Self {
+            session: Rc::clone(session),
+            transaction: session.connection.begin(values.default_modes.isolation()),
+            in_block: Cell::new(false),
+            depth: Cell::new(0),
+            statement_started_at: Cell::new(now),
+            current_snapshot: RefCell::new(None),
+            in_stable_function: Cell::new(false),
+            binding_call: Cell::new(false),
+            started_at: now,
+            stack_base: stack_position(),
+            id: OnceCell::new(),
+            modes: Cell::new(values.default_modes),
+            values: vec![Box::new(Rc::clone(&values))].into(),
+            lasting_values: RefCell::new(values),
+            effects: RefCell::default(),
+            first_portal: session.portals_opened.get(),
+        }
+    }
+
+    pub fn engine(&self) -> &Engine {
+        &self.session.engine
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.transaction.catalog()
+    }
+
+    /// What a statement that starts now reads.
+    pub fn snapshot(&self) -> Snapshot {
+        let mut current = self.current_snapshot.borrow_mut();
+        match &*current {
+            Some(snapshot) if self.in_stable_function.get() => snapshot.clone(),
+            _ => current.insert(self.transaction.snapshot()).clone(),
+        }
+    }
+
+    /// `txid_current()`.
+    pub fn id(&self) -> i64 {
+        *self.id.get_or_init(|| self.engine().new_transaction_id())
+    }
+
+    pub fn values(&self) -> &Rc<Values> {
+        self.values.last().expect("a transaction begins with settings")
+    }
+
+    /// Changes the settings, until the transaction ends if `local`.
+    pub fn change_values(&self, local: bool, change: impl Fn(&mut Values) -> Result<()>) -> Result<()> {
+        let mut values = Values::clone(self.values());
+        change(&mut values)?;
+        if !local {
+            change(Rc::make_mut(&mut self.lasting_values.borrow_mut()))?;
+        }
+        self.values.push(Box::new(Rc::new(values)));
+        Ok(())
+    }
+
+    pub fn modes(&self) -> Modes {
+        self.modes.get()
+    }
+
+    /// `SET TRANSACTION`.
+    pub fn set_modes(&self, given: TransactionModes) -> Result<()> {
+        let old = self.modes();
+        let new = Modes {
+            isolation: given.isolation.unwrap_or(old.isolation),
+            read_only: given.read_only.unwrap_or(old.read_only),
+            deferrable: given.deferrable.unwrap_or(old.deferrable),
+        };
+        if old.read_only && !new.read_only && self.current_snapshot.borrow().is_some() {
+            bail!(ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+        }
+        if new.isolation() != old.isolation() {
+            self.transaction.set_isolation(new.isolation())?;
+        }
+        self.modes.set(new);
+        Ok(())
+    }
+
+    /// Fails unless this transaction, this function and this role may all write.
+    pub fn check_may_write(&self, command: &str) -> Result<()> {
+        if self.in_stable_function.get() {
+            bail!(FEATURE_NOT_SUPPORTED, "{command} is not allowed in a non-volatile function");
+        }
+        self.check_may_change_sequence(command)
+    }
+
+    /// The same for a sequence, which any function may change.
+    pub fn check_may_change_sequence(&self, command: &str) -> Result<()> {
+        if self.modes().read_only {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} in a read-only transaction");
+        }
+        self.check_role_may_write(command)
+    }
+
+    /// Fails unless the current statement is a transaction of its own.
+    pub fn check_outside_block(&self, command: &str) -> Result<()> {
+        if self.in_block.get() || self.depth.get() > 0 {
+            bail!(ACTIVE_SQL_TRANSACTION, "{command} cannot run inside a transaction block");
+        }
+        Ok(())
+    }
+
+    /// The error, or warning, for a statement that is pointless as a transaction of its own.
+    pub fn needs_block(&self, command: &str) -> Option<Error> {
+        let alone = !self.in_block.get() && self.depth.get() == 0;
+        alone.then(|| error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks"))
+    }
+
+    pub fn check_stack(&self) -> Result<()> {
+        if stack_position().abs_diff(self.stack_base) > STACK_LIMIT {
+            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        Ok(())
+    }
+
+    /// Queues a message that is not an error, if the client wants such messages.
+    pub fn report(&self, severity: &'static str, report: Error) {
+        let mut notices = self.session.notices.borrow_mut();
+        if self.values().shows(severity) && notices.len() < NOTICE_LIMIT {
+            notices.push(Notice { severity, report });
+        }
+    }
+
+    pub fn notice(&self, report: Error) {
+        self.report("NOTICE", report);
+    }
+
+    pub fn warn(&self, report: Error) {
+        self.report("WARNING", report);
+    }
+
+    /// Passes on what the tables have had to say, such as that a sequence is running out.
+    pub fn relay_warnings(&self) {
+        self.transaction.take_warnings().into_iter().for_each(|warning| self.warn(error!(WARNING, "{warning}")));
+    }
+
+    pub fn defer(&self, effect: Effect) {
+        self.effects.borrow_mut().push(effect);
+    }
+
+    /// The roles that this transaction has defined or dropped, in order.
+    pub fn role_changes(&self) -> Vec<(String, Option<Role>)> {
+        let change = |effect: &Effect| match effect {
+            Effect::Role(name, role) => Some((name.clone(), role.clone())),
+            _ => None,
+        };
+        self.effects.borrow().iter().filter_map(change).collect()
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark {
+            savepoint: self.transaction.savepoint(),
+            values: Rc::clone(self.values()),
+            lasting_values: Rc::clone(&self.lasting_values.borrow()),
+            modes: self.modes(),
+            effects: self.effects.borrow().len(),
+            first_portal: self.session.portals_opened.get(),
+        }
+    }
+
+    pub fn roll_back_to(&self, mark: &Mark) {
+        self.close_portals_since(mark.first_portal);
+        self.transaction.roll_back_to(&mark.savepoint);
+        if !Rc::ptr_eq(self.values(), &mark.values) {
+            self.values.push(Box::new(Rc::clone(&mark.values)));
+        }
+        self.lasting_values.replace(Rc::clone(&mark.lasting_values));
+        self.modes.set(mark.modes);
+        self.effects.borrow_mut().truncate(mark.effects);
+    }
+
+    fn close_portals_since(&self, first: u64) {
+        self.session.portals.borrow_mut().retain(|_, portal| portal.number < first);
+    }
+
+    /// Returns once the transaction is durable.
+    pub fn commit(mut self) -> Result<()> {
+        self.relay_warnings();
+        self.hold_cursors()?;
+        self.clear_temporary_tables()?;
+        self.current_snapshot.take();
+        self.transaction.commit()?;
+        self.first_portal = u64::MAX;
+        self.session.values.replace(Rc::clone(&self.lasting_values.borrow()));
+        self.apply_effects()
+    }
+
+    fn clear_temporary_tables(&self) -> Result<()> {
+        let mut tables = self.session.on_commit.borrow_mut();
+        tables.retain(|table, _| self.catalog().table(*table).is_some());
+        tables.iter().try_for_each(|(&table, action)| match action {
+            OnCommit::PreserveRows => Ok(()),
+            OnCommit::DeleteRows => self.transaction.truncate(table),
+            OnCommit::Drop => self.drop_quietly(vec![table]),
+        })
+    }
+
+    fn apply_effects(&self) -> Result<()> {
+        let roles = self.role_changes();
+        let channels = &self.session.activity.channels;
+        let (mut notifications, mut seen) = (Vec::new(), HashSet::new());
+        for effect in self.effects.take() {
+            match effect {
+                Effect::Notify(sent) if seen.insert(sent.clone()) => notifications.push(sent),
+                Effect::Listen(channel) => _ = channels.lock().insert(channel),
+                Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(&channel),
+                Effect::Unlisten(None) => channels.lock().clear(),
+                Effect::Notify(_) | Effect::Role(..) => {}
+            }
+        }
+        if !notifications.is_empty() {
+            self.engine().notify(&notifications);
+        }
+        if roles.is_empty() { Ok(()) } else { self.engine().logins.apply(roles) }
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.close_portals_since(self.first_portal);
+    }
+}
+
+impl Context for Runner {
+    fn settings(&self) -> &siding_values::Settings {
+        &self.values().formats
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.started_at
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.statement_started_at.get()
+    }
+
+    fn check_interrupt(&self) -> Result<()> {
+        self.session.connection.interrupt().check()
+    }
+
+    fn call_host(&self, call: &Call) -> Result<Value> {
+        self.call_function(call)
+    }
+
+    fn host(&self) -> Option<&dyn Any> {
+        Some(self)
+    }
+
+    fn object_oid(&self, ty: &Type, name: &str) -> Result<u32> {
+        crate::system::object_oid(self, ty, name)
+    }
+
+    fn object_name(&self, ty: &Type, oid: u32) -> Option<String> {
+        crate::system::object_name(self, ty, oid)
+    }
+}
+
+impl Host for Runner {
+    fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    fn relation(&self, name: &ast::Name) -> Result<Relation> {
+        self.readable_relation(name)
+    }
+
+    fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
+        self.resolve_type(name)
+    }
+
+    fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
+        self.functions_named(name)
+    }
+
+    fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>> {
+        let rows = if self.catalog().sequence(relation).is_some() {
+            let (last_value, is_called) = self.transaction.sequence_position(relation)?;
+            vec![vec![last_value.into(), 0.into(), is_called.into()]]
+        } else if let Some(rows) = crate::administration::rows(self, relation, snapshot) {
+            rows?
+        } else {
+            return crate::system::rows(self, relation, snapshot);
+        };
+        Ok(Arc::new(rows))
+    }
+
+    fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
+        self.fire(firing)
+    }
+}

@@ -1,0 +1,253 @@
+//! SET, SHOW and RESET.
+//!
+//! One [`Values`] is an immutable version of all settings, so undoing a SET is putting a pointer back. A transaction
+//! has two: the one in force, and the one that a commit leaves behind, which SET LOCAL does not touch.
+
+mod table;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use siding_syntax::ast::IsolationLevel;
+use siding_syntax::ast::{SetValue, TransactionModes};
+use siding_tables::Isolation;
+use siding_values::{DateOrder, Error, IntervalStyle, Result, bail, error, parse_time_zone, quote_identifier};
+pub use table::{DEFINITIONS, REPORTED, on_or_off, parse_boolean};
+use table::{Definition, LEVELS};
+
+use crate::runner::Runner;
+
+/// A value for every setting, with those that statements need at hand already parsed.
+#[derive(Clone)]
+pub struct Values {
+    /// Those that have been set, by the name that the table gives them.
+    texts: BTreeMap<String, String>,
+    pub formats: siding_values::Settings,
+    pub search_path: Rc<[String]>,
+    pub current_user: String,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
+    pub default_modes: Modes,
+}
+
+/// The characteristics of a transaction.
+#[derive(Clone, Copy)]
+pub struct Modes {
+    pub isolation: IsolationLevel,
+    pub read_only: bool,
+    pub deferrable: bool,
+}
+
+const ISOLATION_NAMES: [(IsolationLevel, &str); 4] = [
+    (IsolationLevel::ReadUncommitted, "read uncommitted"),
+    (IsolationLevel::ReadCommitted, "read committed"),
+    (IsolationLevel::RepeatableRead, "repeatable read"),
+    (IsolationLevel::Serializable, "serializable"),
+];
+
+impl Modes {
+    pub fn isolation(self) -> Isolation {
+        match self.isolation {
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => Isolation::ReadCommitted,
+            IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
+            IsolationLevel::Serializable => Isolation::Serializable,
+        }
+    }
+}
+
+fn isolation_name(level: IsolationLevel) -> &'static str {
+    ISOLATION_NAMES[level as usize].1
+}
+
+fn isolation_named(name: &str) -> Option<IsolationLevel> {
+    ISOLATION_NAMES.iter().find(|(_, known)| *known == name).map(|(level, _)| *level)
+}
+
+/// Whether this names the one encoding that Siding has.
+pub fn is_utf8(encoding: &str) -> bool {
+    matches!(encoding.trim_matches('\'').to_ascii_lowercase().replace(['-', '_'], "").as_str(), "utf8" | "unicode")
+}
+
+fn unrecognised(name: &str) -> Error {
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Values {
+    /// What a session of this user starts from.
+    pub fn new(user: &str, superuser: bool) -> Self {
+        let texts = [("session_authorization", user), ("is_superuser", on_or_off(superuser))];
+        Self {
+            texts: texts.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
+            formats: Default::default(),
+            search_path: ["$user", "public"].map(str::to_owned).into(),
+            current_user: user.to_owned(),
+            statement_timeout: None,
+            lock_timeout: None,
+            idle_timeout: None,
+            idle_in_transaction_timeout: None,
+            default_modes: Modes { isolation: IsolationLevel::ReadCommitted, read_only: false, deferrable: false },
+        }
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        match table::find(name) {
+            Some(known) => Some(self.texts.get(known.name).map_or(known.default, String::as_str)),
+            None => self.texts.get(&name.to_ascii_lowercase()).map(String::as_str),
+        }
+    }
+
+    /// Sets one of the table's settings, or one of the application's own, whose names have a dot.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let (name, text) = match table::find(name) {
+            Some(known) => (known.name.to_owned(), self.interpret(known, known.normalise(value)?)?),
+            None if name.contains('.') => (name.to_ascii_lowercase(), value.to_owned()),
+            None => return Err(unrecognised(name)),
+        };
+        self.texts.insert(name, text);
+        Ok(())
+    }
+
+    /// Puts a value into effect, and gives the text to show for it.
+    fn interpret(&mut self, setting: &Definition, text: String) -> Result<String> {
+        let limit = setting.quantity(&text).filter(|&amount| amount > 0).map(|ms| Duration::from_millis(ms as u64));
+        match setting.name {
+            "bytea_output" => self.formats.escape_bytea = text == "escape",
+            "client_encoding" if is_utf8(&text) => return Ok("UTF8".to_owned()),
+            // This asks for no conversion, which is what there is.
+            "client_encoding" if text.eq_ignore_ascii_case("sql_ascii") => return Ok("SQL_ASCII".to_owned()),
+            "client_encoding" => return Err(Error::unsupported(format_args!("the client encoding \"{text}\""))),
+            "DateStyle" => return self.set_date_style(setting, &text),
+            "default_transaction_deferrable" => self.default_modes.deferrable = text == "on",
+            "default_transaction_isolation" => {
+                self.default_modes.isolation = isolation_named(&text).ok_or_else(|| setting.invalid(&text))?;
+            }
+            "default_transaction_read_only" => self.default_modes.read_only = text == "on",
+            "extra_float_digits" => self.formats.extra_float_digits = text.parse().unwrap_or(1),
+            "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit,
+            "idle_session_timeout" => self.idle_timeout = limit,
+            "IntervalStyle" => {
+                self.formats.interval_style = match text.as_str() {
+                    "postgres_verbose" => IntervalStyle::PostgresVerbose,
+                    "sql_standard" => IntervalStyle::SqlStandard,
+                    "iso_8601" => IntervalStyle::Iso8601,
+                    _ => IntervalStyle::Postgres,
+                }
+            }
+            "lock_timeout" => self.lock_timeout = limit,
+            "role" if text == "none" => {
+                self.current_user = self.get("session_authorization").unwrap_or_default().into()
+            }
+            "role" | "session_authorization" => self.current_user.clone_from(&text),
+            "search_path" => {
+                self.search_path =
+                    crate::names::split_identifiers(&text, ',').ok_or_else(|| setting.invalid(&text))?.into();
+            }
+            "statement_timeout" => self.statement_timeout = limit,
+            "TimeZone" => {
+                let (zone, name) = parse_time_zone(&text)?;
+                self.formats.time_zone = zone;
+                return Ok(name);
+            }
+            _ => {}
+        }
+        Ok(text)
+    }
+
+    fn set_date_style(&mut self, setting: &Definition, text: &str) -> Result<String> {
+        for word in text.to_ascii_lowercase().split(',') {
+            self.formats.date_order = match word.trim() {
+                "iso" => continue,
+                "mdy" | "us" | "noneuropean" | "default" => DateOrder::MonthDayYear,
+                "dmy" | "euro" | "european" => DateOrder::DayMonthYear,
+                "ymd" => DateOrder::YearMonthDay,
+                "sql" | "postgres" | "german" => return Err(Error::unsupported("a date style other than ISO")),
+                _ => return Err(setting.invalid(text)),
+            };
+        }
+        Ok(format!("ISO, {}", ["MDY", "DMY", "YMD"][self.formats.date_order as usize]))
+    }
+
+    /// Whether the client wants notices of this severity.
+    pub fn shows(&self, severity: &str) -> bool {
+        let rank = |level: &str| LEVELS.iter().rposition(|known| known.starts_with(level));
+        severity == "INFO" || rank(&severity.to_ascii_lowercase()) >= self.get("client_min_messages").and_then(rank)
+    }
+}
+
+impl Runner {
+    /// `SHOW` and `current_setting`.
+    pub fn show(&self, name: &str) -> Result<String> {
+        let (modes, values) = (self.modes(), self.values());
+        let text = match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => isolation_name(modes.isolation),
+            "transaction_read_only" => on_or_off(modes.read_only),
+            "transaction_deferrable" => on_or_off(modes.deferrable),
+            _ => values.get(name).ok_or_else(|| unrecognised(name))?,
+        };
+        Ok(text.to_owned())
+    }
+
+    /// The name and value of each setting but the application's own.
+    pub fn settings_list(&self) -> Vec<(&'static str, String)> {
+        DEFINITIONS.iter().map(|setting| (setting.name, self.show(setting.name).unwrap_or_default())).collect()
+    }
+
+    /// The text that a SET clause assigns, or `None` for the default.
+    pub fn setting_text(&self, name: &str, value: &SetValue) -> Result<Option<String>> {
+        Ok(match value {
+            SetValue::Default => None,
+            SetValue::Current => Some(self.show(name)?),
+            SetValue::List(items) if name.eq_ignore_ascii_case("search_path") => {
+                Some(items.iter().map(|item| quote_identifier(item)).collect::<Vec<_>>().join(", "))
+            }
+            SetValue::List(items) if items.len() == 1 || name.eq_ignore_ascii_case("datestyle") => {
+                Some(items.join(", "))
+            }
+            SetValue::List(_) => bail!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument"),
+        })
+    }
+
+    /// `SET` and `set_config`, or with no value `RESET`.
+    pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let initial = Rc::clone(&self.session.initial_values);
+        let value = value.or(initial.get(name)).unwrap_or_default();
+        let normal = || table::find(name).ok_or_else(|| unrecognised(name))?.normalise(value);
+        let mut modes = TransactionModes::default();
+        match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => modes.isolation = isolation_named(&normal()?),
+            "transaction_read_only" => modes.read_only = Some(normal()? == "on"),
+            "transaction_deferrable" => modes.deferrable = Some(normal()? == "on"),
+            "role" if value == "none" => {}
+            "role" | "session_authorization" => self.check_may_become(value)?,
+            _ => {}
+        }
+        if modes != TransactionModes::default() {
+            return self.set_modes(modes);
+        }
+        self.change_values(local, |values| values.set(name, value))
+    }
+
+    /// `SET SESSION CHARACTERISTICS`.
+    pub fn set_default_modes(&self, modes: TransactionModes) -> Result<()> {
+        let settings = [
+            ("default_transaction_isolation", modes.isolation.map(isolation_name)),
+            ("default_transaction_read_only", modes.read_only.map(on_or_off)),
+            ("default_transaction_deferrable", modes.deferrable.map(on_or_off)),
+        ];
+        settings.iter().filter(|(_, value)| value.is_some()).try_for_each(|(name, value)| self.set(name, *value, false))
+    }
+
+    /// `RESET ALL`. The application's own settings stay known, but empty.
+    pub fn reset_all(&self) -> Result<()> {
+        self.change_values(false, |values| {
+            let before = std::mem::replace(values, (*self.session.initial_values).clone());
+            for name in before.texts.into_keys().filter(|name| name.contains('.')) {
+                values.texts.entry(name).or_default();
+            }
+            Ok(())
+        })
+    }
+}

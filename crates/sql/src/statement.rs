@@ -1,0 +1,302 @@
+//! Prepared statements, their cached plans, and the results of running one.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use siding_query::{Command, OutputColumn, Parameters, Prepared, Rows};
+use siding_syntax::ast::{self, DataStatement};
+use siding_values::{Context, Error, Result, Type, Value, bail, error};
+
+use crate::runner::Runner;
+
+/// A statement that was prepared by a Parse message or by PREPARE.
+pub struct Statement {
+    pub text: Arc<str>,
+    /// `None` for an empty text.
+    pub tree: Option<ast::Statement>,
+    pub parameter_types: Vec<Type>,
+    /// What the client was told, and may rely on for as long as the statement lasts.
+    pub columns: Option<Vec<OutputColumn>>,
+    pub prepared_at: i64,
+    pub from_sql: bool,
+    plan: PlanCache,
+}
+
+/// The last plan of one statement, with all that its meaning depended on.
+#[derive(Default)]
+pub struct PlanCache(RefCell<Option<CachedPlan>>);
+
+struct CachedPlan {
+    catalog_version: u64,
+    search_path: Rc<[String]>,
+    types: Vec<Type>,
+    plan: Rc<Prepared>,
+}
+
+/// The parameters of one run of a statement, and the place for its plan.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub cache: &'a PlanCache,
+    pub types: &'a [Type],
+    pub values: &'a [Value],
+    /// The names of a function's variables.
+    pub variables: &'a [siding_query::Variable],
+    pub refuse_ambiguity: bool,
+}
+
+impl<'a> Inputs<'a> {
+    pub fn new(cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Self {
+        Self { cache, types, values, variables: &[], refuse_ambiguity: false }
+    }
+
+    fn parameters(&self) -> Parameters {
+        let (types, variables) = (self.types.to_vec(), self.variables.to_vec());
+        Parameters { types, variables, extensible: false, refuse_ambiguity: self.refuse_ambiguity }
+    }
+}
+
+impl Statement {
+    pub fn inputs<'a>(&'a self, values: &'a [Value]) -> Inputs<'a> {
+        Inputs::new(&self.plan, &self.parameter_types, values)
+    }
+
+    /// Fails if a change of schema has given the result other columns than the client was told of.
+    pub fn check_columns(&self, results: &Results) -> Result<()> {
+        let same = |(old, new): (&OutputColumn, &OutputColumn)| old.ty.is(&new.ty) && old.name == new.name;
+        match (&self.columns, results.columns()) {
+            (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
+                bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Turns the byte offset in a binder's error into the count of characters that clients expect.
+pub fn locate(mut error: Error, text: &str) -> Error {
+    error.position = error.position.and_then(|offset| Some(text.get(..offset.checked_sub(1)?)?.chars().count() + 1));
+    error
+}
+
+/// The query or write within a statement, which is what parameters can appear in.
+fn planned_part(tree: &ast::Statement) -> Option<Cow<'_, DataStatement>> {
+    match tree {
+        ast::Statement::Data(statement) => Some(Cow::Borrowed(statement)),
+        ast::Statement::Declare(cursor) => Some(Cow::Borrowed(&cursor.statement)),
+        ast::Statement::Explain { statement, .. } => planned_part(statement),
+        ast::Statement::Call(call) => Some(Cow::Owned(crate::procedural::call_as_query(call))),
+        ast::Statement::Definition(definition) => match &**definition {
+            ast::Definition::CreateTableAs(create) => {
+                Some(Cow::Owned(DataStatement::Query(create.query.clone().into())))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl Runner {
+    /// Prepares a statement, inferring the types of the parameters that are `unknown` or not listed.
+    pub fn prepare(&self, text: Arc<str>, tree: Option<ast::Statement>, types: Vec<Type>) -> Result<Statement> {
+        let mut statement = Statement {
+            text,
+            tree: None,
+            parameter_types: types,
+            columns: None,
+            prepared_at: self.statement_time(),
+            from_sql: false,
+            plan: PlanCache::default(),
+        };
+        let Some(tree) = tree else { return Ok(statement) };
+        if let Some(part) = planned_part(&tree) {
+            let (catalog_version, types) = (self.catalog().version(), statement.parameter_types);
+            let parameters = Parameters { types, extensible: true, ..Parameters::default() };
+            self.binding_call.set(matches!(tree, ast::Statement::Call(_)));
+            let plan = Prepared::new(self, &part, &parameters);
+            self.binding_call.set(false);
+            let (plan, search_path) = (Rc::new(plan?), Rc::clone(&self.values().search_path));
+            statement.parameter_types = plan.parameter_types().to_vec();
+            statement.columns = plan.columns().map(<[_]>::to_vec);
+            let types = statement.parameter_types.clone();
+            statement.plan.0.replace(Some(CachedPlan { catalog_version, search_path, types, plan }));
+        }
+        statement.columns = self.columns_of(&tree, statement.columns)?;
+        if let Some(index) = statement.parameter_types.iter().position(Type::is_unknown) {
+            bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
+        }
+        statement.tree = Some(tree);
+        Ok(statement)
+    }
+
+    /// Those that have names.
+    pub fn prepared_statements(&self) -> Vec<(String, Rc<Statement>)> {
+        self.session.statements.borrow().clone().into_iter().filter(|(name, _)| !name.is_empty()).collect()
+    }
+
+    pub fn keep_statement(&self, name: &str, statement: Statement) -> Result<()> {
+        let mut statements = self.session.statements.borrow_mut();
+        if !name.is_empty() && statements.contains_key(name) {
+            bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
+        }
+        statements.insert(name.to_owned(), Rc::new(statement));
+        Ok(())
+    }
+
+    /// A plan that is good for the current schema, with its tables locked so that it stays good.
+    fn locked_plan(&self, inputs: Inputs, bind: impl Fn(&Parameters) -> Result<Prepared>) -> Result<Rc<Prepared>> {
+        loop {
+            let (catalog_version, search_path) = (self.catalog().version(), &self.values().search_path);
+            let is_good = |cached: &&CachedPlan| {
+                cached.catalog_version == catalog_version
+                    && cached.search_path == *search_path
+                    && cached.types == inputs.types
+            };
+            let cached = inputs.cache.0.borrow().as_ref().filter(is_good).map(|cached| Rc::clone(&cached.plan));
+            let plan = match cached {
+                Some(plan) => plan,
+                None => {
+                    let plan = Rc::new(bind(&inputs.parameters())?);
+                    let (search_path, types) = (Rc::clone(search_path), inputs.types.to_vec());
+                    inputs.cache.0.replace(Some(CachedPlan {
+                        catalog_version,
+                        search_path,
+                        types,
+                        plan: plan.clone(),
+                    }));
+                    plan
+                }
+            };
+            if plan.lock(self)? {
+                return Ok(plan);
+            }
+            self.check_interrupt()?;
+            inputs.cache.0.take();
+        }
+    }
+
+    pub fn plan(&self, statement: &DataStatement, inputs: Inputs) -> Result<Rc<Prepared>> {
+        self.locked_plan(inputs, |parameters| Prepared::new(self, statement, parameters))
+    }
+
+    /// Starts a query or a write.
+    pub fn start(&self, statement: &DataStatement, inputs: Inputs) -> Result<Results> {
+        self.start_plan(self.plan(statement, inputs)?, inputs.values)
+    }
+
+    pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {
+        self.check_may_run(&plan)?;
+        let rows = plan.run(self, self.snapshot(), values.to_vec())?;
+        Ok(Results::Running { plan, rows })
+    }
+
+    pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
+        if plan.writes() { self.check_may_write(command_name(plan.command())) } else { Ok(()) }
+    }
+
+    /// The value and type of an expression. With a `target`, it is converted as if assigned.
+    pub fn evaluate(&self, expression: &ast::Expr, target: Option<&Type>, inputs: Inputs) -> Result<(Value, Type)> {
+        let plan = self.locked_plan(inputs, |parameters| Prepared::expression(self, expression, parameters, target))?;
+        let ty = plan.columns().and_then(<[_]>::first).map_or(Type::TEXT, |column| column.ty.clone());
+        if self.in_stable_function.get() && !plan.dependencies().is_empty() {
+            let mut results = self.start_plan(plan, inputs.values)?;
+            return Ok((results.next(self)?.and_then(<[_]>::first).cloned().unwrap_or_default(), ty));
+        }
+        Ok((plan.evaluate(self, inputs.values)?, ty))
+    }
+}
+
+fn command_name(command: Command) -> &'static str {
+    match command {
+        Command::Select => "SELECT",
+        Command::Insert => "INSERT",
+        Command::Update => "UPDATE",
+        Command::Delete => "DELETE",
+        Command::Merge => "MERGE",
+    }
+}
+
+/// What a statement gives: rows, if it has columns, and then a command tag.
+pub enum Results {
+    Running { plan: Rc<Prepared>, rows: Rows },
+    Listed { columns: Option<Vec<OutputColumn>>, rows: Vec<Vec<Value>>, next: usize, tag: Cow<'static, str> },
+}
+
+impl Results {
+    /// A statement that has finished, and has no rows.
+    pub fn done(tag: impl Into<Cow<'static, str>>) -> Self {
+        Self::Listed { columns: None, rows: Vec::new(), next: 0, tag: tag.into() }
+    }
+
+    pub fn listed(columns: Vec<OutputColumn>, rows: Vec<Vec<Value>>, tag: impl Into<Cow<'static, str>>) -> Self {
+        Self::Listed { columns: Some(columns), rows, next: 0, tag: tag.into() }
+    }
+
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        match self {
+            Self::Running { plan, .. } => plan.columns(),
+            Self::Listed { columns, .. } => columns.as_deref(),
+        }
+    }
+
+    pub fn next(&mut self, runner: &Runner) -> Result<Option<&[Value]>> {
+        Ok(self.next_with_columns(runner)?.map(|(row, _)| row))
+    }
+
+    pub fn next_with_columns(&mut self, runner: &Runner) -> Result<Option<(&[Value], &[OutputColumn])>> {
+        Ok(match self {
+            Self::Running { plan, rows } => rows.next(runner)?.map(|row| (row, plan.columns().unwrap_or_default())),
+            Self::Listed { columns, rows, next, .. } => {
+                *next += 1;
+                rows.get(*next - 1).map(|row| (row.as_slice(), columns.as_deref().unwrap_or_default()))
+            }
+        })
+    }
+
+    /// All the rows that are left, within the session's memory limit.
+    pub fn rest(&mut self, runner: &Runner) -> Result<Vec<Vec<Value>>> {
+        let (mut rows, mut budget) = (Vec::new(), Budget::new(runner));
+        while let Some(row) = self.next(runner)? {
+            budget.spend(row)?;
+            rows.push(row.to_vec());
+        }
+        Ok(rows)
+    }
+
+    /// Runs to the end, and says how many rows were written or returned in all.
+    pub fn finish(&mut self, runner: &Runner) -> Result<u64> {
+        while self.next(runner)?.is_some() {}
+        Ok(match self {
+            Self::Running { rows, .. } => rows.count(),
+            Self::Listed { rows, .. } => rows.len() as u64,
+        })
+    }
+
+    /// The tag once the rows have run out, of which the last request gave `returned`.
+    pub fn tag(&self, returned: u64) -> Cow<'static, str> {
+        match self {
+            Self::Listed { tag, .. } => tag.clone(),
+            Self::Running { plan, rows } => match plan.command() {
+                Command::Select => format!("SELECT {returned}").into(),
+                Command::Insert => format!("INSERT 0 {}", rows.count()).into(),
+                command => format!("{} {}", command_name(command), rows.count()).into(),
+            },
+        }
+    }
+}
+
+/// The memory that is left for rows which must be kept rather than streamed.
+pub struct Budget(usize);
+
+impl Budget {
+    pub fn new(runner: &Runner) -> Self {
+        Self(siding_query::Host::memory_limit(runner))
+    }
+
+    pub fn spend(&mut self, row: &[Value]) -> Result<()> {
+        let size = size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>();
+        self.0 = self.0.checked_sub(size).ok_or_else(|| error!(OUT_OF_MEMORY, "too many rows to keep in memory"))?;
+        Ok(())
+    }
+}
