@@ -1,3 +1,53 @@
-//! The node's binary: command line, configuration and wiring.
+//! The `siding` binary: reads the command line, and wires the other crates together.
 
-fn main() {}
+mod fleet;
+mod logging;
+mod lose_rows;
+mod serve;
+mod settings;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+/// RocksDB allocates through it too, and fragments the system's allocator badly.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A database for PostgreSQL's clients that works offline and syncs with its peers.
+#[derive(Parser)]
+#[command(name = "siding", version)]
+enum Command {
+    /// Run a node.
+    Serve(Box<settings::Settings>),
+    /// Run a whole fleet of nodes on this machine, with emulated links between them.
+    Fleet(fleet::Options),
+    /// Cut, heal or change a link of a running `siding fleet`.
+    Link(fleet::control::Request),
+    /// Damage a stopped node's folder on purpose, to see repair at work. Never use it on data that matters.
+    #[command(hide = true)]
+    LoseRows(lose_rows::Options),
+}
+
+fn main() -> ExitCode {
+    run().map_or_else(
+        |error| {
+            eprintln!("siding: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn run() -> Result<()> {
+    let matches = settings::with_file_defaults(Command::command())?.get_matches();
+    siding_fleet::raise_open_file_limit()?;
+    match Command::from_arg_matches(&matches)? {
+        Command::Serve(settings) => serve::run(&settings),
+        Command::Fleet(options) => fleet::run(&options),
+        Command::Link(request) => request.send(),
+        Command::LoseRows(options) => lose_rows::run(&options),
+    }
+}

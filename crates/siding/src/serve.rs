@@ -1,0 +1,128 @@
+//! `siding serve`: starts a node's parts from the disk upwards, and stops them in the opposite order.
+//!
+//! Every commit is on disk before it is acknowledged, so stopping has nothing to save. It only tells clients and peers.
+
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use siding_net::{Network, Strict};
+use siding_sql::Engine;
+use siding_store::Store;
+use siding_tables::Database;
+use siding_wire::{Limits, Server, Tls};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::settings::{Settings, TlsMode, host_name};
+use crate::{logging, status};
+
+pub fn run(settings: &Settings) -> Result<()> {
+    logging::start(settings);
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    // Whatever can be refused without touching the folder comes first.
+    let network_config = network_config(settings)?;
+    let sql_listener = listen(&settings.listen, "--listen")?;
+    let http_listener = settings.http_listen.as_ref().map(|address| listen(address, "--http-listen")).transpose()?;
+
+    let store = open_store(&settings.data, megabytes(settings.cache_mb))?;
+    let tls = tls(settings)?;
+    let database = Database::new(store.clone())?;
+    let network = Arc::new(Network::start(store.clone(), network_config)?);
+    let (failure, failed_join) = mpsc::channel();
+    let stop_waiting = signals.handle();
+    network.on_failed_join(move |reason| {
+        let _ = failure.send(reason);
+        stop_waiting.close();
+    });
+    let engine = Engine::new(database, network.clone(), &settings.database)?;
+    set_first_login(&engine, &settings.user)?;
+
+    let sql_address = sql_listener.local_addr()?;
+    let server = Server::start(sql_listener, engine, tls, limits(settings))?;
+    if let Some(listener) = http_listener {
+        tracing::info!(address = %listener.local_addr()?, "serving the status page");
+        let name = settings.name.clone();
+        status::start(listener, status::Sources { name, network: network.clone(), server: server.clone() })?;
+    }
+    let sync = network.local_address().filter(|_| settings.sync_listen.is_some()).map(tracing::field::display);
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(version, name = settings.name, data = %settings.data.display(), sql = %sql_address, sync, "started");
+
+    let signal = signals.forever().next();
+    tracing::info!(signal, "stopping");
+    server.shut_down();
+    network.shutdown();
+    if let Ok(reason) = failed_join.try_recv() {
+        bail!("could not join the fleet: {reason}");
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
+    let options = siding_store::Options { cache_bytes, ..Default::default() };
+    Ok(Arc::new(Store::open(folder, options, Database::empty_schema())?))
+}
+
+fn megabytes(count: impl Into<u64>) -> usize {
+    (count.into() << 20) as usize
+}
+
+fn listen(address: &str, option: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| format!("could not listen on {address}; choose another {option}"))
+}
+
+fn network_config(settings: &Settings) -> Result<siding_net::Config> {
+    let resolve = |address: &String| -> Result<SocketAddr> {
+        let first = address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+        first.with_context(|| format!("--sync-listen needs a HOST:PORT of this machine, and \"{address}\" is not one"))
+    };
+    let timeout = Duration::from_millis(settings.strict_timeout_ms.into());
+    let is_strict = settings.strict || settings.strict_quorum.is_some();
+    Ok(siding_net::Config {
+        listen: settings.sync_listen.as_ref().map(resolve).transpose()?,
+        // A service manager's unset variable often arrives as an empty one.
+        join: settings.join.clone().filter(|invite| !invite.is_empty()),
+        peers: settings.peer.iter().filter(|peer| !peer.is_empty()).cloned().collect(),
+        strict: is_strict.then_some(Strict { quorum: settings.strict_quorum, timeout }),
+        staging_bytes_per_peer: megabytes(settings.staging_mb) as u64,
+        cache_bytes: megabytes(settings.cache_mb) / 8,
+        ..siding_net::Config::new(&settings.name, settings.data.join("staging"))
+    })
+}
+
+fn limits(settings: &Settings) -> Limits {
+    Limits {
+        connections: settings.max_connections.into(),
+        message_size: megabytes(settings.max_message_mb),
+        handshake_time: Duration::from_millis(settings.login_timeout_ms.into()),
+    }
+}
+
+fn tls(settings: &Settings) -> Result<Option<Tls>> {
+    let tls = match (&settings.tls_certificate, &settings.tls_key) {
+        _ if settings.tls == TlsMode::Off => return Ok(None),
+        (Some(certificate), Some(key)) => Tls::load(certificate, key),
+        (None, None) => Tls::generated(&settings.data, vec![host_name(), "localhost".into(), "127.0.0.1".into()]),
+        _ => bail!("--tls-certificate and --tls-key go together"),
+    };
+    Ok(Some(tls.context("could not set up TLS")?.required(settings.tls == TlsMode::Required)))
+}
+
+/// A given password is set at every start, which is also the way back in when one has been forgotten.
+fn set_first_login(engine: &Engine, user: &str) -> Result<()> {
+    ensure!(!user.is_empty(), "--user must not be empty");
+    if let Some(password) = std::env::var_os("SIDING_PASSWORD").filter(|password| !password.is_empty()) {
+        engine.set_administrator(user, password.to_str().context("SIDING_PASSWORD must be UTF-8")?)?;
+    } else if !engine.has_logins() {
+        let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
+        // On standard output, so that it stays out of the log; and first, so that a crash cannot leave it unknown.
+        println!("The login \"{user}\" has this password, which is not shown again: {password}");
+        engine.set_administrator(user, &password)?;
+    }
+    Ok(())
+}
