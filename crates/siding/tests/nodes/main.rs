@@ -1,0 +1,15 @@
+//! Tests of running nodes, through real clients and real links. Each module has one subject.
+
+mod benchmarks;
+mod durability;
+mod local_fleet;
+mod logins;
+mod merging;
+mod moving_rows;
+mod protocol;
+mod publishing;
+mod raw_client;
+mod scopes;
+mod starting;
+mod support;
+mod transfers;

@@ -1,0 +1,88 @@
+//! A row whose scope changes moves, and its children and any late edits follow it.
+
+use siding_fleet::{Link, Node};
+
+use crate::support::{SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found};
+
+const ROWS: &str = "SELECT region, note, value FROM defects LEFT JOIN readings ON defect = defects.id ORDER BY value";
+
+/// A depot with one defect in region 1, and a tablet for each of regions 1 and 2.
+fn two_regions() -> (Node, [(Node, Link); 2]) {
+    let fleet = fleet();
+    let depot = found(&fleet, SCOPED_SCHEMA);
+    depot.run("INSERT INTO defects (region, note) VALUES (1, 'crack'); INSERT INTO readings (defect, value) VALUES (1, 10)");
+    let tablets = [enrol(&fleet, "old", &depot, &["1"]), enrol(&fleet, "new", &depot, &["2"])];
+    (depot, tablets)
+}
+
+fn sync(nodes: &[&Node]) {
+    for node in nodes {
+        node.wait_for_sync().unwrap();
+        assert_sound(node);
+    }
+}
+
+#[test]
+fn edits_and_children_made_offline_in_the_old_scope_follow_the_row() {
+    let (depot, [(old, link), (new, _link)]) = two_regions();
+    link.cut();
+    depot.run("UPDATE defects SET region = 2");
+    new.eventually(ROWS, &["2|crack|10"]);
+    old.run("UPDATE defects SET note = 'wider'; UPDATE readings SET value = 11; INSERT INTO readings (defect, value) VALUES (1, 12)");
+    link.heal();
+    sync(&[&old, &new, &old]);
+    for node in [&depot, &new] {
+        node.expect(ROWS, &["2|wider|11", "2|wider|12"]);
+        node.expect("TABLE siding.conflicts", &[]);
+    }
+    old.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+    old.expect("TABLE siding.conflicts", &[]);
+}
+
+#[test]
+fn a_row_that_moves_away_and_back_does_not_vanish() {
+    let (depot, [(old, link), (new, _link)]) = two_regions();
+    for offline in [false, true] {
+        if offline {
+            link.cut();
+        }
+        depot.run("UPDATE defects SET region = 2");
+        new.eventually(ROWS, &["2|crack|10"]);
+        depot.run("UPDATE defects SET region = 1");
+        link.heal();
+        sync(&[&old, &new]);
+        old.expect(ROWS, &["1|crack|10"]);
+        new.expect(ROWS, &[]);
+    }
+}
+
+#[test]
+fn a_delete_made_offline_beats_a_move() {
+    let (depot, [(old, link), (new, _link)]) = two_regions();
+    link.cut();
+    old.run("DELETE FROM readings; DELETE FROM defects");
+    depot.run("UPDATE defects SET region = 2");
+    link.heal();
+    sync(&[&old, &new]);
+    for node in [&depot, &old, &new] {
+        node.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+    }
+}
+
+#[test]
+fn two_moves_of_one_row_end_in_the_later_one() {
+    let (depot, [(old, _first), (new, _second)]) = two_regions();
+    let fleet = fleet();
+    let (other, backbone) = enrol(&fleet, "other", &depot, &[]);
+    backbone.cut();
+    depot.run("UPDATE defects SET region = 2");
+    new.eventually(ROWS, &["2|crack|10"]);
+    other.run("UPDATE defects SET region = 3");
+    backbone.heal();
+    sync(&[&other, &other, &old, &new]);
+    depot.expect(ROWS, &["3|crack|10"]);
+    assert_identical(&[&depot, &other], &["TABLE defects", "TABLE readings"]);
+    for tablet in [&old, &new] {
+        tablet.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+    }
+}
