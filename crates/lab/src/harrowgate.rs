@@ -73,6 +73,11 @@ impl Dataset {
         (0..TABLES.len()).map(|table| self.rows[table] * parts(table, regions).len() as u64).sum()
     }
 
+    /// The key of one of the starting rows that `table` has in `region`. Each `draw` picks another.
+    pub fn random_key(&self, table: &str, region: Region, draw: u64) -> String {
+        self.pick_key(table, region, |rows| hash((self.seed, draw)) % rows)
+    }
+
     /// Serial keys interleave the regions, as they would if all had been at work at once.
     fn key(&self, place: Place) -> String {
         match TABLES[place.table].key {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Parser;
-use siding_lab::bench::{self, FleetOptions, GroupOptions, Options, ReturnOptions};
+use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
 use siding_lab::harrowgate::{Dataset, Target};
 
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
@@ -42,6 +42,8 @@ enum Command {
     WeekEnd(Scenario<GroupOptions>),
     /// A whole fleet writes, is split, and heals.
     Fleet(Scenario<FleetOptions>),
+    /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
+    Local(Scenario<LocalOptions>),
 }
 
 #[derive(clap::Args)]
@@ -66,6 +68,7 @@ fn main() -> Result<()> {
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
         Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),
         Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),
+        Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
         Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Every benchmark, run small. Each checks its own answers; these tests add the counts, and look at no time.
 
 use siding_fleet::Profile;
-use siding_lab::bench::{self, FleetOptions, GroupOptions, Options, Report, ReturnOptions};
+use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, Report, ReturnOptions};
 
 use crate::support::BINARY;
 
@@ -54,4 +54,9 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
 #[test]
 fn a_split_fleet_heals() {
     bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3 }).unwrap();
+}
+
+#[test]
+fn the_application_gets_the_answers_that_postgresql_gives() {
+    bench::local(&options(0.01, 0.005), &LocalOptions { seconds: 0.0, no_pgbench: true }).unwrap();
 }

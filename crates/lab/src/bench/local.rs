@@ -1,0 +1,142 @@
+//! `local`: one node against PostgreSQL 15, turn about, both with fsync and neither with TLS.
+//!
+//! Every figure is Siding's speed over PostgreSQL's, so more than 1 is faster. The rates go to standard error.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use postgres::{Client, SimpleQueryMessage};
+use siding_fleet::{Fleet, Postgres};
+
+use super::{Options, PATIENCE, Report, site};
+use crate::harrowgate::{Dataset, Target};
+
+const APPLICATION: &str = include_str!("local/application.sql");
+const PGBENCH_SCALE: u64 = 10;
+/// Each query is tried on this many keys, whose answers are compared, and then timed on fresh ones.
+const COMPARED: u64 = 3;
+
+/// How long to measure, and what.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LocalOptions {
+    /// Seconds for each measure on each database.
+    #[arg(long, value_name = "SECONDS", default_value_t = 5.0)]
+    pub seconds: f64,
+    /// Leave pgbench out.
+    #[arg(long)]
+    pub no_pgbench: bool,
+}
+
+/// Runs `local`. Pairs are (Siding, PostgreSQL).
+pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
+    let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", "2048", "--tls", "off"]);
+    let (node, postgres) = (node.patience(PATIENCE).start()?, Postgres::start(&["shared_buffers=2GB"])?);
+    let (urls, dataset) = ([node.url(), postgres.url()], options.dataset());
+    let mut speeds = Vec::new();
+    let mut record = |name: &str, [ours, theirs]: [f64; 2]| {
+        eprintln!("{name}: {ours:.1} a second against PostgreSQL's {theirs:.1}");
+        speeds.push((name.to_owned(), ours / theirs));
+    };
+
+    let load = |side: usize, target| -> Result<f64> {
+        let start = Instant::now();
+        dataset.load(&urls[side], target, &[1])?;
+        Ok(dataset.size(&[1]) as f64 / start.elapsed().as_secs_f64())
+    };
+    let ours = load(0, Target::Siding)?;
+    site::settle(&node)?;
+    record("COPY", [ours, load(1, Target::Postgres)?]);
+
+    let mut clients = [node.connect()?, postgres.connect()?];
+    clients[1].batch_execute("VACUUM ANALYZE")?;
+    for (name, query) in queries() {
+        let time = Duration::from_secs_f64(local.seconds);
+        record(name, measure_query(&dataset, &mut clients, query, time).context(name)?);
+    }
+    if !local.no_pgbench {
+        urls.iter().try_for_each(|url| pgbench(url, &format!("-iq -s {}", options.scaled(PGBENCH_SCALE))).map(drop))?;
+        for (name, arguments) in pgbench_runs() {
+            let arguments = format!("{arguments} -n -T {}", local.seconds.ceil());
+            record(&name, [pgbench_rate(&urls[0], &arguments)?, pgbench_rate(&urls[1], &arguments)?]);
+        }
+        verify_balances(&mut clients[0])?;
+    }
+
+    let mut report = Report::new(format!("local, seed {}", options.seed));
+    report.count("rows", dataset.size(&[1]));
+    speeds.iter().for_each(|(name, speed)| report.add(name, *speed, "x"));
+    let speeds = || speeds.iter().map(|&(_, speed)| speed);
+    report.add("slowest", speeds().fold(f64::INFINITY, f64::min), "x");
+    report.add("geometric mean", (speeds().map(f64::ln).sum::<f64>() / speeds().len() as f64).exp(), "x");
+    Ok(report)
+}
+
+fn queries() -> impl Iterator<Item = (&'static str, &'static str)> {
+    APPLICATION.split("\n\n-- ").skip(1).filter_map(|entry| entry.split_once('\n'))
+}
+
+fn measure_query(dataset: &Dataset, clients: &mut [Client; 2], query: &str, time: Duration) -> Result<[f64; 2]> {
+    let with_key = |round: u64| match query.split_once(" :") {
+        Some((before, rest)) => {
+            let (table, after) = rest.split_at(rest.find([' ', ';']).unwrap_or(rest.len()));
+            format!("{before} {}{after}", dataset.random_key(table, 1, round))
+        }
+        None => query.to_owned(),
+    };
+    for query in (0..COMPARED).map(with_key) {
+        let (ours, theirs) = (answer(&mut clients[0], &query)?, answer(&mut clients[1], &query)?);
+        ensure!(ours == theirs, "wrong answer to {query}\nSiding: {ours:?}\nPostgreSQL: {theirs:?}");
+    }
+    let [ours, theirs] = clients.each_mut().map(|client| -> Result<f64> {
+        let (start, mut rounds) = (Instant::now(), 0);
+        while rounds == 0 || start.elapsed() < time {
+            client.simple_query(&with_key(COMPARED + rounds))?;
+            rounds += 1;
+        }
+        Ok(rounds as f64 / start.elapsed().as_secs_f64())
+    });
+    Ok([ours?, theirs?])
+}
+
+fn answer(client: &mut Client, query: &str) -> Result<Vec<Vec<Option<String>>>> {
+    let cells = |message| match message {
+        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|column| row.get(column).map(String::from)).collect()),
+        _ => None,
+    };
+    Ok(client.simple_query(query)?.into_iter().filter_map(cells).collect())
+}
+
+fn pgbench_runs() -> Vec<(String, String)> {
+    let mut runs = Vec::new();
+    for script in ["select-only", "tpcb-like"] {
+        for (clients, mode) in [(1, "simple"), (1, "prepared"), (8, "simple"), (8, "prepared")] {
+            let arguments = format!("-b {script} -M {mode} -c {clients} -j {clients}");
+            runs.push((format!("pgbench {script}, {clients} {mode}"), arguments));
+        }
+    }
+    runs
+}
+
+fn pgbench(url: &str, arguments: &str) -> Result<String> {
+    let output = Command::new(Postgres::program("pgbench")).args(arguments.split(' ')).arg(url).output()?;
+    ensure!(output.status.success(), "pgbench {arguments} failed:\n{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn pgbench_rate(url: &str, arguments: &str) -> Result<f64> {
+    let output = pgbench(url, arguments)?;
+    let rate = output.split_once("tps = ").and_then(|(_, rest)| rest.split(' ').next());
+    Ok(rate.context("pgbench printed no rate")?.parse()?)
+}
+
+/// TPC-B adds each amount to an account, a teller and a branch, and notes it in the history.
+fn verify_balances(client: &mut Client) -> Result<()> {
+    let sums = answer(
+        client,
+        "SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(tbalance) FROM pgbench_tellers
+         UNION SELECT sum(bbalance) FROM pgbench_branches UNION SELECT sum(delta) FROM pgbench_history",
+    )?;
+    ensure!(sums.len() == 1, "pgbench's balances differ: {sums:?}");
+    Ok(())
+}
