@@ -38,7 +38,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let _ = failure.send(reason);
         stop_waiting.close();
     });
-    let engine = Engine::new(database, network.clone(), &settings.database)?;
+    let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
     set_first_login(&engine, &settings.user)?;
 
     let sql_address = sql_listener.local_addr()?;
@@ -56,6 +56,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     tracing::info!(signal, "stopping");
     server.shut_down();
     network.shutdown();
+    database.close();
     if let Ok(reason) = failed_join.try_recv() {
         bail!("could not join the fleet: {reason}");
     }

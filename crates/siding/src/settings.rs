@@ -77,7 +77,13 @@ pub struct Settings {
     #[arg(value_parser = value_parser!(u16).range(1..=1024), help_heading = "Security")]
     pub max_message_mb: u16,
     /// The time that a SQL client has to log in.
-    #[arg(long, env = "SIDING_LOGIN_TIMEOUT_MS", value_name = "N", default_value_t = 15_000, help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_LOGIN_TIMEOUT_MS",
+        value_name = "N",
+        default_value_t = 15_000,
+        help_heading = "Security"
+    )]
     pub login_timeout_ms: u32,
     /// The disk space that one peer's unfinished transfers may take.
     #[arg(long, env = "SIDING_STAGING_MB", value_name = "N", default_value_t = 16_384, help_heading = "Security")]
@@ -132,7 +138,8 @@ fn set_default(command: Command, key: &str, value: &toml::Value) -> Result<Comma
         _ => vec![text(value)],
     };
     // A debug build of clap panics at a default that is not valid, and a release build blames the command line.
-    let trial = Command::new("siding").arg(clap::Arg::new(option.clone()).value_parser(known.get_value_parser().clone()));
+    let trial =
+        Command::new("siding").arg(clap::Arg::new(option.clone()).value_parser(known.get_value_parser().clone()));
     if values.iter().any(|value| trial.clone().try_get_matches_from(["siding", "--", value]).is_err()) {
         bail!("{value} is not a valid value for \"{key}\"; see `siding serve --help`");
     }

@@ -61,7 +61,9 @@ fn answer(mut stream: TcpStream, sources: &Sources) -> io::Result<()> {
     };
     let headers = format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close\r\n", body.len());
     stream.set_write_timeout(Some(REQUEST_TIME))?;
-    stream.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n{}", if method == "HEAD" { "" } else { &body }).as_bytes())
+    stream.write_all(
+        format!("HTTP/1.1 {status}\r\n{headers}\r\n{}", if method == "HEAD" { "" } else { &body }).as_bytes(),
+    )
 }
 
 fn read_head(stream: &mut TcpStream) -> io::Result<String> {

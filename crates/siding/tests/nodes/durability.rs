@@ -10,7 +10,8 @@ use crate::support::{PATIENCE, Sql, assert_identical, enrol, fleet, found, sessi
 fn commits_that_were_acknowledged_survive_kills_whole_and_reach_the_peer() {
     const WRITERS: usize = 8;
     let fleet = fleet();
-    let mut depot = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, writer int, round int); CREATE INDEX ON t (writer)");
+    let mut depot =
+        found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, writer int, round int); CREATE INDEX ON t (writer)");
     let (peer, _link) = enrol(&fleet, "peer", &depot, &[]);
     for _ in 0..3 {
         let acknowledged: Vec<_> = (0..WRITERS)
@@ -21,7 +22,8 @@ fn commits_that_were_acknowledged_survive_kills_whole_and_reach_the_peer() {
         std::thread::scope(|scope| {
             for (writer, rounds) in acknowledged.iter().enumerate() {
                 let session = session(&depot);
-                let insert = move |round| format!("INSERT INTO t (writer, round) VALUES ({writer}, {round});").repeat(5);
+                let insert =
+                    move |round| format!("INSERT INTO t (writer, round) VALUES ({writer}, {round});").repeat(5);
                 scope.spawn(move || {
                     while session.send(&insert(rounds.load(Ordering::SeqCst))).is_ok() {
                         rounds.fetch_add(1, Ordering::SeqCst);

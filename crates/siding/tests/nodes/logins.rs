@@ -44,7 +44,8 @@ fn tls_can_be_given_required_or_turned_off() {
     let fleet = fleet();
     let source = fleet.node("source").start().unwrap();
     let [certificate, key] = ["server.crt", "server.key"].map(|name| source.data().join(name));
-    let given = fleet.node("given").environment("SIDING_TLS_CERTIFICATE", &certificate).environment("SIDING_TLS_KEY", key);
+    let given =
+        fleet.node("given").environment("SIDING_TLS_CERTIFICATE", &certificate).environment("SIDING_TLS_KEY", key);
     let given = given.arguments(["--tls", "required"]).spawn().unwrap();
     let verified = format!("sslmode=verify-ca&sslrootcert={}", certificate.display());
     wait_until("psql gets in", PATIENCE, || Ok(psql(&given, &verified) == "in\n")).unwrap();
@@ -74,7 +75,8 @@ fn silent_strangers_do_not_keep_clients_out_and_clients_are_limited() {
 
 #[test]
 fn logging_in_and_each_message_have_limits() {
-    let node = fleet().node("depot").arguments(["--login-timeout-ms", "2000", "--max-message-mb", "1"]).start().unwrap();
+    let node =
+        fleet().node("depot").arguments(["--login-timeout-ms", "2000", "--max-message-mb", "1"]).start().unwrap();
     let mut client = RawClient::log_in(&node);
     assert_eq!(RawClient::connect(&node).answers(), "FATAL:57014 closed");
     client.query("SELECT 1");

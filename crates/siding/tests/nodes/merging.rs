@@ -118,7 +118,8 @@ fn peers_wait_for_sync_and_fingerprints_tell_the_truth() {
     let received = depot.number("SELECT rows_received FROM siding.peers");
 
     meet(&depot, &other, &link);
-    let state = "SELECT name, connected, in_sync, last_synced_at IS NOT NULL, bytes_sent > 0, last_error FROM siding.peers";
+    let state =
+        "SELECT name, connected, in_sync, last_synced_at IS NOT NULL, bytes_sent > 0, last_error FROM siding.peers";
     other.eventually(state, &["depot|t|t|t|t|"]);
     depot.eventually(state, &["other|t|t|t|t|"]);
     other.expect("SELECT address FROM siding.peers", &[&link.address().to_string()]);

@@ -10,7 +10,9 @@ const ROWS: &str = "SELECT region, note, value FROM defects LEFT JOIN readings O
 fn two_regions() -> (Node, [(Node, Link); 2]) {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
-    depot.run("INSERT INTO defects (region, note) VALUES (1, 'crack'); INSERT INTO readings (defect, value) VALUES (1, 10)");
+    depot.run(
+        "INSERT INTO defects (region, note) VALUES (1, 'crack'); INSERT INTO readings (defect, value) VALUES (1, 10)",
+    );
     let tablets = [enrol(&fleet, "old", &depot, &["1"]), enrol(&fleet, "new", &depot, &["2"])];
     (depot, tablets)
 }

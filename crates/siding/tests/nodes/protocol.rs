@@ -134,7 +134,10 @@ fn a_newer_client_is_told_which_version_it_gets() {
 fn damaged_messages_never_panic_the_node() {
     const MESSAGES: &[(u8, &[u8])] = &[
         (b'P', b"\0SELECT $1::numeric, $2::int[]\0\0\x01\0\0\x06\xa4"),
-        (b'B', b"\0\0\0\x01\0\x01\0\x02\0\0\0\x0a\0\x01\0\0\0\0\0\0\0\x07\0\0\0\x0c\0\0\0\0\0\0\0\0\0\0\0\x17\0\x01\0\x01"),
+        (
+            b'B',
+            b"\0\0\0\x01\0\x01\0\x02\0\0\0\x0a\0\x01\0\0\0\0\0\0\0\x07\0\0\0\x0c\0\0\0\0\0\0\0\0\0\0\0\x17\0\x01\0\x01",
+        ),
         (b'D', b"P\0"),
         (b'E', b"\0\0\0\0\x01"),
         (b'C', b"S\0"),

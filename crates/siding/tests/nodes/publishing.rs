@@ -59,12 +59,14 @@ fn a_session_that_is_idle_in_a_transaction_holds_up_no_merge_and_keeps_its_snaps
 #[test]
 fn overlapping_transactions_are_never_torn_on_a_relay_or_beyond_it_while_links_come_and_go() {
     let fleet = fleet();
-    let depot = found(&fleet, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 999), 0");
+    let depot =
+        found(&fleet, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 999), 0");
     let (relay, first) = enrol(&fleet, "relay", &depot, &[]);
     let (far, second) = enrol(&fleet, "far", &relay, &["1"]);
     let writer = |session: &Session, round: i64| {
         let start = round * 37 % 950;
-        session.run(&format!("UPDATE t SET n = n + {round} * (id % 2 * 2 - 1) WHERE id >= {start} AND id < {start} + 50"));
+        session
+            .run(&format!("UPDATE t SET n = n + {round} * (id % 2 * 2 - 1) WHERE id >= {start} AND id < {start} + 50"));
     };
     let reader = |session: &Session, _| session.expect("SELECT sum(n), count(*) FROM t", &["0|1000"]);
     meanwhile(&[(&depot, &writer), (&relay, &reader), (&far, &reader)], || {

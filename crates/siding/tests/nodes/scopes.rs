@@ -22,7 +22,10 @@ fn a_tablet_holds_its_scopes_and_the_unscoped_tables_and_writes_nowhere_else() {
     let fleet = fleet();
     let depot = depot(&fleet);
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1", "3"]);
-    tablet.expect("SELECT note, value, name FROM defects JOIN readings ON defect = defects.id, parts", &["one|10|clip", "three|30|clip"]);
+    tablet.expect(
+        "SELECT note, value, name FROM defects JOIN readings ON defect = defects.id, parts",
+        &["one|10|clip", "three|30|clip"],
+    );
     tablet.expect("SELECT count(*) FROM readings", &["2"]);
     assert_eq!(tablet.value("SELECT siding.fingerprint('3')"), depot.value("SELECT siding.fingerprint('3')"));
 

@@ -88,8 +88,10 @@ fn a_flag_beats_a_variable_which_beats_the_file() {
     let node = fleet.node("flag").environment("SIDING_CONFIG", &file).environment("SIDING_NAME", "variable");
     let node = node.environment("SIDING_DATABASE", "variable").spawn().unwrap();
     let url = format!("postgresql://file:siding@{}/variable", node.sql_address());
-    wait_until("the node answers", PATIENCE, || Ok(Client::connect(&url, NoTls).is_ok() && node.log().contains("started")))
-        .unwrap();
+    wait_until("the node answers", PATIENCE, || {
+        Ok(Client::connect(&url, NoTls).is_ok() && node.log().contains("started"))
+    })
+    .unwrap();
     assert_says(&node.log(), r#""name":"flag""#);
 
     for (text, complaint) in [("cahce_mb = 1", "\"cahce_mb\" is not an option"), ("cache_mb = 'lots'", "not a valid")] {
@@ -114,7 +116,8 @@ fn a_generated_password_is_shown_once_and_goes_on_working() {
 #[test]
 fn sigterm_ends_every_kind_of_session_and_rolls_back() {
     let mut node = found(&fleet(), "CREATE TABLE t (n int)");
-    let [mut idle, mut writing, mut sleeping, mut copying, mut not_reading] = [(); 5].map(|()| RawClient::log_in(&node));
+    let [mut idle, mut writing, mut sleeping, mut copying, mut not_reading] =
+        [(); 5].map(|()| RawClient::log_in(&node));
     writing.query("BEGIN; INSERT INTO t VALUES (1)");
     writing.answers();
     copying.query("COPY t FROM STDIN");
