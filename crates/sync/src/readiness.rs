@@ -20,7 +20,7 @@ use siding_store::{Holdings, Item, Need, NodeId, Position, Snapshot};
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
-use crate::manifest::{Lane, Span};
+use crate::manifest::Lane;
 use crate::sets::{ALL_WRITERS, is_within, position};
 
 pub(crate) struct Judge<'a> {
@@ -28,6 +28,7 @@ pub(crate) struct Judge<'a> {
     snapshot: &'a Snapshot,
     authority: &'a dyn Authority,
     published: HashMap<Lane, Position>,
+    heeds_needs: bool,
 }
 
 /// Pieces in the order of their arrival, and the scopes that the node holds with them.
@@ -46,7 +47,7 @@ impl Group<'_> {
 
 impl<'a> Judge<'a> {
     pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, authority: &'a dyn Authority) -> Self {
-        Self { inbox, snapshot, authority, published: HashMap::new() }
+        Self { inbox, snapshot, authority, published: HashMap::new(), heeds_needs: true }
     }
 
     /// Whether all that the piece's batch has is published already.
@@ -85,27 +86,28 @@ impl<'a> Judge<'a> {
         self.largest_group(all)
     }
 
-    /// The needs that keep the pieces of `peer`, and those that they build on, from being published, and that no piece meets.
-    pub fn awaited(&mut self, peer: NodeId) -> Result<Vec<Need>> {
-        let all = Vec::from_iter(self.inbox.entries.values());
-        let (mut waiting, others): (Vec<&Entry>, Vec<&Entry>) = all.iter().partition(|entry| entry.piece.peer == peer);
-        let mut gaps = Vec::new();
-        for span in waiting.iter().flat_map(|entry| &entry.piece.manifest.spans) {
-            let before = Span { to: span.from, ..*span }.need();
-            gaps.extend(self.first_unmet([before].into_iter(), &waiting, &mut HashMap::new())?.map(|_| span.lane));
-        }
-        let fills_gap =
-            |entry: &&Entry| gaps.iter().any(|lane| entry.received(*lane).is_some_and(|part| part.len() > 0));
-        waiting.extend(others.into_iter().filter(fills_gap));
-
-        let group =
-            Group { holdings: holdings_with(self.snapshot.holdings(), &waiting), entries: all, is_incomplete: true };
-        let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-        let mut awaited = self.unmet_by_gaining(&group)?;
-        for need in waiting.iter().flat_map(|entry| &entry.needs) {
-            if group.holdings.contains(need.scope) && !review.is_released(need) {
-                awaited.extend(self.first_unmet([*need].into_iter(), &group.entries, &mut reaches)?);
+    /// The needs that no piece meets, among those of the pieces of `peer` and of the pieces that they count on.
+    pub fn awaited(mut self, peer: NodeId) -> Result<Vec<Need>> {
+        // A broken piece that nothing completes will never meet a need.
+        self.heeds_needs = false;
+        let held = self.snapshot.holdings();
+        let whole = self.whittle(self.inbox.entries.values().collect(), |entries| holdings_with(held, entries))?;
+        let (mut waiting, mut others): (Vec<_>, Vec<_>) =
+            whole.entries.iter().partition(|entry| entry.piece.peer == peer);
+        let holdings = holdings_with(held, &waiting);
+        let mut group = Group { entries: Vec::new(), holdings, is_incomplete: true };
+        let mut awaited = Vec::new();
+        while !waiting.is_empty() {
+            group.entries.append(&mut waiting);
+            awaited = self.unmet_by_gaining(&group)?;
+            let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
+            let conditions = group.entries.iter().flat_map(|entry| entry.piece.basis().chain(entry.needs.clone()));
+            for need in conditions.filter(|need| group.holdings.contains(need.scope) && !review.is_released(need)) {
+                awaited.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
             }
+            let helps =
+                |entry: &mut &Entry| awaited.iter().any(|need| entry.received((need.scope, need.writer)).is_some());
+            waiting.extend(others.extract_if(.., helps));
         }
         // The furthest of each lane stands for the rest.
         awaited.sort_unstable_by(|one, other| other.cmp(one));
@@ -127,7 +129,8 @@ impl<'a> Judge<'a> {
                 {
                     continue;
                 }
-                let mut needs = entry.needs.iter().copied().filter(|need| holdings.contains(need.scope));
+                let needs = if self.heeds_needs { &entry.needs[..] } else { &[] };
+                let mut needs = needs.iter().copied().filter(|need| holdings.contains(need.scope));
                 let mut unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
                 while unmet.is_some_and(|need| review.get_or_insert_with(|| self.review(&entries)).is_released(&need)) {
                     unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;

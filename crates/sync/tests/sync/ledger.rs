@@ -137,3 +137,17 @@ pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, V
     let rows = visible_rows(snapshot).into_iter().map(|(key, row)| (key, row.location().unwrap(), values(&row)));
     rows.filter(|(_, location, _)| scopes.contains(location.scope)).collect()
 }
+
+/// Describes the rows in which `node` differs from `depot` within its scopes.
+pub fn differences(depot: &Snapshot, node: &Snapshot) -> String {
+    let mut text = String::new();
+    for key in all_rows(depot).into_keys().chain(all_rows(node).into_keys()).collect::<BTreeSet<_>>() {
+        let [theirs, ours] = [depot, node].map(|snapshot| snapshot.document(key).unwrap().into_cells());
+        if !theirs.iter().filter(|cell| node.holdings().contains(cell.scope)).eq(&ours) {
+            let cells = theirs.iter().map(|cell| ("depot", cell)).chain(ours.iter().map(|cell| ("node", cell)));
+            text += &format!("\n{key:?}");
+            text.extend(cells.map(|(whose, cell)| format!("\n  {whose} {cell:?}")));
+        }
+    }
+    text
+}

@@ -17,7 +17,7 @@ use siding_store::{Position, ScopeId, WriterId};
 use siding_sync::{Error, Ticket};
 
 use crate::fleet::{Fleet, Tuning, scope};
-use crate::ledger::{Ledger, SCOPES, query, visible_rows};
+use crate::ledger::{Ledger, SCOPES, differences, query, visible_rows};
 use crate::link::Step;
 use crate::membership::release;
 
@@ -312,7 +312,11 @@ impl Simulation {
             let (store, scopes) = (self.fleet.store(node), &self.fleet.roll[&self.fleet.id(node)].read);
             let names = String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
             assert_eq!(store.snapshot().holdings(), scopes, "node {node} has the wrong scopes");
-            assert!(self.fleet.agree(0, node, &names), "node {node} differs from the first");
+            assert!(
+                self.fleet.agree(0, node, &names),
+                "node {node} differs: {}",
+                differences(&depot, &store.snapshot())
+            );
             assert_eq!(query(&store.snapshot(), store.snapshot().holdings()), query(&depot, scopes), "on node {node}");
             store.check(&store.snapshot(), |found| panic!("node {node} disagrees with itself: {found:?}")).unwrap();
         }
