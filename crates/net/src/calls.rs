@@ -7,6 +7,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -59,10 +60,12 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
     let is_answering = || current().is_some_and(|connection| !connection.line.is_silent());
     loop {
         if let Some(connection) = current().filter(|connection| !connection.line.is_silent()) {
-            if let Ok(trouble) = timeout(connection.line.until_silent(), connection.ended()).await {
-                drop(connection);
-                pause_after(&node, &trouble).await;
-            }
+            let trouble = tokio::select! {
+                trouble = connection.ended() => trouble,
+                () = connection.line.missed_heartbeat() => continue,
+            };
+            drop(connection);
+            pause_after(&node, &trouble).await;
             continue;
         }
         let Some(link) = dial(&node, &diallers, index, is_answering).await else { continue };
@@ -95,7 +98,7 @@ async fn pause_after(node: &Arc<Node>, trouble: &Trouble) {
     }
     node.check_join();
     match trouble {
-        Trouble::Link(_) => sleep(Duration::from_millis(20)).await,
+        Trouble::Link(_) => sleep(ATTEMPT_INTERVAL / 4).await,
         _ if trouble.is_duplicate() => sleep(ATTEMPT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await,
         _ => sleep(PAUSE_AFTER_TROUBLE).await,
     }
@@ -137,7 +140,8 @@ pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
     let greetings = Arc::new(Semaphore::new(MOST_GREETINGS));
     while let Some(link) = listener.accept().await {
         let (node, line) = (node.clone(), link.line.clone());
-        let Ok(permit) = greetings.clone().try_acquire_owned() else {
+        let permit = greetings.clone().try_acquire_owned().ok();
+        let Some(permit) = permit.filter(|_| !node.is_stopping.load(Ordering::Relaxed)) else {
             line.close();
             continue;
         };
@@ -156,6 +160,8 @@ async fn within_limits<T>(line: &Line, greeting: impl Future<Output = Result<T, 
         biased;
         outcome = greeting => outcome,
         silence = line.watch() => Err(silence.into()),
+        // Nothing is lost by starting again, and the peer may have restarted.
+        () = line.missed_heartbeat(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
         () = sleep(GREETING_LIMIT) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
     };
     outcome.inspect_err(|_| line.close())

@@ -10,6 +10,7 @@
 //! An old folder catches up with that peer first. If nobody answers, or that peer goes away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const CALLER_PATIENCE: Duration = Duration::from_millis(1900);
 /// How long an old folder waits for a peer that it had begun to catch up with.
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
+/// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
+const STALL_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a connected peer has to say whether it has writes that this folder lost, besides three round trips. It may
 /// not know until it has sent all that it owes, and a node that is merely a week behind must not wait for that.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
@@ -54,8 +57,9 @@ struct State {
     has_first_copy: bool,
     /// Why queries are not answered yet. Once this is `None`, it stays so.
     waiting: Option<String>,
-    /// When this node was last in contact with a peer that it was catching up with.
-    contact: Option<Instant>,
+    /// When catching up last got further, and the rows that had then come.
+    advanced_at: Option<Instant>,
+    rows_received: u64,
     /// The peers that know of a later state than this folder's, and that it has not caught up with.
     ahead: Vec<NodeId>,
 }
@@ -70,7 +74,7 @@ impl CatchUp {
             saved,
             has_first_copy,
             waiting: Some("it is starting".to_owned()),
-            contact: None,
+            advanced_at: None, rows_received: 0,
             ahead: Vec::new(),
         };
         Ok(Self { run: Run { number: saved.runs, id: rand::random() }, started: Instant::now(), state: state.into() })
@@ -84,12 +88,6 @@ impl CatchUp {
         self.state.lock().waiting.clone()
     }
 
-    /// Whether the node has not yet answered queries, or is known to lack some of what it once had.
-    pub fn is_catching_up(&self) -> bool {
-        let state = self.state.lock();
-        state.waiting.is_some() || !state.ahead.is_empty()
-    }
-
     /// Takes in the latest of this node's runs that `peer` remembers.
     pub fn compare_runs(&self, store: &Store, peer: NodeId, remembered: Option<Run>) -> Result<()> {
         let Some(later) = remembered.filter(|run| run.number >= self.run.number && *run != self.run) else {
@@ -101,8 +99,39 @@ impl CatchUp {
         if state.waiting.is_some() {
             state.saved.behind = true;
             state.ahead.push(peer);
+            state.advanced_at.get_or_insert_with(Instant::now);
         }
         local::write(store, local::SELF, &state.saved)
+    }
+}
+
+impl State {
+    /// Whether this folder is known to lack something that it once had and that `connection` is bringing.
+    fn is_source(&self, connection: &Connection) -> bool {
+        let status = connection.status();
+        // After a restart in the middle of catching up, it is no longer known which peer was ahead.
+        let is_ahead = self.ahead.contains(&connection.peer) || (self.saved.behind && self.ahead.is_empty());
+        !status.caught_up && !connection.peer_joining && (is_ahead || status.returns_own_writes == Some(true))
+    }
+
+    /// Says how far catching up has come, or `None` if there is none to wait for.
+    fn follow_sources(&mut self, connections: &[Arc<Connection>]) -> Option<String> {
+        let sources = Vec::from_iter(connections.iter().filter(|connection| self.is_source(connection)));
+        let done = connections.iter().filter(|connection| connection.status().caught_up && !connection.peer_joining);
+        let done = Vec::from_iter(done.map(|connection| connection.peer));
+        self.ahead.retain(|peer| !done.contains(peer));
+        self.saved.behind = !sources.is_empty() || !self.ahead.is_empty() || (self.saved.behind && done.is_empty());
+
+        let statuses = Vec::from_iter(sources.iter().map(|connection| connection.status()));
+        let rows = statuses.iter().map(|status| status.rows_received).fold(0, u64::saturating_add);
+        let is_merging = statuses.iter().filter_map(|status| status.receiving).any(|it| it.done == it.total);
+        if !sources.is_empty() && (rows > self.rows_received || is_merging || self.advanced_at.is_none()) {
+            self.advanced_at = Some(Instant::now());
+        }
+        self.rows_received = rows;
+        let patience = if sources.is_empty() { RETURN_PATIENCE } else { STALL_PATIENCE };
+        let is_advancing = self.saved.behind && self.advanced_at.is_some_and(|at| at.elapsed() < patience);
+        is_advancing.then(|| sources.first().map_or("redialling".to_owned(), |source| source.describe_progress()))
     }
 }
 
@@ -113,40 +142,19 @@ impl Node {
         if state.waiting.is_none() && !state.saved.behind {
             return Ok(());
         }
-        let connections = self.connections();
-        let caught_up: Vec<_> = connections.iter().filter(|it| !it.peer_joining && it.status().caught_up).collect();
-        let before = state.saved;
-        if !state.has_first_copy {
-            state.has_first_copy = !caught_up.is_empty() && self.membership.roster().member(self.id)?.is_some();
+        let (connections, was_behind) = (self.connections(), state.saved.behind);
+        if !state.has_first_copy && connections.iter().any(|it| !it.peer_joining && it.status().caught_up) {
+            state.has_first_copy = self.membership.roster().member(self.id)?.is_some();
         }
-        let is_source = |connection: &Connection| {
-            let status = connection.status();
-            let is_ahead = state.ahead.contains(&connection.peer) || status.returns_own_writes == Some(true);
-            !status.caught_up && (is_ahead || (before.behind && state.ahead.is_empty()))
-        };
-        let source = connections.iter().find(|connection| is_source(connection));
-        if source.is_some() {
-            state.contact = Some(Instant::now());
-        }
-        state.ahead.retain(|peer| caught_up.iter().all(|connection| connection.peer != *peer));
-        let expects_return = state.saved.behind && state.contact.is_some_and(|at| at.elapsed() < RETURN_PATIENCE);
-        if !expects_return {
-            state.ahead.retain(|peer| connections.iter().any(|connection| connection.peer == *peer));
-        }
-        state.saved.behind = source.is_some() || !state.ahead.is_empty() || (before.behind && caught_up.is_empty());
-        if before.behind != state.saved.behind {
+        let progress = state.follow_sources(&connections);
+        if state.saved.behind != was_behind {
             local::write(&self.store, local::SELF, &state.saved)?;
         }
-
         if state.waiting.is_some() {
-            state.waiting = if !state.has_first_copy {
-                Some(format!("it is joining the fleet: {}", self.describe_join()))
-            } else if let Some(source) = source {
-                Some(format!("its folder is older than what it once had: {}", source.describe_progress()))
-            } else if expects_return && state.saved.behind {
-                Some("its folder is older than what it once had, and it is redialling".to_owned())
-            } else {
-                self.unanswered()
+            state.waiting = match progress {
+                _ if !state.has_first_copy => Some(format!("it is joining the fleet: {}", self.describe_join())),
+                Some(progress) => Some(format!("its folder is older than what it once had: {progress}")),
+                None => self.unanswered(),
             };
             if state.waiting.is_none() {
                 tracing::info!("ready for queries");

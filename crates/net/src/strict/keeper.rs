@@ -142,7 +142,7 @@ impl Keeper {
     }
 
     fn answer(&mut self, ended: &mut Vec<Version>) -> Result<(), Trouble> {
-        if self.node.catch_up.is_catching_up() {
+        if self.node.catch_up.waiting().is_some() {
             return Ok(());
         }
         let (snapshot, already_ended) = (self.node.store.snapshot(), ended.len());

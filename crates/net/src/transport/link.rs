@@ -103,8 +103,14 @@ impl Line {
         reading.heard_at.elapsed() > 2 * (HEARTBEAT + reading.round_trip)
     }
 
-    /// How long until [`Line::is_silent`], if nothing is heard meanwhile.
-    pub fn until_silent(&self) -> Duration {
+    /// Waits until [`Line::is_silent`].
+    pub async fn missed_heartbeat(&self) {
+        while !self.is_silent() {
+            tokio::time::sleep(self.until_silent()).await;
+        }
+    }
+
+    fn until_silent(&self) -> Duration {
         let reading = self.reading();
         (HEARTBEAT + reading.round_trip + 2 * PROBE_INTERVAL).saturating_sub(reading.heard_at.elapsed())
     }

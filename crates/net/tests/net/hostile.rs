@@ -1,1 +1,353 @@
-//! x
+//! A stolen tablet with altered software, and strangers.
+//!
+//! The thief has the tablet's folder and key and speaks the real protocol, with every check on its own side taken out.
+//! Each test also shows that the depot goes on syncing with an honest tablet.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use siding_members::{Credential, Refusal, Roster};
+use siding_net::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION, decode_opening, encode_opening};
+use siding_net::strict::Message;
+use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
+use siding_store::{
+    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Place, Publication, RowId, RowKey,
+    ScopeId, Store, TableId, Time, Version, WriterId,
+};
+use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
+use tokio::time::timeout;
+
+use crate::node::{Node, PATIENCE, Stopped, TEXT, eventually, open_store, read, row, scope, write};
+
+/// A depot with a secret in scope 4, an honest tablet of scope 3, and another that has been stolen.
+struct Scene {
+    depot: Node,
+    honest: Node,
+    stolen: Arc<Store>,
+    folder: Stopped,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let depot = Node::founder();
+        depot.put(1, "3", "the tablet's own");
+        depot.put(2, "4", "secret");
+        let honest = depot.tablet("honest", &["3"]).ready();
+        let folder = depot.tablet("stolen", &["3"]).ready().stop();
+        Self { stolen: open_store(folder.folder.path()), depot, honest, folder }
+    }
+
+    fn credential(&self) -> Credential {
+        Roster::new(&self.stolen.snapshot()).credential().unwrap()
+    }
+
+    /// Makes the stolen store believe that it holds everything.
+    fn widen(&self) {
+        let mut publication = Publication::new(Vec::new(), Heads::new());
+        publication.gained = Some(Holdings::Everything);
+        self.stolen.publish(publication).unwrap();
+    }
+
+    async fn greet(&self) -> Call {
+        let mut call = Call::dial(self.depot.address(), self.stolen.key()).await;
+        call.greet(encode_opening(&hello(self.credential()))).await.unwrap();
+        call
+    }
+
+    /// Syncs as a node that takes itself to have `claimed`, until that is done or `patience` is over.
+    /// An error is the depot's reason for hanging up.
+    fn sync(&self, claimed: Holdings, patience: Duration) -> Result<(), String> {
+        let config = siding_sync::Config::new(self.folder.folder.path().join("thief"));
+        let anarchy = Arc::new(Anarchy(self.stolen.node(), claimed));
+        let replica = Replica::open(self.stolen.clone(), anarchy, config, Box::new(|| {}), Instant::now()).unwrap();
+        let session = Session::new(replica.clone(), self.depot.store.node(), Role::Dialler);
+        block_on(async { timeout(patience, self.greet().await.drive(&replica, &session)).await.unwrap_or(Ok(())) })
+    }
+
+    fn sync_own_scope(&self) -> Result<(), String> {
+        self.sync(Holdings::only([scope("3")]), PATIENCE)
+    }
+
+    #[track_caller]
+    fn assert_unharmed(&self) {
+        self.honest.put(100, "3", "business as usual");
+        self.honest.sync();
+        assert!(self.depot.has(100));
+        assert_eq!(self.depot.get(2).unwrap(), "secret");
+    }
+}
+
+/// Lets everybody do everything.
+struct Anarchy(NodeId, Holdings);
+
+impl Authority for Anarchy {
+    fn rights(&self, node: &NodeId) -> Option<Rights> {
+        let scopes = if *node == self.0 { self.1.clone() } else { Holdings::Everything };
+        Some(Rights { read: scopes.clone(), write: scopes })
+    }
+
+    fn review(&self, _: &[&Item]) -> Arc<dyn Review> {
+        Arc::new(Self(self.0, self.1.clone()))
+    }
+}
+
+impl Review for Anarchy {
+    fn check_item(&self, _: &Item) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn check_head(&self, _: ScopeId, _: &Head) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn is_released(&self, _: &Need) -> bool {
+        false
+    }
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap().block_on(work)
+}
+
+fn hello(credential: Credential) -> Hello {
+    let run = Run { number: 1000, id: rand::random() };
+    Hello { credential, run, joining: false, clock: siding_store::system_clock(), your_last_run: None, witness: None }
+}
+
+struct Call {
+    link: Link,
+    ours: Lanes<FrameWriter>,
+    theirs: Option<Lanes<FrameReader>>,
+}
+
+impl Call {
+    async fn dial(depot: SocketAddr, key: &NodeKey) -> Self {
+        let mut link = Dialler::new(depot, &key.to_pkcs8()).unwrap().dial(depot).await.unwrap();
+        Self { ours: link.open_lanes().await.unwrap(), link, theirs: None }
+    }
+
+    async fn greet(&mut self, opening: Bytes) -> Result<Hello, Rejection> {
+        self.ours.greeting.write(opening).await.unwrap();
+        let theirs = self.theirs.insert(self.link.accept_lanes().await.unwrap());
+        decode_opening(&theirs.greeting.read(LARGEST_FRAME).await.unwrap()).unwrap()
+    }
+
+    async fn farewell(lane: &mut FrameReader) -> String {
+        loop {
+            match postcard::from_bytes(&lane.read(LARGEST_FRAME).await.unwrap()).unwrap() {
+                Notice::Neighbours(_) => {}
+                Notice::Rejection(rejection) => return rejection.to_string(),
+                Notice::Failure(text) => return text,
+            }
+        }
+    }
+
+    async fn hung_up(mut self) -> String {
+        timeout(PATIENCE, Self::farewell(&mut self.theirs.as_mut().unwrap().greeting)).await.unwrap()
+    }
+
+    /// Errors on the thief's own side are ignored, as they would be.
+    async fn drive(mut self, replica: &Arc<Replica>, session: &Session) -> Result<(), String> {
+        let (ours, theirs, ticket) = (&mut self.ours, self.theirs.as_mut().unwrap(), session.ask());
+        let speak = async {
+            while !session.is_answered(ticket) {
+                while let Ok(Some(frame)) = session.next_control(Instant::now()) {
+                    _ = ours.control.write(frame).await;
+                }
+                while let Ok(Some(job)) = session.next_bulk(Instant::now()) {
+                    _ = ours.bulk.write(job.run().unwrap().0).await;
+                }
+                _ = replica.next_publication(Instant::now()).map(|publication| publication.run());
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let hear = async |lane: &mut FrameReader, receive: fn(&Session, &[u8], Instant) -> siding_sync::Result<()>| {
+            while let Ok(frame) = lane.read(MAX_FRAME_BYTES).await {
+                let leaks = frame.windows(8).any(|id| id == scope("4").0.to_be_bytes() || id == scope("4").0.to_le_bytes());
+                assert!(!leaks, "the depot has named a scope that the tablet does not hold");
+                _ = receive(session, &frame, Instant::now());
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = speak => Ok(()),
+            reason = Self::farewell(&mut theirs.greeting) => Err(reason),
+            never = hear(&mut theirs.control, Session::receive_control) => never,
+            never = hear(&mut theirs.bulk, Session::receive_bulk) => never,
+        }
+    }
+}
+
+/// What the other tests forbid is forbidden by the depot, and not merely beyond this thief.
+#[test]
+fn the_thief_can_do_what_the_tablet_could() {
+    let scene = Scene::new();
+    scene.depot.put(3, "3", "news");
+    write(&scene.stolen, &[(4, "3", "graffiti")]).unwrap();
+    scene.sync_own_scope().unwrap();
+    assert!(read(&scene.stolen, 3).is_some() && scene.depot.has(4));
+}
+
+#[test]
+fn it_cannot_read_another_scope() {
+    let scene = Scene::new();
+    scene.widen();
+    _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
+    let snapshot = scene.stolen.snapshot();
+    assert!(snapshot.document(row(2)).unwrap().is_empty() && !snapshot.scopes().unwrap().contains(&scope("4")));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn it_cannot_write_in_another_scope() {
+    let scene = Scene::new();
+    scene.widen();
+    write(&scene.stolen, &[(2, "4", "overwritten"), (3, "4", "planted")]).unwrap();
+    _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
+    assert!(!scene.depot.has(3));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
+    let scene = Scene::new();
+    write(&scene.stolen, &[(2, "3", "claimed")]).unwrap();
+    _ = scene.sync_own_scope();
+    scene.assert_unharmed();
+    assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
+}
+
+#[test]
+fn it_cannot_change_the_schema_or_the_membership() {
+    for table in [TableId(1), TableId::FIRST_MEMBERSHIP, TableId(TableId::FIRST_MEMBERSHIP.0 + 1)] {
+        let scene = Scene::new();
+        let (snapshot, key) = (scene.stolen.snapshot(), RowKey::new(table, RowId(7)));
+        let mut draft = scene.stolen.draft(&snapshot);
+        draft.insert(key, Location::GLOBAL, [(ColumnId(17), b"")]).unwrap();
+        scene.stolen.commit(draft).unwrap();
+        let reason = scene.sync_own_scope().unwrap_err();
+        assert!(reason.contains("may not make one"), "{reason}");
+        assert!(scene.depot.store.snapshot().document(key).unwrap().is_empty());
+        scene.depot.reports_error("may not make one");
+        scene.assert_unharmed();
+    }
+}
+
+#[test]
+fn it_cannot_delete_a_member() {
+    let scene = Scene::new();
+    let snapshot = scene.stolen.snapshot();
+    let mut draft = scene.stolen.draft(&snapshot);
+    for (key, document) in snapshot.rows(TableId::FIRST_MEMBERSHIP).documents().map(Result::unwrap) {
+        draft.delete(key, &document, &[]).unwrap();
+    }
+    scene.stolen.commit(draft).unwrap();
+    scene.sync_own_scope().unwrap_err();
+    assert_eq!(scene.depot.network.membership().roster().members().unwrap().len(), 3);
+    scene.assert_unharmed();
+}
+
+#[test]
+fn it_cannot_move_another_writers_head_on() {
+    let scene = Scene::new();
+    scene.honest.put(3, "3", "first");
+    scene.honest.sync();
+    scene.sync_own_scope().unwrap();
+    let lane = (scope("3"), scene.honest.store.writers()[0]);
+    let mut head = scene.stolen.snapshot().head(lane.0, lane.1).unwrap().unwrap();
+    head.position += 1000;
+    scene.stolen.publish(Publication::new(Vec::new(), Heads::from([(lane, head)]))).unwrap();
+    scene.sync_own_scope().unwrap_err();
+    assert_eq!(scene.depot.store.snapshot().head(lane.0, lane.1).unwrap().unwrap().position, 1);
+    scene.assert_unharmed();
+}
+
+#[test]
+fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
+    let Scene { depot, honest, stolen, folder } = Scene::new();
+    let honest = honest.stop().peers(&[]).ready();
+    honest.put(3, "3", "withheld");
+    let lane = (scope("3"), honest.store.writers()[0]);
+    let mut head = honest.store.snapshot().head(lane.0, lane.1).unwrap().unwrap();
+    honest.store.sign_head(lane.0, &mut head);
+    stolen.publish(Publication::new(Vec::new(), Heads::from([(lane, head)]))).unwrap();
+
+    let scene = Scene { depot, honest, stolen, folder };
+    scene.sync_own_scope().unwrap();
+    assert!(scene.depot.store.snapshot().head(lane.0, lane.1).unwrap().is_some() && !scene.depot.has(3));
+    let _honest = scene.honest.stop().peers(&[scene.depot.address()]).ready();
+    eventually("the depot has the row", || scene.depot.has(3));
+}
+
+#[test]
+fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
+    let scene = Scene::new();
+    let id = Version { time: Time { era: 0, micros: siding_store::system_clock() }, author: WriterId(1) };
+    for (key, scope) in [(row(2), scope("4")), (RowKey::new(TableId(1), RowId(7)), ScopeId::GLOBAL)] {
+        let cell = Cell { scope, column: TEXT, version: id, place: Place::MIN, erased: false, value: [1][..].into(), seal: None };
+        let mut encoded = Vec::new();
+        Document::from_cells(vec![cell]).encode(&mut encoded);
+        let reason = block_on(async {
+            let mut call = scene.greet().await;
+            for message in [Message::Part { id, number: 0, rows: vec![(key, encoded)] }, Message::Prepare { id, rows: 1, after: vec![] }] {
+                call.ours.strict.write(postcard::to_stdvec(&message).unwrap().into()).await.unwrap();
+            }
+            call.hung_up().await
+        });
+        assert!(reason.contains("strict transaction that cannot be used"), "{reason}");
+    }
+    assert!(scene.depot.network.in_doubt().unwrap().is_empty());
+}
+
+#[test]
+fn rubbish_on_any_lane_ends_only_that_connection() {
+    let scene = Scene::new();
+    let rubbish = Bytes::from_static(&[0xff; 100]);
+    let oversized = Bytes::from(vec![0; LARGEST_FRAME + 1]);
+    for (lane, frame) in [(0, &rubbish), (1, &rubbish), (2, &rubbish), (3, &rubbish), (3, &oversized)] {
+        let reason = block_on(async {
+            let mut call = scene.greet().await;
+            let Lanes { control, bulk, strict, greeting } = &mut call.ours;
+            [control, bulk, strict, greeting][lane].write(frame.clone()).await.unwrap();
+            call.hung_up().await
+        });
+        scene.depot.reports_error(&reason);
+    }
+    scene.assert_unharmed();
+}
+
+#[test]
+fn strangers_and_other_versions_are_told_why_they_are_refused() {
+    let scene = Scene::new();
+    let stranger = NodeKey::from_seed([7; 32]).unwrap();
+    let refusal = |key, opening| block_on(async { Call::dial(scene.depot.address(), key).await.greet(opening).await.unwrap_err() });
+    let borrowed = encode_opening(&hello(scene.credential()));
+    assert_eq!(refusal(&stranger, borrowed.clone()), Rejection::Membership(Refusal::Forged));
+    assert_eq!(refusal(&stranger, borrowed.slice(..40)), Rejection::Malformed);
+    let newer = [&borrowed[..6], &(VERSION + 1).to_be_bytes(), b"whatever comes next"].concat();
+    assert_eq!(refusal(scene.stolen.key(), newer.into()), Rejection::Version { refused: VERSION + 1, refusing: VERSION });
+
+    scene.depot.network.membership().revoke("stolen").unwrap();
+    assert_eq!(refusal(scene.stolen.key(), borrowed), Rejection::Membership(Refusal::Revoked));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn no_change_to_a_hello_gets_a_newcomer_more_than_its_invite_gave() {
+    let depot = Node::founder();
+    let folder = depot.tablet("newcomer", &["3"]).peers(&[]).listening().start().stop();
+    let store = open_store(folder.folder.path());
+    let genuine = postcard::to_stdvec(&Roster::new(&store.snapshot()).credential().unwrap()).unwrap();
+    let admit = |bytes: &[u8]| {
+        let credential = postcard::from_bytes(bytes).ok()?;
+        depot.network.membership().admit(store.node(), &credential, siding_members::Caller::Peer).unwrap().ok()
+    };
+    for index in 0..genuine.len() {
+        let mut altered = genuine.clone();
+        altered[index] ^= 1 << (index % 8);
+        assert!(admit(&altered).is_none(), "byte {index} is not covered by a signature");
+    }
+    assert!(admit(&genuine).is_some());
+}
