@@ -7,6 +7,7 @@ use siding_store::NodeId;
 use siding_sync::Ticket;
 
 use crate::connection::Connection;
+use crate::greeting::Run;
 use crate::node::Node;
 
 /// How soon a waiting statement notices that it was cancelled.
@@ -16,7 +17,8 @@ const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 enum Target {
     /// The index of a configured peer, which may not have answered yet.
     Dial(usize),
-    Caller(NodeId),
+    /// A cloned folder calls with its original's key, so the run is what tells them apart.
+    Caller(NodeId, Run),
 }
 
 /// A question to one peer. It is asked again on each new connection until it is answered.
@@ -50,8 +52,7 @@ impl Node {
         if peers.dials.iter().any(|dial| !dial.is_itself()) {
             return (0..peers.dials.len()).map(Target::Dial).collect();
         }
-        let connected = peers.met.iter().filter(|(_, peer)| peer.connections.iter().any(|it| !it.line.is_lost()));
-        connected.map(|(node, _)| Target::Caller(*node)).collect()
+        peers.connections().filter(|it| !it.line.is_lost()).map(|it| Target::Caller(it.peer, it.run)).collect()
     }
 
     fn is_answered(&self, question: &mut Question) -> bool {
@@ -62,7 +63,10 @@ impl Node {
         let current = match question.target {
             Target::Dial(index) if peers.dials[index].is_itself() => return true,
             Target::Dial(index) => peers.connection_for(&peers.dials[index]).cloned(),
-            Target::Caller(node) => peers.connection_to(node).cloned(),
+            Target::Caller(node, run) => {
+                let same_run = peers.connections().filter(|it| (it.peer, it.run) == (node, run)).last();
+                same_run.or(peers.connection_to(node)).cloned()
+            }
         };
         drop(peers);
         let is_new = |current: &Arc<_>| !question.asked.as_ref().is_some_and(|(old, _)| Arc::ptr_eq(old, current));

@@ -4,6 +4,7 @@
 //! one packet, so it notices a working link as soon after a week as after a second. It dials beside a connection that has
 //! fallen silent, and keeps whichever answers: a short outage then costs no handshake, and a long one no time-out.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,8 +16,7 @@ use parking_lot::Mutex;
 use siding_members::{Caller, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::{Role, Session};
-use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::connection::{self, Connection, Opened};
@@ -35,7 +35,9 @@ const GRACE: Duration = Duration::from_millis(150);
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
 const GREETING_LIMIT: Duration = Duration::from_secs(15);
 /// How many callers may be between their handshake and their admission.
-const MOST_GREETINGS: usize = 1024;
+const MOST_GREETINGS: usize = 512;
+/// What each of them may send meanwhile.
+const MOST_GREETING_BYTES: u64 = 2 * LARGEST_FRAME as u64;
 
 /// The sockets that calls are made from: one for each address family, opened when it is first needed.
 #[derive(Default)]
@@ -137,20 +139,25 @@ async fn dial(node: &Node, diallers: &Diallers, index: usize, is_needless: impl 
 
 /// Takes calls for ever.
 pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
-    let greetings = Arc::new(Semaphore::new(MOST_GREETINGS));
+    let mut greetings = VecDeque::<(Line, JoinHandle<()>)>::new();
     while let Some(link) = listener.accept().await {
         let (node, line) = (node.clone(), link.line.clone());
-        let permit = greetings.clone().try_acquire_owned().ok();
-        let Some(permit) = permit.filter(|_| !node.is_stopping.load(Ordering::Relaxed)) else {
+        if node.is_stopping.load(Ordering::Relaxed) {
             line.close();
             continue;
-        };
-        tokio::spawn(async move {
-            if let Err(trouble) = within_limits(&line, answer(&node, link)).await {
-                node.note_refused_caller(&line, trouble);
+        }
+        greetings.retain(|(_, task)| !task.is_finished());
+        // A member is through in a moment. So the oldest makes way, and strangers that linger keep nobody out.
+        if greetings.len() >= MOST_GREETINGS {
+            greetings.pop_front().inspect(|(oldest, _)| oldest.close());
+        }
+        let caller = line.clone();
+        let task = tokio::spawn(async move {
+            if let Err(trouble) = within_limits(&caller, answer(&node, link)).await {
+                node.note_refused_caller(&caller, trouble);
             }
-            drop(permit);
         });
+        greetings.push_back((line, task));
     }
     tracing::error!("the socket that listens for peers has failed; restart the node");
 }
@@ -162,6 +169,9 @@ async fn within_limits<T>(line: &Line, greeting: impl Future<Output = Result<T, 
         silence = line.watch() => Err(silence.into()),
         // Nothing is lost by starting again, and the peer may have restarted.
         () = line.missed_heartbeat(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        () = line.received_more_than(MOST_GREETING_BYTES), if !line.dialled => {
+            Err(Trouble::Link("the peer sent too much before it was admitted".to_owned()))
+        }
         () = sleep(GREETING_LIMIT) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
     };
     outcome.inspect_err(|_| line.close())
@@ -281,7 +291,7 @@ impl Node {
             local::write(&self.store, &local::run_key(peer), &hello.run)?;
         }
         let skew = (hello.clock as i64).saturating_sub(now as i64).saturating_add(delay.as_micros() as i64);
-        Ok(Ok((Connection::new(line, session, admitted.member.name, hello, skew), reply)))
+        Ok(Ok((Connection::new(self, line, session, admitted.member.name, hello, skew), reply)))
     }
 
     fn note_call(&self, index: usize, trouble: Option<Trouble>) {

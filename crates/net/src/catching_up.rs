@@ -74,7 +74,8 @@ impl CatchUp {
             saved,
             has_first_copy,
             waiting: Some("it is starting".to_owned()),
-            advanced_at: None, rows_received: 0,
+            advanced_at: None,
+            rows_received: 0,
             ahead: Vec::new(),
         };
         Ok(Self { run: Run { number: saved.runs, id: rand::random() }, started: Instant::now(), state: state.into() })

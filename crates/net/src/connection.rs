@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::NodeId;
 use siding_sync::{Job, MAX_FRAME_BYTES, Session, Status};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{MutexGuard, Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 
 use crate::calls::say_last;
@@ -30,6 +31,7 @@ use crate::{local, strict};
 const JOBS_AHEAD: usize = 3;
 /// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
 const SMALL_FRAME: usize = 8 << 10;
+const LARGE_FRAME: usize = 4 << 20;
 /// Clocks further apart than this are worth a warning.
 const NOTABLE_SKEW: Duration = Duration::from_secs(5);
 const LONGEST_FAILURE: usize = 500;
@@ -55,6 +57,7 @@ pub(crate) struct Connection {
     pub session: Session,
     pub strict: strict::Channel,
     started: Instant,
+    large_frame: Arc<tokio::sync::Mutex<()>>,
     woken: Notify,
     /// Why the connection is to end.
     ending: watch::Sender<Option<Trouble>>,
@@ -68,7 +71,14 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(line: Line, session: Session, name: String, hello: &Hello, clock_skew_micros: i64) -> Arc<Self> {
+    pub fn new(
+        node: &Node,
+        line: Line,
+        session: Session,
+        name: String,
+        hello: &Hello,
+        clock_skew_micros: i64,
+    ) -> Arc<Self> {
         let (peer, started) = (NodeId(line.peer_key), Instant::now());
         Arc::new(Self {
             peer,
@@ -80,6 +90,7 @@ impl Connection {
             session,
             strict: strict::Channel::default(),
             started,
+            large_frame: node.peers.lock().met.entry(peer).or_default().large_frame.clone(),
             woken: Notify::new(),
             ending: watch::Sender::new(None),
             ended: watch::Sender::new(None),
@@ -96,6 +107,13 @@ impl Connection {
         self.strict.wake();
     }
 
+    /// The next frame of a lane, and leave to hold it if it is very large.
+    pub async fn read(&self, lane: &mut FrameReader, limit: usize) -> io::Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
+        let length = lane.read_length(limit).await?;
+        let leave = if length > LARGE_FRAME { Some(self.large_frame.lock().await) } else { None };
+        Ok((lane.read_body(length).await?, leave))
+    }
+
     pub fn end(&self, reason: Trouble) {
         self.ending.send_replace(Some(reason));
     }
@@ -109,14 +127,14 @@ impl Connection {
         self.started.elapsed()
     }
 
-    /// The status as it was a moment ago. Unlike [`Connection::fresh_status`], this never waits.
+    /// The status as it was a moment ago. Unlike the session's own, this never waits for the disk.
     pub fn status(&self) -> Status {
         self.status.lock().0.clone()
     }
 
-    pub fn fresh_status(&self) -> Status {
-        let mut known = self.status.lock();
+    fn refresh_status(&self) -> Status {
         let status = self.session.status();
+        let mut known = self.status.lock();
         if known.0.in_sync {
             known.1 = Some(self.last_heard());
         }
@@ -129,7 +147,7 @@ impl Connection {
         if known.0.in_sync { Some(self.last_heard()) } else { known.1 }
     }
 
-    fn last_heard(&self) -> SystemTime {
+    pub fn last_heard(&self) -> SystemTime {
         SystemTime::now() - self.line.reading().heard_at.elapsed()
     }
 
@@ -174,12 +192,16 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
     node.note_connections_changed();
     tokio::spawn(async move {
         let driver = Driver { node: &node, connection: &connection };
-        let Err(trouble) = driver.run(&mut ours, &mut theirs, reply).await;
+        let Err(mut trouble) = driver.run(&mut ours, &mut theirs, reply).await;
+        let peer = connection.peer;
+        if let Trouble::Failed(_) = trouble {
+            // Sync may be the first to notice a revocation, and can only say that the peer has no rights.
+            trouble = node.blocking(move |node| node.check_standing(peer)).await.err().unwrap_or(trouble);
+        }
         tracing::info!(peer = connection.name, "disconnected: {trouble}");
         node.peers.lock().remove(&connection, trouble.clone());
         connection.ended.send_replace(Some(trouble.clone()));
         node.note_connections_changed();
-        let peer = connection.peer;
         drop(connection);
         tokio::task::spawn_blocking(move || node.remember(peer));
         match trouble {
@@ -252,7 +274,8 @@ impl Driver<'_> {
 
     async fn hear_control(self, lane: &mut FrameReader) -> Ending {
         loop {
-            let (frame, connection) = (lane.read(MAX_FRAME_BYTES).await?, self.connection.clone());
+            let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
+            let connection = self.connection.clone();
             self.node.blocking(move |_| connection.session.receive_control(&frame, Instant::now())).await?;
             self.follow_up();
         }
@@ -260,7 +283,8 @@ impl Driver<'_> {
 
     async fn hear_rows(self, lane: &mut FrameReader) -> Ending {
         loop {
-            let (frame, connection) = (lane.read(MAX_FRAME_BYTES).await?, self.connection.clone());
+            let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
+            let connection = self.connection.clone();
             let _turn = if frame.len() > SMALL_FRAME { self.node.decoders.acquire().await.ok() } else { None };
             self.node.blocking(move |_| connection.session.receive_bulk(&frame, Instant::now())).await?;
             self.follow_up();
@@ -317,15 +341,12 @@ struct Turn {
 }
 
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
-    if let Some(refusal) = node.authority.member(connection.peer).and_then(|member| member.shut_out) {
-        return Err(Trouble::Rejecting(Rejection::Membership(refusal)));
-    }
     let (session, now) = (&connection.session, Instant::now());
     let jobs =
         std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
     // Second, because starting a batch can make a control message due.
     let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
-    let (before, after) = (connection.status(), connection.fresh_status());
+    let (before, after) = (connection.status(), connection.refresh_status());
     let stage =
         |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
     if stage(&before) != stage(&after) {
@@ -343,6 +364,12 @@ async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), 
 }
 
 impl Node {
+    /// Fails if `peer` has been shut out since it was admitted.
+    pub fn check_standing(&self, peer: NodeId) -> Result<(), Trouble> {
+        let refusal = self.authority.member(peer).and_then(|member| member.shut_out);
+        refusal.map_or(Ok(()), |refusal| Err(Trouble::Rejecting(Rejection::Membership(refusal))))
+    }
+
     /// Keeps who a configured peer is and when it was last in sync, for `siding.peers` after a restart.
     fn remember(&self, node: NodeId) -> crate::Result<()> {
         let peers = self.peers.lock();

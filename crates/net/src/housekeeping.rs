@@ -89,6 +89,9 @@ impl Node {
         if let Some(own) = self.authority.member(self.id) {
             self.store.set_writable(own.holdings.clone());
         }
+        for connection in &connections {
+            self.check_standing(connection.peer).unwrap_or_else(|refusal| connection.end(refusal));
+        }
         self.review_catch_up()?;
         self.choose_partners(&connections);
         Ok(connections.len())

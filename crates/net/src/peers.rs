@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use siding_store::NodeId;
+use siding_sync::Status;
 
 use crate::connection::Connection;
 use crate::error::Trouble;
@@ -47,8 +48,8 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    pub fn add(&mut self, connection: &Connection) {
-        let (reading, status) = (connection.line.reading(), connection.status());
+    pub fn add(&mut self, connection: &Connection, status: &Status) {
+        let reading = connection.line.reading();
         self.bytes_sent += reading.bytes_sent;
         self.bytes_received += reading.bytes_received;
         self.rows_sent = self.rows_sent.saturating_add(status.rows_sent);
@@ -66,6 +67,8 @@ pub(crate) struct Peer {
     pub address: Option<SocketAddr>,
     pub last_synced_at: Option<SystemTime>,
     pub trouble: Option<Trouble>,
+    /// Held while a very large frame of this peer's is in memory, so that there is only ever one.
+    pub large_frame: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(crate) struct Peers {
@@ -129,7 +132,7 @@ impl Peers {
     pub fn remove(&mut self, ended: &Arc<Connection>, trouble: Trouble) {
         let peer = self.met.entry(ended.peer).or_default();
         peer.connections.retain(|connection| !Arc::ptr_eq(connection, ended));
-        peer.totals.add(ended);
+        peer.totals.add(ended, &ended.status());
         peer.last_synced_at = peer.last_synced_at.max(ended.last_synced_at());
         if !trouble.passes() || (peer.connections.is_empty() && !trouble.is_duplicate()) {
             peer.trouble = Some(trouble);

@@ -60,10 +60,11 @@ impl Node {
 
     fn report(&self, node: Option<NodeId>, address: String, peer: &Peer, dialling: Option<Trouble>) -> PeerReport {
         let live = peer.connections.last().filter(|connection| !connection.line.is_lost());
-        let status = live.map(|connection| connection.fresh_status()).unwrap_or_default();
+        let status = live.map(|connection| connection.session.status()).unwrap_or_default();
         let mut totals: Totals = peer.totals;
-        peer.connections.iter().for_each(|connection| totals.add(connection));
+        peer.connections.iter().for_each(|connection| totals.add(connection, &connection.session.status()));
         let synced = peer.connections.iter().map(|connection| connection.last_synced_at());
+        let synced_now = live.filter(|_| status.in_sync).map(|connection| connection.last_heard());
         let held_back = node.is_some_and(|node| !self.replica.awaited(&node).is_empty());
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
@@ -79,7 +80,7 @@ impl Node {
             address,
             connected: live.is_some(),
             in_sync: status.in_sync,
-            last_synced_at: synced.fold(peer.last_synced_at, Option::max),
+            last_synced_at: synced.chain([synced_now]).fold(peer.last_synced_at, Option::max),
             bytes_sent: totals.bytes_sent,
             bytes_received: totals.bytes_received,
             rows_sent: totals.rows_sent,

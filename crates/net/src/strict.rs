@@ -152,7 +152,7 @@ async fn hear(
 ) -> Ending {
     let room = Arc::new(Semaphore::new(keeper::MOST_BYTES));
     loop {
-        let frame = lane.read(LARGEST_FRAME).await?;
+        let (frame, _leave) = connection.read(lane, LARGEST_FRAME).await?;
         match postcard::from_bytes(&frame).map_err(|_| malformed("it cannot be read"))? {
             Message::Stored { id } => node.undecided.note_stored(id, connection.peer),
             Message::Shown { id } => node.undecided.note_shown(id, connection.peer),

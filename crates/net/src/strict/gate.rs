@@ -242,8 +242,14 @@ impl Admission for Commit {
     fn confirm(mut self: Box<Self>, receipt: &Receipt) -> Result<()> {
         let (id, votes, timeout) = (self.id, self.votes.clone(), self.strict.timeout);
         let mut told = std::mem::take(&mut self.asked);
-        let tell =
-            |connection: &Connection| connection.send_strict(Message::Confirm { id, reach: receipt.reach.clone() });
+        let (authority, scopes) = (self.node.authority.clone(), self.scopes.clone());
+        let tell = |connection: &Connection| {
+            let peer = authority.member(connection.peer);
+            let is_held = |need: &&Need| peer.as_ref().is_none_or(|peer| peer.holdings.contains(need.scope));
+            let is_wanted = |need: &&Need| scopes.contains(&need.scope) || is_held(need);
+            connection
+                .send_strict(Message::Confirm { id, reach: receipt.reach.iter().filter(is_wanted).copied().collect() });
+        };
         told.iter().for_each(|connection| tell(connection));
         // A commit that was slow here must still leave the peers their share of the time.
         let deadline =

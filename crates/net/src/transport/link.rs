@@ -120,6 +120,13 @@ impl Line {
         self.doubted.store(true, Ordering::Relaxed);
     }
 
+    /// Waits until the peer has sent more than `bytes`. QUIC buffers what nobody reads, up to the lanes' windows.
+    pub async fn received_more_than(&self, bytes: u64) {
+        while self.reading().bytes_received <= bytes {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
     pub fn close(&self) {
         self.handle.close(0u32.into());
     }
@@ -188,11 +195,12 @@ pub struct FrameReader {
 impl FrameReader {
     /// The next frame. Memory is taken as its bytes arrive, never on the strength of its length alone.
     pub async fn read(&mut self, limit: usize) -> io::Result<Bytes> {
-        let length = self.read_length().await?;
-        if length > limit {
-            let message = format!("the peer sent a frame of {length} bytes, and the limit is {limit}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
+        let length = self.read_length(limit).await?;
+        self.read_body(length).await
+    }
+
+    /// The second half of [`FrameReader::read`].
+    pub async fn read_body(&mut self, length: usize) -> io::Result<Bytes> {
         if self.unread.len() >= length {
             return Ok(self.unread.split_to(length));
         }
@@ -204,17 +212,20 @@ impl FrameReader {
         Ok(frame.freeze())
     }
 
-    async fn read_length(&mut self) -> io::Result<usize> {
+    /// The first half of [`FrameReader::read`], for a caller that must make room for the frame.
+    pub async fn read_length(&mut self, limit: usize) -> io::Result<usize> {
         let mut length = 0;
         for shift in [0, 7, 14, 21, 28] {
             self.fill().await?;
             let byte = self.unread.get_u8();
             length |= usize::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
+            if byte < 0x80 && length <= limit {
                 return Ok(length);
+            } else if byte < 0x80 {
+                break;
             }
         }
-        Err(io::Error::new(io::ErrorKind::InvalidData, "the peer sent a frame with a malformed length"))
+        Err(io::Error::new(io::ErrorKind::InvalidData, format!("the peer sent a frame of more than {limit} bytes")))
     }
 
     async fn fill(&mut self) -> io::Result<()> {

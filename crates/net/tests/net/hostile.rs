@@ -13,8 +13,8 @@ use siding_net::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION
 use siding_net::strict::Message;
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
-    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Place, Publication, RowId, RowKey,
-    ScopeId, Store, TableId, Time, Version, WriterId,
+    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Place, Publication, RowId,
+    RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
 };
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
 use tokio::time::timeout;
@@ -165,7 +165,8 @@ impl Call {
         };
         let hear = async |lane: &mut FrameReader, receive: fn(&Session, &[u8], Instant) -> siding_sync::Result<()>| {
             while let Ok(frame) = lane.read(MAX_FRAME_BYTES).await {
-                let leaks = frame.windows(8).any(|id| id == scope("4").0.to_be_bytes() || id == scope("4").0.to_le_bytes());
+                let leaks =
+                    frame.windows(8).any(|id| id == scope("4").0.to_be_bytes() || id == scope("4").0.to_le_bytes());
                 assert!(!leaks, "the depot has named a scope that the tablet does not hold");
                 _ = receive(session, &frame, Instant::now());
             }
@@ -286,12 +287,23 @@ fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
     let scene = Scene::new();
     let id = Version { time: Time { era: 0, micros: siding_store::system_clock() }, author: WriterId(1) };
     for (key, scope) in [(row(2), scope("4")), (RowKey::new(TableId(1), RowId(7)), ScopeId::GLOBAL)] {
-        let cell = Cell { scope, column: TEXT, version: id, place: Place::MIN, erased: false, value: [1][..].into(), seal: None };
+        let cell = Cell {
+            scope,
+            column: TEXT,
+            version: id,
+            place: Place::MIN,
+            erased: false,
+            value: [1][..].into(),
+            seal: None,
+        };
         let mut encoded = Vec::new();
         Document::from_cells(vec![cell]).encode(&mut encoded);
         let reason = block_on(async {
             let mut call = scene.greet().await;
-            for message in [Message::Part { id, number: 0, rows: vec![(key, encoded)] }, Message::Prepare { id, rows: 1, after: vec![] }] {
+            for message in [
+                Message::Part { id, number: 0, rows: vec![(key, encoded)] },
+                Message::Prepare { id, rows: 1, after: vec![] },
+            ] {
                 call.ours.strict.write(postcard::to_stdvec(&message).unwrap().into()).await.unwrap();
             }
             call.hung_up().await
@@ -322,12 +334,17 @@ fn rubbish_on_any_lane_ends_only_that_connection() {
 fn strangers_and_other_versions_are_told_why_they_are_refused() {
     let scene = Scene::new();
     let stranger = NodeKey::from_seed([7; 32]).unwrap();
-    let refusal = |key, opening| block_on(async { Call::dial(scene.depot.address(), key).await.greet(opening).await.unwrap_err() });
+    let refusal = |key, opening| {
+        block_on(async { Call::dial(scene.depot.address(), key).await.greet(opening).await.unwrap_err() })
+    };
     let borrowed = encode_opening(&hello(scene.credential()));
     assert_eq!(refusal(&stranger, borrowed.clone()), Rejection::Membership(Refusal::Forged));
     assert_eq!(refusal(&stranger, borrowed.slice(..40)), Rejection::Malformed);
     let newer = [&borrowed[..6], &(VERSION + 1).to_be_bytes(), b"whatever comes next"].concat();
-    assert_eq!(refusal(scene.stolen.key(), newer.into()), Rejection::Version { refused: VERSION + 1, refusing: VERSION });
+    assert_eq!(
+        refusal(scene.stolen.key(), newer.into()),
+        Rejection::Version { refused: VERSION + 1, refusing: VERSION }
+    );
 
     scene.depot.network.membership().revoke("stolen").unwrap();
     assert_eq!(refusal(scene.stolen.key(), borrowed), Rejection::Membership(Refusal::Revoked));
