@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_syntax::ast;
-use siding_tables::catalog::{Trigger, View};
+use siding_tables::catalog::{Timing, Trigger, View};
 use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
@@ -46,6 +46,24 @@ pub enum Relation {
     Virtual(Arc<VirtualRelation>),
 }
 
+impl Relation {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+            Self::Virtual(relation) => relation.oid,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+            Self::Virtual(relation) => &relation.name,
+        }
+    }
+}
+
 /// A relation whose rows the host computes: a system catalog, a sequence, or one of the `siding` schema's.
 #[derive(Clone, Debug)]
 pub struct VirtualRelation {
@@ -76,6 +94,12 @@ pub enum Event {
     Insert,
     Update,
     Delete,
+}
+
+/// Whether a trigger fires at this time for this event.
+pub(crate) fn fires(trigger: &Trigger, timing: Timing, event: Event) -> bool {
+    let events = trigger.events;
+    trigger.enabled && trigger.timing == timing && [events.insert, events.update, events.delete][event as usize]
 }
 
 /// Implements the session's part of [`Context`] for a type whose `host` field is a `&dyn Host`.

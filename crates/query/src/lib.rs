@@ -1,9 +1,35 @@
 //! Binding, planning and executing queries and writes.
+//!
+//! A statement's syntax tree goes through three stages, which share the types in `plan`:
+//!
+//! - `bind` resolves names and types, and makes a plan that is right but naive.
+//! - `planner` makes it cheap: it orders joins, chooses indexes, and drops what nothing reads.
+//! - `execute` runs it, a row at a time.
+//!
+//! [`Prepared`] is the way in, and [`Host`] is what the session must supply.
 
-#![allow(unused, reason = "the bodies are being written")]
-
+mod bind;
+mod execute;
+mod explain;
 mod host;
+mod plan;
+mod planner;
 mod statement;
 
+pub use bind::{column_name, row_type};
+pub use execute::Loader;
+pub use explain::ExplainOptions;
+use host::fires;
 pub use host::{Event, Firing, Host, Relation, VirtualRelation};
-pub use statement::*;
+pub use statement::{Command, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression};
+
+/// The stack that must be left whenever a query or an expression is entered, for all that does not look again.
+const STACK_RESERVE: usize = 1 << 20;
+
+/// Fails well before views, subqueries or functions that nest too deeply overflow the thread's stack.
+fn check_stack() -> siding_values::Result<()> {
+    if stacker::remaining_stack().is_some_and(|remaining| remaining < STACK_RESERVE) {
+        siding_values::bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+    }
+    Ok(())
+}

@@ -1,12 +1,20 @@
-//! Prepared statements.
+//! Prepared statements, and their runs.
 
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use siding_syntax::ast;
-use siding_tables::{Catalog, Oid, Snapshot, Table};
+use siding_tables::{Oid, Snapshot, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
+use crate::bind::{Binder, Bound};
+use crate::execute::{Execution, Measurements, WithParameters};
+use crate::explain::{ExplainOptions, Explainer};
+use crate::plan::Step;
+use crate::planner::{Planned, simplify};
 
 /// What a statement may refer to besides relations.
 #[derive(Clone, Debug, Default)]
@@ -52,12 +60,15 @@ pub enum Command {
 
 /// A bound statement. It is good for as long as the catalog's version and the search path stay the same, and it plans
 /// itself anew whenever its tables' sizes call for that.
-pub struct Prepared;
+pub struct Prepared {
+    bound: Bound,
+    planned: Mutex<Option<Arc<Planned>>>,
+}
 
 impl Prepared {
     /// Binds a statement. An error's position is a byte offset into the statement's text, plus one.
     pub fn new(host: &dyn Host, statement: &ast::DataStatement, parameters: &Parameters) -> Result<Self> {
-        todo!()
+        Ok(Self::simplified(Binder::new(host, parameters).bind_statement(statement)?, host))
     }
 
     /// Binds `SELECT expression`, for [`Self::evaluate`]. With a `target`, the result is cast to it as if assigned.
@@ -67,45 +78,75 @@ impl Prepared {
         parameters: &Parameters,
         target: Option<&Type>,
     ) -> Result<Self> {
-        todo!()
+        Ok(Self::simplified(Binder::new(host, parameters).bind_value(expression, target)?, host))
+    }
+
+    fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
+        simplify(&mut bound.plan, host);
+        Self { bound, planned: Mutex::new(None) }
     }
 
     pub fn command(&self) -> Command {
-        todo!()
+        if let Step::Write(write) = &self.bound.plan.root.step { write.command } else { Command::Select }
     }
 
     pub fn parameter_types(&self) -> &[Type] {
-        todo!()
+        &self.bound.parameter_types
     }
 
     /// The result's columns. A write without RETURNING has no result.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
-        todo!()
+        (self.command() == Command::Select || !self.bound.columns.is_empty()).then_some(&self.bound.columns)
     }
 
-    /// Whether this writes or locks rows, and so cannot run in a read-only transaction.
+    /// Whether this writes or locks rows that are not temporary, and so cannot run in a read-only transaction.
     pub fn writes(&self) -> bool {
-        todo!()
+        self.bound.uses.writes
     }
 
     /// The tables, views, columns, functions and types that the statement names, in order and once each.
     pub fn dependencies(&self) -> Vec<Oid> {
-        todo!()
+        self.bound.uses.dependencies.iter().copied().collect()
     }
 
     /// Takes the statement's table locks. False if the catalog has changed: then it must be prepared again.
     pub fn lock(&self, host: &dyn Host) -> Result<bool> {
-        todo!()
+        let transaction = host.transaction();
+        for (relation, mode) in &self.bound.uses.locks {
+            transaction.lock_table(*relation, *mode, Wait::Block)?;
+        }
+        Ok(transaction.catalog().version() == self.bound.catalog.version())
+    }
+
+    fn plan(&self, snapshot: &Snapshot) -> Arc<Planned> {
+        let known = self.planned.lock().clone();
+        known.filter(|planned| planned.is_current(snapshot)).unwrap_or_else(|| {
+            let planned = Arc::new(Planned::new(&self.bound.plan, &self.bound.catalog, snapshot));
+            self.planned.lock().insert(planned).clone()
+        })
     }
 
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
-        todo!()
+        let running = Running::new(self.plan(&snapshot), |planned| {
+            Execution::new(&planned.plan, host, snapshot, parameters, None)
+        });
+        Ok(Rows { running, row: Vec::new() })
     }
 
     /// The value of an [`expression`](Self::expression), once it is locked. Only a subquery makes it take a snapshot.
     pub fn evaluate(&self, host: &dyn Host, parameters: &[Value]) -> Result<Value> {
-        todo!()
+        let plan = &self.bound.plan;
+        if let (Step::Unit, [value], []) = (&plan.root.step, plan.outputs.as_slice(), plan.subqueries.as_slice()) {
+            crate::check_stack()?;
+            return value.eval(&[], &WithParameters { host, parameters });
+        }
+        let mut rows = self.run(host, host.transaction().snapshot(), parameters.to_vec())?;
+        let value = rows.next(host)?.and_then(|row| row.first().cloned());
+        if rows.next(host)?.is_some() {
+            siding_values::bail!(CARDINALITY_VIOLATION, "query returned more than one row");
+        }
+        Ok(value.unwrap_or_default())
     }
 
     /// The lines of EXPLAIN (in JSON, one), once the statement is locked.
@@ -116,33 +157,46 @@ impl Prepared {
         parameters: Vec<Value>,
         options: ExplainOptions,
     ) -> Result<Vec<String>> {
-        todo!()
+        let start = Instant::now();
+        let planned = self.plan(&snapshot);
+        let mut times = vec![("Planning Time", start.elapsed())];
+        let measurements = options.analyze.then(Rc::<Measurements>::default);
+        if options.analyze {
+            let (start, mut row) = (Instant::now(), Vec::new());
+            let mut execution = Execution::new(&planned.plan, host, snapshot, parameters, measurements.clone());
+            while execution.next(host, &mut row)? {}
+            times.push(("Execution Time", start.elapsed()));
+        }
+        Ok(Explainer { plan: &planned.plan, context: host, options, measurements: measurements.as_deref() }
+            .lines(&times))
     }
 }
 
-/// The options of EXPLAIN.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ExplainOptions {
-    pub analyze: bool,
-    pub verbose: bool,
-    pub costs: bool,
-    pub timing: bool,
-    pub summary: bool,
-    pub json: bool,
-}
+self_cell::self_cell!(
+    /// An execution, with the plan that it borrows.
+    struct Running {
+        owner: Arc<Planned>,
+        #[not_covariant]
+        dependent: Execution,
+    }
+);
 
 /// A running statement. It borrows nothing, so it can be put aside between any two rows.
-pub struct Rows;
+pub struct Rows {
+    running: Running,
+    row: Vec<Value>,
+}
 
 impl Rows {
     /// The next row. A write does all of its work, triggers and constraint checks included, in the first call.
     pub fn next(&mut self, host: &dyn Host) -> Result<Option<&[Value]>> {
-        todo!()
+        let found = self.running.with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
+        Ok(found.then_some(&self.row))
     }
 
     /// The number for the command tag: the rows that a write has written, or that a query has returned so far.
     pub fn count(&self) -> u64 {
-        todo!()
+        self.running.with_dependent(|_, execution| execution.count())
     }
 }
 
@@ -155,35 +209,5 @@ pub fn bind_expression(
     columns: &[Field],
     place: &'static str,
 ) -> Result<Expr> {
-    todo!()
-}
-
-/// The name that a select list gives this expression.
-pub fn column_name(expression: &ast::Expr) -> String {
-    todo!()
-}
-
-/// The composite type of a table's or view's rows.
-pub fn row_type(catalog: &Catalog, relation: Oid) -> Option<Type> {
-    todo!()
-}
-
-/// Inserts a stream of rows as one statement, with defaults, triggers and constraints: the work of COPY FROM.
-pub struct Loader;
-
-impl Loader {
-    /// `columns` are the positions for which values will be given. The caller has locked the table.
-    pub fn new(host: &dyn Host, table: &Arc<Table>, columns: &[usize]) -> Result<Self> {
-        todo!()
-    }
-
-    /// Inserts one row, given as a value of the right type for each of the columns, and leaves `values` empty.
-    pub fn insert(&mut self, host: &dyn Host, values: &mut Vec<Value>) -> Result<()> {
-        todo!()
-    }
-
-    /// Ends the statement, and says how many rows it inserted.
-    pub fn finish(self, host: &dyn Host) -> Result<u64> {
-        todo!()
-    }
+    Binder::new(host, &Parameters::default()).bind_stored(expression, relation, columns, place)
 }

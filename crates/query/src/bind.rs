@@ -1,0 +1,285 @@
+//! Binding: from a syntax tree to a [`Plan`] in which every name is resolved and every type is known.
+//!
+//! The binder keeps a stack of [`Level`]s, one for each query that it is inside. It hands out slots as it meets
+//! columns, and leaves the typing rules to `siding_values`. Whatever PostgreSQL refuses before it reads a row is
+//! refused here, with the same SQLSTATE.
+
+mod call;
+mod conflict;
+mod expression;
+mod from;
+mod grouping;
+mod join;
+mod lock;
+mod naming;
+mod query;
+mod relation;
+mod scope;
+mod select;
+mod subquery;
+mod target;
+mod window;
+mod with;
+mod write;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use siding_syntax::ast::{self, Position};
+use siding_tables::catalog::View;
+use siding_tables::{Catalog, Oid, TableLock};
+use siding_values::{Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, Volatility, bail, error};
+
+pub use naming::column_name;
+pub use relation::row_type;
+use scope::{Column, Item, Level, Place};
+
+use crate::host::forward_to_host;
+use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Subquery};
+use crate::{Host, OutputColumn, Parameters};
+
+/// How tall a plan may be. Every pass over it is recursive.
+const HEIGHT_LIMIT: usize = 2000;
+
+/// PostgreSQL's limit, which the wire protocol's counts rely on.
+const PARAMETER_LIMIT: usize = 65_535;
+
+/// A statement as the binder leaves it.
+pub struct Bound {
+    pub plan: Plan,
+    pub columns: Vec<OutputColumn>,
+    pub parameter_types: Vec<Type>,
+    pub catalog: Arc<Catalog>,
+    pub uses: Uses,
+}
+
+/// What a statement touches.
+#[derive(Default)]
+pub struct Uses {
+    pub locks: Vec<(Oid, TableLock)>,
+    pub dependencies: BTreeSet<Oid>,
+    /// Whether it writes or locks rows of a table that is not temporary.
+    pub writes: bool,
+}
+
+/// A bound query whose select list is not yet in slots: its user decides what types it needs, and where.
+struct Output {
+    node: Node,
+    columns: Vec<Column>,
+}
+
+pub struct Binder<'a> {
+    host: &'a dyn Host,
+    catalog: Arc<Catalog>,
+    parameters: &'a Parameters,
+    parameter_types: RefCell<Vec<Type>>,
+    levels: Vec<Level>,
+    slots: Vec<SlotInfo>,
+    subqueries: Vec<Option<Subquery>>,
+    common_tables: Vec<Option<CommonTable>>,
+    /// The views whose definitions are being bound, outermost first.
+    views: Vec<Arc<View>>,
+    uses: Uses,
+}
+
+impl Context for Binder<'_> {
+    forward_to_host!();
+
+    fn infer_parameter(&self, index: usize, ty: &Type) -> Result<()> {
+        let mut types = self.parameter_types.borrow_mut();
+        let Some(known) = types.get_mut(index) else { return Ok(()) };
+        if known.is_unknown() {
+            *known = ty.without_typmod();
+        } else if !known.is(ty) {
+            let error = error!(AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter ${}", index + 1);
+            return Err(error.with_detail(format!("{known} versus {ty}")));
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(host: &'a dyn Host, parameters: &'a Parameters) -> Self {
+        Self {
+            host,
+            catalog: host.transaction().catalog(),
+            parameters,
+            parameter_types: RefCell::new(parameters.types.clone()),
+            levels: Vec::new(),
+            slots: Vec::new(),
+            subqueries: Vec::new(),
+            common_tables: Vec::new(),
+            views: Vec::new(),
+            uses: Uses::default(),
+        }
+    }
+
+    pub fn bind_statement(mut self, statement: &ast::DataStatement) -> Result<Bound> {
+        let output = self.statement(statement)?;
+        self.finish(output)
+    }
+
+    /// Binds `SELECT expr`, and casts the result as PL/pgSQL's assignments do: through text if there is no other way.
+    pub fn bind_value(mut self, expr: &ast::Expr, target: Option<&Type>) -> Result<Bound> {
+        let select =
+            ast::Select { targets: vec![ast::Target { expr: expr.clone(), alias: None }], ..ast::Select::default() };
+        let mut output = self.query(&ast::QueryBody::Select(Box::new(select)).into())?;
+        let [column] = output.columns.as_mut_slice() else {
+            bail!(SYNTAX_ERROR, "query returned {} columns", output.columns.len());
+        };
+        if let Some(ty) = target {
+            let mut value = column.expr.clone();
+            if !siding_values::can_coerce(&value.ty, ty, Coercion::Assignment) {
+                value = value.coerce(&Type::TEXT, Coercion::Explicit, &self)?.coerce(ty, Coercion::Explicit, &self)?;
+            }
+            column.expr = value.coerce(ty, Coercion::Assignment, &self)?;
+        }
+        self.finish(output)
+    }
+
+    /// Binds an expression that is kept in the schema, in which column `n` is slot `n`.
+    pub fn bind_stored(
+        mut self,
+        expr: &ast::Expr,
+        relation: &str,
+        fields: &[Field],
+        place: &'static str,
+    ) -> Result<Expr> {
+        let columns = fields.iter().map(|field| self.new_column(relation, &field.name, field.ty.clone())).collect();
+        self.levels.push(Level::default());
+        self.level().items.push(Item::new(relation, columns));
+        self.expression_in(Place::stored(place), expr)
+    }
+
+    fn statement(&mut self, statement: &ast::DataStatement) -> Result<Output> {
+        match statement {
+            ast::DataStatement::Query(query) => self.query(query),
+            ast::DataStatement::Insert(insert) => self.within(&insert.with, |binder| binder.insert(insert)),
+            ast::DataStatement::Update(update) => self.within(&update.with, |binder| binder.update(update)),
+            ast::DataStatement::Delete(delete) => self.within(&delete.with, |binder| binder.delete(delete)),
+            ast::DataStatement::Merge(merge) => self.within(&merge.with, |binder| binder.merge(merge)),
+        }
+    }
+
+    /// Binds a query or a write in a level of its own.
+    fn within(&mut self, with: &Option<ast::With>, bind: impl FnOnce(&mut Self) -> Result<Output>) -> Result<Output> {
+        crate::check_stack()?;
+        self.levels.push(Level::default());
+        if let Some(with) = with {
+            self.with(with)?;
+        }
+        let output = bind(self)?;
+        self.levels.pop();
+        check_height(&output.node)?;
+        Ok(output)
+    }
+
+    fn finish(self, output: Output) -> Result<Bound> {
+        let (mut outputs, mut columns) = (Vec::new(), Vec::new());
+        for column in output.columns {
+            let expr = column.expr.settle(&self)?;
+            columns.push(OutputColumn { name: column.name.into(), ty: expr.ty.clone(), origin: column.origin });
+            outputs.push(expr);
+        }
+        let parameter_types = self.parameter_types.into_inner();
+        if let Some(index) = parameter_types.iter().position(Type::is_unknown) {
+            bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
+        }
+        let (subqueries, common_tables, slots) = (self.subqueries, self.common_tables, Arc::new(self.slots));
+        let plan = Plan { root: output.node, outputs, subqueries, common_tables, slots };
+        Ok(Bound { plan, columns, parameter_types, catalog: self.catalog, uses: self.uses })
+    }
+
+    fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("binding happens within a level")
+    }
+
+    fn new_slot(&mut self, relation: &str, name: &str, ty: Type) -> Slot {
+        self.slots.push(SlotInfo { ty, relation: Text::new(relation), name: Text::new(name), source: None });
+        self.slots.len() - 1
+    }
+
+    fn new_column(&mut self, relation: &str, name: &str, ty: Type) -> Column {
+        let slot = self.new_slot(relation, name, ty);
+        Column::new(name, self.read(slot))
+    }
+
+    /// The expression that reads a slot.
+    fn read(&self, slot: Slot) -> Expr {
+        Expr::column(slot, self.slots[slot].ty.clone())
+    }
+
+    /// Makes every column of a query a slot that the query writes, so that an outer join can fill it with NULL.
+    fn put_in_slots(&mut self, output: Output, relation: &str) -> Result<Output> {
+        let written = output.node.writes();
+        let (mut assignments, mut columns) = (Vec::new(), output.columns);
+        for column in &mut columns {
+            if !matches!(column.expr.kind, ExprKind::Column(slot) if written.contains(&slot)) {
+                let expr = column.expr.clone().settle(self)?;
+                let slot = self.new_slot(relation, &column.name, expr.ty.clone());
+                column.expr = self.read(slot);
+                assignments.push((slot, expr));
+            }
+        }
+        Ok(Output { node: output.node.project(assignments), columns })
+    }
+
+    fn parameter(&self, number: u32) -> Result<Expr> {
+        let (number, mut types) = (number as usize, self.parameter_types.borrow_mut());
+        if self.parameters.extensible && (types.len()..=PARAMETER_LIMIT).contains(&number) {
+            types.resize(number, Type::UNKNOWN);
+        }
+        match number.checked_sub(1).and_then(|index| types.get(index)) {
+            Some(ty) => Ok(Expr::parameter(number - 1, ty.clone())),
+            None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
+        }
+    }
+
+    /// Notes that the statement itself, rather than a view that it reads, names an object.
+    fn depend_on(&mut self, oid: Oid) {
+        if self.views.is_empty() {
+            self.uses.dependencies.insert(oid);
+        }
+    }
+
+    /// Whether running a query twice, or not at all, could be noticed.
+    fn is_volatile<'e>(&self, node: &Node, outputs: impl IntoIterator<Item = &'e Expr>) -> bool {
+        let is_volatile = |expr: &Expr| is_volatile(expr, &self.subqueries);
+        let mut volatile = outputs.into_iter().any(is_volatile);
+        node.walk(&mut |node| node.step.for_each_expression(&mut |expr| volatile |= is_volatile(expr)));
+        volatile
+    }
+}
+
+/// Whether an expression calls a volatile function, itself or in a subquery.
+pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
+    let volatile_subquery = |id: usize| subqueries[id].as_ref().is_some_and(|subquery| subquery.volatile);
+    expr.volatility() == Volatility::Volatile
+        || (!subqueries.is_empty()
+            && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
+}
+
+/// The parts of a condition that AND joins.
+pub fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition.kind {
+        ExprKind::And(parts) => parts.into_iter().flat_map(conjuncts).collect(),
+        _ if condition.as_constant().is_some_and(|value| value.is_true()) => Vec::new(),
+        _ => vec![condition],
+    }
+}
+
+fn check_height(node: &Node) -> Result<()> {
+    if node.height > HEIGHT_LIMIT {
+        return Err(error!(STATEMENT_TOO_COMPLEX, "the statement is too complex").with_hint("Split it into several."));
+    }
+    Ok(())
+}
+
+/// Gives an error the place in the statement's text that it is about.
+fn at(position: Position) -> impl Fn(Error) -> Error {
+    move |error| match position.0 {
+        Some(offset) => error.with_position(offset as usize + 1),
+        None => error,
+    }
+}

@@ -1,0 +1,225 @@
+//! Binding calls of functions and aggregates.
+//!
+//! An aggregate is bound to a slot, and noted in the level whose rows it runs over. That level's [`Step::Aggregate`]
+//! later fills the slot.
+//!
+//! [`Step::Aggregate`]: crate::plan::Step::Aggregate
+
+use siding_syntax::ast;
+use siding_values::{Aggregate, Arguments, Body, Coercion, Expr, ExprKind, Result, SqlState, Type, bail, resolve};
+
+use super::Binder;
+use super::expression::is_set_call;
+use super::scope::{Level, Place};
+use crate::plan::{AggregateCall, Slot, SortKey, reads_any};
+
+/// The most arguments that a function can be given.
+const ARGUMENT_LIMIT: usize = 100;
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &ast::Call) -> Result<Expr> {
+        let references = self.references();
+        let mut arguments = self.arguments(call)?;
+        let order = self.sort_keys(&call.order_by)?;
+        if call.within_group {
+            arguments.values.extend(order.iter().map(|key| key.expr.clone()));
+        }
+        let filter = call.filter.as_ref().map(|filter| self.condition(Place::plain("FILTER"), filter)).transpose()?;
+        let bound = self.resolve_call(&call.name, arguments)?;
+        let name = &call.name.name;
+        let (function, arguments) = match bound.kind {
+            ExprKind::Call { function, arguments }
+                if function.is_aggregate() || matches!(function.body, Body::Window) =>
+            {
+                (function, arguments)
+            }
+            _ => return self.plain_call(call, bound),
+        };
+        match (matches!(function.body, Body::OrderedAggregate(_)), call.within_group) {
+            (true, false) => bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}"),
+            (false, true) => {
+                bail!(WRONG_OBJECT_TYPE, "{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP")
+            }
+            _ => {}
+        }
+        if function.is_aggregate() && arguments.is_empty() && !call.star {
+            bail!(WRONG_OBJECT_TYPE, "{name}(*) must be used to call a parameterless aggregate function");
+        }
+        if arguments.iter().any(|argument| argument.any(&mut is_set_call)) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "aggregate and window function calls cannot contain set-returning function calls"
+            );
+        }
+        let arguments = arguments.into_iter().map(|argument| argument.settle(self)).collect::<Result<_>>()?;
+        let aggregate = Aggregate { function, arguments, result: bound.ty };
+        match &call.over {
+            Some(over) => self.window_call(call, over, aggregate, filter),
+            None if aggregate.function.is_aggregate() => self
+                .aggregate(&references, AggregateCall { slot: 0, aggregate, distinct: call.distinct, order, filter }),
+            None => bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause"),
+        }
+    }
+
+    /// Calls a function of `pg_catalog`, which may be one of the host's.
+    pub(super) fn system_call(&mut self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+        self.resolve_call(&ast::Name::qualified("pg_catalog", name), arguments.into())
+    }
+
+    fn arguments(&mut self, call: &ast::Call) -> Result<Arguments> {
+        let mut arguments = Arguments { variadic: call.variadic, ..self.expressions(&call.arguments)?.into() };
+        for (name, value) in &call.named_arguments {
+            arguments.values.push(self.expression(value)?);
+            arguments.names.push(name.clone());
+        }
+        if arguments.values.len() > ARGUMENT_LIMIT {
+            bail!(TOO_MANY_ARGUMENTS, "cannot pass more than {ARGUMENT_LIMIT} arguments to a function");
+        }
+        Ok(arguments)
+    }
+
+    /// Picks a function. Failing that, `name(x)` is a cast if `name` is a type.
+    fn resolve_call(&mut self, name: &ast::Name, arguments: Arguments) -> Result<Expr> {
+        let only = (arguments.values.len() == 1 && arguments.names.is_empty()).then(|| arguments.values[0].clone());
+        let bound = match resolve(&name.name, &self.host.functions(name)?, arguments, self) {
+            Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => {
+                let ty =
+                    self.host.data_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false });
+                return match (only, ty) {
+                    (Some(only), Ok(ty)) if siding_values::can_coerce(&only.ty, &ty, Coercion::Explicit) => {
+                        only.coerce(&ty, Coercion::Explicit, self)
+                    }
+                    _ => Err(error),
+                };
+            }
+            bound => bound?,
+        };
+        if let ExprKind::Call { function, .. } = &bound.kind
+            && self.catalog.function(function.oid).is_some()
+        {
+            self.depend_on(function.oid);
+        }
+        Ok(bound)
+    }
+
+    fn plain_call(&mut self, call: &ast::Call, bound: Expr) -> Result<Expr> {
+        let name = &call.name.name;
+        let clauses = [
+            (call.star, "*"),
+            (call.distinct, "DISTINCT"),
+            (call.within_group, "WITHIN GROUP"),
+            (!call.order_by.is_empty(), "ORDER BY"),
+            (call.filter.is_some(), "FILTER"),
+        ];
+        if let Some((_, clause)) = clauses.into_iter().find(|(given, _)| *given) {
+            bail!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function");
+        }
+        if call.over.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "OVER specified, but {name} is not a window function nor an aggregate function");
+        }
+        let place = self.level().place;
+        if is_set_call(&bound) && !place.sets {
+            bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {}", place.name);
+        }
+        Ok(bound)
+    }
+
+    fn references(&self) -> Vec<usize> {
+        self.levels.iter().map(|level| level.references).collect()
+    }
+
+    /// The nearest level whose columns were named since [`Self::references`] gave `before`, or else the current one.
+    fn level_named_since(&self, before: &[usize]) -> usize {
+        let named = self.levels.iter().zip(before).rposition(|(level, before)| level.references != *before);
+        named.unwrap_or(self.levels.len() - 1)
+    }
+
+    fn aggregate(&mut self, references: &[usize], mut call: AggregateCall) -> Result<Expr> {
+        let depth = self.level_named_since(references);
+        let level = &self.levels[depth];
+        if !level.place.aggregates {
+            bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", level.place.name);
+        }
+        if call.expressions().any(|expr| reads_any(expr, |slot| level.is_aggregate(slot))) {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
+        }
+        if call.expressions().any(|expr| reads_any(expr, |slot| level.is_window(slot))) {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        if call.distinct {
+            check_distinct(&call)?;
+        }
+        for known in &level.aggregates {
+            call.slot = known.slot;
+            if *known == call {
+                return Ok(self.read(known.slot));
+            }
+        }
+        call.slot = self.new_slot("", "", call.aggregate.result.clone());
+        let result = self.read(call.slot);
+        self.levels[depth].aggregates.push(call);
+        Ok(result)
+    }
+
+    /// Binds `GROUPING(..)`.
+    pub(super) fn grouping(&mut self, arguments: &[ast::Expr]) -> Result<Expr> {
+        if arguments.len() > 31 {
+            bail!(TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
+        }
+        let references = self.references();
+        let arguments = self.expressions(arguments)?;
+        let depth = self.level_named_since(&references);
+        let level = &self.levels[depth];
+        if !level.place.aggregates {
+            bail!(GROUPING_ERROR, "grouping operations are not allowed in {}", level.place.name);
+        }
+        if let Some((slot, _)) = level.groupings.iter().find(|(_, known)| *known == arguments) {
+            return Ok(self.read(*slot));
+        }
+        let slot = self.new_slot("", "grouping", Type::INT4);
+        self.levels[depth].groupings.push((slot, arguments));
+        Ok(self.read(slot))
+    }
+
+    /// Binds the ORDER BY of an aggregate or a window, where a number is only a number.
+    pub(super) fn sort_keys(&mut self, order_by: &[ast::OrderBy]) -> Result<Vec<SortKey>> {
+        order_by.iter().map(|key| sort_key(self.expression(&key.expr)?.settle(self)?, key)).collect()
+    }
+}
+
+impl Level {
+    pub fn is_aggregate(&self, slot: Slot) -> bool {
+        self.aggregates.iter().any(|call| call.slot == slot) || self.groupings.iter().any(|(own, _)| *own == slot)
+    }
+
+    pub fn is_window(&self, slot: Slot) -> bool {
+        self.windows.iter().flat_map(|window| &window.calls).any(|call| call.slot == slot)
+    }
+}
+
+fn check_distinct(call: &AggregateCall) -> Result<()> {
+    let arguments = &call.aggregate.arguments;
+    arguments.iter().try_for_each(|argument| check_equality(&argument.ty))?;
+    if !call.order.iter().all(|key| arguments.iter().any(|argument| argument.peel() == key.expr.peel())) {
+        bail!(
+            INVALID_COLUMN_REFERENCE,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+        );
+    }
+    Ok(())
+}
+
+pub fn sort_key(expr: Expr, key: &ast::OrderBy) -> Result<SortKey> {
+    if !expr.ty.is_comparable() {
+        bail!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type {}", expr.ty);
+    }
+    let nulls_first = key.nulls_first.unwrap_or(key.descending);
+    Ok(SortKey { expr, order: siding_values::key::Order { descending: key.descending, nulls_first } })
+}
+
+pub fn check_equality(ty: &Type) -> Result<()> {
+    if !ty.is_comparable() {
+        bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
+    }
+    Ok(())
+}

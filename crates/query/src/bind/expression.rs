@@ -1,0 +1,291 @@
+//! Binding expressions. Calls and subqueries have files of their own.
+
+use siding_syntax::ast::{self, Current, IsTest, Literal, Quantifier};
+use siding_values::{Coercion, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error};
+
+use super::scope::{Column, Place, fields_of};
+use super::{Binder, at, column_name, conjuncts};
+
+/// How large an expression may be that is about to be copied. Nested copies would otherwise grow exponentially.
+const COPY_LIMIT: usize = 10_000;
+
+/// The collations that order text by its bytes, which is the only order that there is.
+const COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.utf8"];
+
+impl Binder<'_> {
+    /// Binds something as part of the given clause.
+    pub(super) fn placed<T>(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.level().place, place);
+        let bound = bind(self)?;
+        self.level().place = outer;
+        Ok(bound)
+    }
+
+    pub(super) fn expression_in(&mut self, place: Place, expr: &ast::Expr) -> Result<Expr> {
+        self.placed(place, |binder| binder.expression(expr))
+    }
+
+    pub(super) fn condition(&mut self, place: Place, expr: &ast::Expr) -> Result<Expr> {
+        self.expression_in(place, expr)?.require(&Type::BOOL, place.name, self)
+    }
+
+    /// The parts of an optional WHERE clause.
+    pub(super) fn filter(&mut self, filter: &Option<ast::Expr>) -> Result<Vec<Expr>> {
+        let Some(filter) = filter else { return Ok(Vec::new()) };
+        Ok(conjuncts(self.condition(Place::plain("WHERE"), filter)?))
+    }
+
+    pub(super) fn expressions(&mut self, all: &[ast::Expr]) -> Result<Vec<Expr>> {
+        all.iter().map(|expr| self.expression(expr)).collect()
+    }
+
+    /// Binds an entry of a list in which `t.*` and `(x).*` stand for several columns.
+    pub(super) fn columns(&mut self, expr: &ast::Expr) -> Result<Vec<Column>> {
+        match expr {
+            ast::Expr::Star(qualifiers, position) => self.star(qualifiers).map_err(at(*position)),
+            ast::Expr::AllFields(record) => fields_of(copyable(self.expression(record)?)?),
+            ast::Expr::Column(names, position) => Ok(vec![self.column(names).map_err(at(*position))?]),
+            _ => Ok(vec![Column::new(&column_name(expr), self.expression(expr)?)]),
+        }
+    }
+
+    pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Ast;
+        crate::check_stack()?;
+        match expr {
+            Ast::Literal(literal, position) => self.literal(literal).map_err(at(*position)),
+            Ast::Parameter(number, position) => self.parameter(*number).map_err(at(*position)),
+            Ast::Column(names, position) => Ok(self.column(names).map_err(at(*position))?.expr),
+            Ast::Star(qualifiers, position) => self.star_as_row(qualifiers).map_err(at(*position)),
+            Ast::Default(position) => {
+                Err(at(*position)(error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")))
+            }
+            Ast::Operator { operator, left, right } => self.operator(expr, operator, left.as_deref(), right),
+            Ast::And(operands) => Ok(Expr::and(self.booleans(operands, "AND")?)),
+            Ast::Or(operands) => Ok(Expr::or(self.booleans(operands, "OR")?)),
+            Ast::Not(operand) => Ok(self.expression(operand)?.require(&Type::BOOL, "NOT", self)?.negate()),
+            Ast::Is { operand, test, negated } => self.is(operand, *test, *negated),
+            Ast::Distinct { left, right, negated, position } => {
+                let distinct = Expr::distinct(self.expression(left)?, self.expression(right)?, self);
+                Ok(negate_if(*negated, distinct.map_err(at(*position))?))
+            }
+            Ast::Between { operand, low, high, negated, symmetric, position } => {
+                self.between([operand, low, high], *negated, *symmetric).map_err(at(*position))
+            }
+            Ast::InList { operand, list, negated, position } => {
+                let is_in = Expr::in_list(self.expression(operand)?, self.expressions(list)?, self);
+                Ok(negate_if(*negated, is_in.map_err(at(*position))?))
+            }
+            Ast::QuantifiedArray { left, operator, quantifier, array } => {
+                let (left, array) = (self.expression(left)?, self.expression(array)?);
+                Expr::quantified(symbol(operator)?, *quantifier == Quantifier::All, left, array, self)
+                    .map_err(at(operator.position))
+            }
+            Ast::QuantifiedQuery { .. } | Ast::Exists(_) | Ast::Subquery(_) | Ast::ArraySubquery(_) => {
+                self.subquery_expression(expr)
+            }
+            Ast::Array(items, position) => self.array(items, None).map_err(at(*position)),
+            Ast::Row(items) => Ok(Expr::row(self.row_items(items)?)),
+            Ast::Case { operand, branches, otherwise } => self.case(operand.as_deref(), branches, otherwise.as_deref()),
+            Ast::Cast { operand, target } => self.cast(operand, target),
+            Ast::Collate { operand, collation } => self.collate(operand, collation).map_err(at(collation.position)),
+            Ast::Call(call) => self.call(call).map_err(at(call.name.position)),
+            Ast::Coalesce(items) => no_sets("COALESCE", Expr::coalesce(self.expressions(items)?, self)?),
+            Ast::NullIf(left, right) => Expr::null_if(self.expression(left)?, self.expression(right)?, self),
+            Ast::Greatest(items) => Expr::greatest(self.expressions(items)?, self),
+            Ast::Least(items) => Expr::least(self.expressions(items)?, self),
+            Ast::Grouping(arguments, position) => self.grouping(arguments).map_err(at(*position)),
+            Ast::Current(current, precision) => self.current(*current, *precision),
+            Ast::Subscript { operand, subscripts } => {
+                self.expression(operand)?.subscript(self.subscripts(subscripts)?, self)
+            }
+            Ast::Field { operand, field } => self.expression(operand)?.field(field),
+            Ast::AllFields(_) => bail!(FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here"),
+            Ast::CurrentOf(_) => Err(Error::unsupported("WHERE CURRENT OF")),
+        }
+    }
+
+    fn literal(&self, literal: &Literal) -> Result<Expr> {
+        match literal {
+            Literal::Null => Ok(Expr::null(Type::UNKNOWN)),
+            Literal::Boolean(value) => Ok(Expr::boolean(*value)),
+            Literal::Integer(value) => Ok(Expr::constant(*value, Type::INT4)),
+            Literal::Number(text) => Expr::number(text),
+            Literal::String(text) => Ok(Expr::string(text)),
+            Literal::Bits(text) => Expr::string(text).coerce(&Type::BIT, Coercion::Explicit, self),
+        }
+    }
+
+    fn operator(
+        &mut self,
+        whole: &ast::Expr,
+        name: &ast::Name,
+        left: Option<&ast::Expr>,
+        right: &ast::Expr,
+    ) -> Result<Expr> {
+        let bound = match (left, right) {
+            (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
+            (Some(left), _) => Expr::binary(symbol(name)?, self.expression(left)?, self.expression(right)?, self),
+            (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
+        };
+        bound.map_err(at(name.position))
+    }
+
+    fn booleans(&mut self, operands: &[ast::Expr], construct: &str) -> Result<Vec<Expr>> {
+        operands.iter().map(|operand| self.expression(operand)?.require(&Type::BOOL, construct, self)).collect()
+    }
+
+    fn is(&mut self, operand: &ast::Expr, test: IsTest, negated: bool) -> Result<Expr> {
+        let mut operand = self.expression(operand)?;
+        if test == IsTest::Unknown {
+            operand = operand.require(&Type::BOOL, if negated { "IS NOT UNKNOWN" } else { "IS UNKNOWN" }, self)?;
+        }
+        let tests = match test {
+            IsTest::Null | IsTest::Unknown => [Test::Null, Test::NotNull],
+            IsTest::True => [Test::True, Test::NotTrue],
+            IsTest::False => [Test::False, Test::NotFalse],
+        };
+        operand.is(tests[usize::from(negated)], self)
+    }
+
+    fn between(&mut self, [operand, low, high]: [&ast::Expr; 3], negated: bool, symmetric: bool) -> Result<Expr> {
+        let operand = copyable(self.expression(operand)?)?;
+        let (low, high) = (copyable(self.expression(low)?)?, copyable(self.expression(high)?)?);
+        let compare = |symbol, bound: &Expr| Expr::binary(symbol, operand.clone(), bound.clone(), self);
+        let test = |low, high| match negated {
+            false => Ok::<_, Error>(Expr::and(vec![compare(">=", low)?, compare("<=", high)?])),
+            true => Ok(Expr::or(vec![compare("<", low)?, compare(">", high)?])),
+        };
+        match (symmetric, negated) {
+            (false, _) => test(&low, &high),
+            (true, false) => Ok(Expr::or(vec![test(&low, &high)?, test(&high, &low)?])),
+            (true, true) => Ok(Expr::and(vec![test(&low, &high)?, test(&high, &low)?])),
+        }
+    }
+
+    pub(super) fn row_items(&mut self, items: &[ast::Expr]) -> Result<Vec<Expr>> {
+        let mut values = Vec::with_capacity(items.len());
+        for item in items {
+            match item {
+                ast::Expr::Star(..) | ast::Expr::AllFields(_) => {
+                    values.extend(self.columns(item)?.into_iter().map(|column| column.expr));
+                }
+                _ => values.push(self.expression(item)?),
+            }
+        }
+        Ok(values)
+    }
+
+    fn array(&mut self, items: &[ast::Expr], cast: Option<&Type>) -> Result<Expr> {
+        let item = |item: &ast::Expr| match item {
+            ast::Expr::Array(row, _) => self.array(row, cast),
+            _ => self.expression(item),
+        };
+        Expr::array(items.iter().map(item).collect::<Result<_>>()?, cast, self)
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        branches: &[(ast::Expr, ast::Expr)],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let operand = operand.map(|operand| self.expression(operand)).transpose()?;
+        let branch = |(when, then): &(ast::Expr, ast::Expr)| Ok((self.expression(when)?, self.expression(then)?));
+        let branches = branches.iter().map(branch).collect::<Result<_>>()?;
+        let otherwise = otherwise.map(|otherwise| self.expression(otherwise)).transpose()?;
+        no_sets("CASE", Expr::case(operand, branches, otherwise, self)?)
+    }
+
+    fn cast(&mut self, operand: &ast::Expr, target: &ast::TypeName) -> Result<Expr> {
+        let ty = self.data_type(target)?;
+        let (operand, position) = match operand {
+            ast::Expr::Array(items, position) if ty.base().is_array() => {
+                (self.array(items, Some(ty.base()))?, *position)
+            }
+            ast::Expr::Literal(_, position) => (self.expression(operand)?, *position),
+            _ => (self.expression(operand)?, target.name.position),
+        };
+        operand.coerce(&ty, Coercion::Explicit, self).map_err(at(position))
+    }
+
+    pub(super) fn data_type(&mut self, name: &ast::TypeName) -> Result<Type> {
+        let ty = self.host.data_type(name).map_err(at(name.name.position))?;
+        let element = ty.element().filter(|_| ty.is_array());
+        if let Some(name) = element.as_ref().unwrap_or(&ty).user_name() {
+            self.depend_on(name.oid);
+        }
+        Ok(ty)
+    }
+
+    fn collate(&mut self, operand: &ast::Expr, collation: &ast::Name) -> Result<Expr> {
+        let operand = self.expression(operand)?;
+        if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
+            bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", operand.ty);
+        }
+        if !COLLATIONS.contains(&collation.name.as_str()) {
+            bail!(UNDEFINED_OBJECT, "collation \"{}\" for encoding \"UTF8\" does not exist", collation.name);
+        }
+        Ok(operand)
+    }
+
+    fn current(&mut self, current: Current, precision: Option<i32>) -> Result<Expr> {
+        let (function, ty) = match current {
+            Current::Date => ("now", Type::DATE),
+            Current::Time => ("now", Type::TIMETZ),
+            Current::Timestamp => ("now", Type::TIMESTAMPTZ),
+            Current::LocalTime => ("now", Type::TIME),
+            Current::LocalTimestamp => ("now", Type::TIMESTAMP),
+            Current::CurrentRole | Current::CurrentUser | Current::User => ("current_user", Type::NAME),
+            Current::SessionUser => ("session_user", Type::NAME),
+            Current::Catalog => ("current_database", Type::NAME),
+            Current::Schema => ("current_schema", Type::NAME),
+        };
+        let ty = ty.with_typmod(precision.map_or(-1, |digits| digits.min(6)));
+        self.system_call(function, Vec::new())?.coerce(&ty, Coercion::Explicit, self)
+    }
+
+    pub(super) fn subscripts(&mut self, subscripts: &[ast::Subscript]) -> Result<Vec<Subscript>> {
+        let bind = |subscript: &ast::Subscript| match subscript {
+            ast::Subscript::Index(index) => Ok(Subscript::Index(self.expression(index)?)),
+            ast::Subscript::Slice { lower, upper } => {
+                let mut bound = |bound: &Option<ast::Expr>| bound.as_ref().map(|it| self.expression(it)).transpose();
+                Ok(Subscript::Slice(bound(lower)?, bound(upper)?))
+            }
+        };
+        subscripts.iter().map(bind).collect()
+    }
+}
+
+/// The symbol of an operator. They are all built in.
+pub fn symbol(operator: &ast::Name) -> Result<&str> {
+    match operator.schema.as_deref() {
+        None | Some("pg_catalog") => Ok(&operator.name),
+        Some(schema) => bail!(UNDEFINED_FUNCTION, "operator does not exist: {schema}.{}", operator.name),
+    }
+}
+
+pub fn negate_if(negated: bool, condition: Expr) -> Expr {
+    if negated { condition.negate() } else { condition }
+}
+
+pub fn is_set_call(expr: &Expr) -> bool {
+    matches!(&expr.kind, ExprKind::Call { function, .. } if function.returns_set)
+}
+
+/// A set-returning function runs whether or not its branch is taken, so conditional expressions refuse it.
+fn no_sets(construct: &str, expr: Expr) -> Result<Expr> {
+    if expr.any(&mut is_set_call) {
+        bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {construct}");
+    }
+    Ok(expr)
+}
+
+fn copyable(expr: Expr) -> Result<Expr> {
+    let mut size = 0;
+    expr.walk(&mut |_| size += 1);
+    if size > COPY_LIMIT {
+        bail!(STATEMENT_TOO_COMPLEX, "an expression is too complex");
+    }
+    Ok(expr)
+}

@@ -1,0 +1,138 @@
+//! Binding FROM: its list, its subqueries and its functions.
+
+use siding_syntax::ast::{self, FromItem};
+use siding_values::{Expr, ExprKind, Field, Result, Text, Type, bail};
+
+use super::expression::is_set_call;
+use super::query::slots_of;
+use super::scope::{Column, Item, Place, WholeRow};
+use super::with::rename;
+use super::{Binder, Output, at, check_height, column_name};
+use crate::plan::{Expand, JoinKind, Node, SetCall, Step};
+
+impl Binder<'_> {
+    /// The product of `first`, if there is one, and a FROM list.
+    pub(super) fn from(&mut self, first: Option<Node>, items: &[FromItem]) -> Result<Node> {
+        let mut product = first;
+        for item in items {
+            let node = self.source(item)?;
+            product = Some(match product {
+                Some(left) => check_height(&left).map(|()| left.join(JoinKind::Inner, node, Vec::new()))?,
+                None => node,
+            });
+        }
+        Ok(product.unwrap_or_else(|| Node::leaf(Step::Unit)))
+    }
+
+    /// Binds an entry of FROM. The last item that this adds to the level has the entry's columns.
+    pub(super) fn source(&mut self, source: &FromItem) -> Result<Node> {
+        crate::check_stack()?;
+        let first_slot = self.slots.len();
+        let (node, mut item, alias) = match source {
+            FromItem::Join(join) => return self.join(join),
+            FromItem::Table { name, alias } => {
+                let (node, item) = self.named(name, alias_name(alias)).map_err(at(name.position))?;
+                (node, item, alias)
+            }
+            FromItem::Subquery { query, lateral, alias } => {
+                let first = if *lateral { self.level().first_visible } else { self.level().items.len() };
+                let place = Place::plain("FROM clause of their own query level");
+                let output = self.seeing_from(first, |binder| binder.placed(place, |binder| binder.query(query)))?;
+                let name = alias_name(alias).unwrap_or_default();
+                let Output { node, columns } = self.put_in_slots(output, name)?;
+                (node, Item::new(name, columns), alias)
+            }
+            FromItem::Functions { functions, ordinality, alias, .. } => {
+                let (node, item) = self.functions(functions, *ordinality, alias_name(alias))?;
+                (node, item, alias)
+            }
+        };
+        if let Some(alias) = alias {
+            rename(&mut item.columns, &alias.columns, "table", &alias.name)?;
+        }
+        self.add_item(Item { slots: first_slot..self.slots.len(), ..item })?;
+        Ok(node)
+    }
+
+    fn named(&mut self, name: &ast::Name, alias: Option<&str>) -> Result<(Node, Item)> {
+        let known_as = alias.unwrap_or(&name.name);
+        if name.schema.is_none()
+            && let Some(Output { node, columns }) = self.named_query(&name.name, known_as)?
+        {
+            return Ok((node, Item::new(known_as, columns)));
+        }
+        let relation = self.relation(name)?;
+        self.read_relation(&relation, alias)
+    }
+
+    fn functions(
+        &mut self,
+        functions: &[ast::FromFunction],
+        ordinality: bool,
+        alias: Option<&str>,
+    ) -> Result<(Node, Item)> {
+        let name = alias.map_or_else(|| column_name(&functions[0].call), str::to_owned);
+        let mut bound = Vec::new();
+        for function in functions {
+            let place = Place { sets: true, ..Place::plain("functions in FROM") };
+            let calls = self.placed(place, |binder| binder.function_calls(&function.call))?;
+            bound.extend(calls.into_iter().map(|call| (call, function)));
+        }
+        let (mut calls, mut columns, is_alone) = (Vec::new(), Vec::new(), bound.len() == 1);
+        for (mut call, function) in bound {
+            if call.children().into_iter().any(|argument| argument.any(&mut is_set_call)) {
+                bail!(FEATURE_NOT_SUPPORTED, "set-returning functions must appear at top level of FROM");
+            }
+            self.define_record(&mut call, &function.columns)?;
+            let own_name = match &call.kind {
+                ExprKind::Call { function, .. } if function.result_name.is_some() => function.result_name.clone(),
+                _ => alias.filter(|_| is_alone).map(str::to_owned),
+            };
+            let scalar = || vec![Field::new(own_name.unwrap_or_else(|| column_name(&function.call)), call.ty.clone())];
+            let fields = call.ty.fields().map_or_else(scalar, <[Field]>::to_vec);
+            let own: Vec<Column> =
+                fields.into_iter().map(|field| self.new_column(&name, &field.name, field.ty)).collect();
+            calls.push(SetCall { slots: slots_of(&own), spread: call.ty.fields().is_some(), call });
+            columns.extend(own);
+        }
+        let is_scalar = is_alone && !ordinality && !calls[0].spread;
+        let ordinality = ordinality.then(|| self.new_slot(&name, "ordinality", Type::INT8));
+        columns.extend(ordinality.map(|slot| Column::new("ordinality", self.read(slot))));
+        let whole_row = if is_scalar { WholeRow::Scalar } else { WholeRow::Record };
+        let item = Item { name: Text::new(name), columns, whole_row, ..Item::default() };
+        Ok((Node::leaf(Step::Unit).then(Step::Expand(Expand { calls, ordinality })), item))
+    }
+
+    /// One call, except that `unnest(a, b)` means `unnest(a)` beside `unnest(b)`.
+    fn function_calls(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
+        match expr {
+            ast::Expr::Call(call) if call.name.name == "unnest" && call.arguments.len() > 1 => {
+                let arrays = self.expressions(&call.arguments)?;
+                arrays.into_iter().map(|array| self.system_call("unnest", vec![array])).collect()
+            }
+            _ => Ok(vec![self.expression(expr)?.settle(self)?]),
+        }
+    }
+
+    /// Gives a function that returns a bare `record` the type in its column definition list.
+    fn define_record(&mut self, call: &mut Expr, definitions: &[(String, ast::TypeName)]) -> Result<()> {
+        match (call.ty.is_record() && call.ty.fields().is_none(), definitions.is_empty()) {
+            (true, true) => {
+                bail!(SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"")
+            }
+            (false, false) => {
+                bail!(SYNTAX_ERROR, "a column definition list is only allowed for functions returning \"record\"")
+            }
+            (false, true) => {}
+            (true, false) => {
+                let fields = definitions.iter().map(|(name, ty)| Ok(Field::new(name, self.data_type(ty)?)));
+                call.ty = Type::new_record(fields.collect::<Result<_>>()?);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn alias_name(alias: &Option<ast::Alias>) -> Option<&str> {
+    alias.as_ref().map(|alias| alias.name.as_str())
+}

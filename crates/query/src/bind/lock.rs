@@ -1,0 +1,106 @@
+//! Binding FOR UPDATE and its kin, and noting what must be checked again when a locked row turns out to have changed.
+
+use siding_syntax::ast::{self, LockStrength, LockWait};
+use siding_tables::{RowLock, TableLock, Wait};
+use siding_values::{Result, bail, error};
+
+use super::{Binder, at};
+use crate::plan::{JoinKind, Lock, Node, Recheck, Step, TableSlots};
+
+impl Binder<'_> {
+    pub(super) fn lock(&mut self, node: Node, clauses: &[ast::Locking]) -> Result<Node> {
+        let mut tables: Vec<(TableSlots, RowLock, Wait)> = Vec::new();
+        for clause in clauses {
+            let (mode, name) = match clause.strength {
+                LockStrength::KeyShare => (RowLock::KeyShare, "FOR KEY SHARE"),
+                LockStrength::Share => (RowLock::Share, "FOR SHARE"),
+                LockStrength::NoKeyUpdate => (RowLock::NoKeyUpdate, "FOR NO KEY UPDATE"),
+                LockStrength::Update => (RowLock::Update, "FOR UPDATE"),
+            };
+            let wait = match clause.wait {
+                LockWait::Wait => Wait::Block,
+                LockWait::SkipLocked => Wait::Skip,
+                LockWait::NoWait => Wait::Fail,
+            };
+            for table in self.tables_to_lock(&node, clause, name)? {
+                self.need_lock(table.table.oid, TableLock::RowShare);
+                self.uses.writes |= !table.table.is_temporary();
+                match tables.iter_mut().find(|(known, ..)| known.first == table.first) {
+                    Some((_, known_mode, known_wait)) => {
+                        *known_mode = mode.max(*known_mode);
+                        *known_wait = if *known_wait == Wait::Fail || wait == Wait::Block { *known_wait } else { wait };
+                    }
+                    None => tables.push((table, mode, wait)),
+                }
+            }
+        }
+        if tables.is_empty() {
+            return Ok(node);
+        }
+        let recheck = recheck(&node);
+        Ok(node.then(Step::Lock(Lock { tables, recheck })))
+    }
+
+    fn tables_to_lock(&mut self, node: &Node, clause: &ast::Locking, name: &str) -> Result<Vec<TableSlots>> {
+        let mut ranges = Vec::new();
+        for relation in &clause.of {
+            let item = self.level().items.iter().find(|item| item.name == relation.name);
+            let missing =
+                || error!(UNDEFINED_TABLE, "relation \"{}\" in {name} clause not found in FROM clause", relation.name);
+            ranges.push(item.ok_or_else(missing).map_err(at(relation.position))?.slots.clone());
+        }
+        let is_chosen =
+            |table: &TableSlots| ranges.is_empty() || ranges.iter().any(|range| range.contains(&table.first));
+        let mut found = Vec::new();
+        find_tables(node, None, &mut found);
+        let mut tables = Vec::new();
+        for (table, obstacle) in found.into_iter().filter(|(table, _)| is_chosen(table)) {
+            if let Some(obstacle) = obstacle {
+                bail!(FEATURE_NOT_SUPPORTED, "{name} {obstacle}");
+            }
+            tables.push(table.clone());
+        }
+        Ok(tables)
+    }
+}
+
+/// Lists the tables under a node, each with the reason why its rows cannot be locked, if there is one.
+fn find_tables<'a>(
+    node: &'a Node,
+    obstacle: Option<&'static str>,
+    found: &mut Vec<(&'a TableSlots, Option<&'static str>)>,
+) {
+    if let Step::Scan(scan) = &node.step {
+        found.push((&scan.slots, obstacle));
+    }
+    for (position, input) in node.inputs.iter().enumerate() {
+        let own = match &node.step {
+            Step::Aggregate(_) => Some("is not allowed with GROUP BY or aggregate functions"),
+            Step::Window(_) => Some("is not allowed with window functions"),
+            Step::Distinct { .. } => Some("is not allowed with DISTINCT clause"),
+            Step::Expand(_) => Some("is not allowed with set-returning functions in the target list"),
+            Step::Append | Step::Compare { .. } => Some("is not allowed with UNION/INTERSECT/EXCEPT"),
+            Step::Join(join) if join.kind == JoinKind::Full || (join.kind == JoinKind::Left && position == 1) => {
+                Some("cannot be applied to the nullable side of an outer join")
+            }
+            _ => None,
+        };
+        find_tables(input, obstacle.or(own), found);
+    }
+}
+
+/// The conditions and computations that led to a node's rows, in order.
+pub fn recheck(node: &Node) -> Vec<Recheck> {
+    let tests = |conditions: &[siding_values::Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
+    let (inputs, own): (&[Node], Vec<Recheck>) = match &node.step {
+        Step::Filter(conditions) => (&node.inputs, tests(conditions)),
+        Step::Project(all) => {
+            (&node.inputs, all.iter().map(|(slot, expr)| Recheck::Compute(*slot, expr.clone())).collect())
+        }
+        Step::Join(join) if join.kind == JoinKind::Inner => (&node.inputs, tests(&join.conditions)),
+        Step::Join(join) if join.kind == JoinKind::Left => (&node.inputs[..1], Vec::new()),
+        Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => (&node.inputs, Vec::new()),
+        _ => (&[], Vec::new()),
+    };
+    inputs.iter().flat_map(recheck).chain(own).collect()
+}

@@ -1,0 +1,157 @@
+//! Binding tables, views and the host's relations.
+//!
+//! A view is kept as SQL, beside the objects that it used when it was made. Its text is bound against those first,
+//! so that it means the same under another search path, and so that `*` does not grow when a table gains a column.
+
+use std::sync::Arc;
+
+use siding_syntax::ast;
+use siding_tables::catalog::{self, View, array_type_oid, row_type_oid};
+use siding_tables::{Catalog, Oid, Table, TableLock};
+use siding_values::{Coercion, Error, Expr, Field, Result, Text, Type, TypeName, bail};
+
+use super::scope::{Column, Item, ROW_ID, WholeRow};
+use super::{Binder, Output};
+use crate::Relation;
+use crate::plan::{Access, Node, Scan, Step, TableSlots, VirtualScan};
+
+impl Binder<'_> {
+    pub(super) fn relation(&mut self, name: &ast::Name) -> Result<Relation> {
+        let used_by_view = self.views.last().into_iter().flat_map(|view| &view.query.depends_on);
+        let mut named = used_by_view.filter_map(|oid| self.catalog.relation(*oid)).filter(|it| it.name() == name.name);
+        let relation = match (named.next(), named.next()) {
+            (Some(catalog::Relation::Table(table)), None) if name.schema.is_none() => Relation::Table(table.clone()),
+            (Some(catalog::Relation::View(view)), None) if name.schema.is_none() => Relation::View(view.clone()),
+            _ => self.host.relation(name)?,
+        };
+        if self.catalog.relation(relation.oid()).is_some() {
+            self.depend_on(relation.oid());
+        }
+        Ok(relation)
+    }
+
+    pub(super) fn need_lock(&mut self, relation: Oid, mode: TableLock) {
+        if self.catalog.relation(relation).is_some() && !self.uses.locks.contains(&(relation, mode)) {
+            self.uses.locks.push((relation, mode));
+        }
+    }
+
+    /// The node that reads a relation, and the item by which it is known.
+    pub(super) fn read_relation(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Node, Item)> {
+        let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
+        self.need_lock(oid, TableLock::AccessShare);
+        let (node, item) = match relation {
+            Relation::Table(table) => self.scan(table, name),
+            Relation::View(view) => {
+                let output = self.view(view)?;
+                let Output { node, columns } = self.put_in_slots(output, name)?;
+                (node, Item::new(name, columns))
+            }
+            Relation::Virtual(relation) => {
+                let scan = VirtualScan {
+                    relation: relation.clone(),
+                    alias: name.into(),
+                    first: self.slots.len(),
+                    wanted: Vec::new(),
+                };
+                let column = |(number, field): (i16, &Field)| Column {
+                    origin: Some((oid, number)),
+                    ..self.new_column(name, &field.name, field.ty.clone())
+                };
+                (Node::leaf(Step::Virtual(scan)), Item::new(name, (1..).zip(&relation.columns).map(column).collect()))
+            }
+        };
+        Ok((node, Item { relation: alias.is_none().then_some(oid), whole_row: WholeRow::Relation(oid), ..item }))
+    }
+
+    fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {
+        let (slots, mut columns) = self.table_slots(table, alias);
+        if let Some(used) =
+            self.views.last().map(|view| &view.query.depends_on).filter(|used| used.contains(&table.oid))
+        {
+            // An alias may rename columns by position, so only those after the last one used are left out.
+            let last_used = table.columns.iter().rposition(|column| used.contains(&column.oid));
+            columns.truncate(last_used.map_or(0, |last| last + 1));
+        }
+        let scan = Scan { slots: slots.clone(), alias: Text::new(alias), access: Access::Full, wanted: Vec::new() };
+        (Node::leaf(Step::Scan(scan)), Item { table: Some(slots), ..Item::new(alias, columns) })
+    }
+
+    /// Hands out slots for a table's columns and its row id.
+    pub(super) fn table_slots(&mut self, table: &Arc<Table>, alias: &str) -> (TableSlots, Vec<Column>) {
+        let first = self.slots.len();
+        self.slots.reserve(table.columns.len() + 1);
+        let mut columns = Vec::with_capacity(table.columns.len());
+        for (position, column) in table.columns.iter().enumerate() {
+            let origin = Some((table.oid, column.number));
+            columns.push(Column { origin, ..self.new_column(alias, &column.name, column.data_type.clone()) });
+            self.slots[first + position].source = Some((table.clone(), position));
+        }
+        self.new_slot(alias, ROW_ID, Type::UUID);
+        (TableSlots { table: table.clone(), first }, columns)
+    }
+
+    /// Binds a view's query, out of sight of the query that reads it.
+    pub(super) fn view(&mut self, view: &Arc<View>) -> Result<Output> {
+        self.within_view(view, |binder, query| binder.query(query).and_then(|output| binder.as_declared(view, output)))
+    }
+
+    pub(super) fn within_view<T>(
+        &mut self,
+        view: &Arc<View>,
+        bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
+    ) -> Result<T> {
+        if self.views.iter().any(|outer| outer.oid == view.oid) {
+            bail!(INVALID_OBJECT_DEFINITION, "infinite recursion detected in rules for relation \"{}\"", view.name);
+        }
+        let ast::Statement::Data(ast::DataStatement::Query(query)) = siding_syntax::parse_statement(&view.query.sql)?
+        else {
+            return Err(Error::corrupt(format_args!("the definition of view \"{}\" is not a query", view.name)));
+        };
+        let levels = std::mem::take(&mut self.levels);
+        self.views.push(view.clone());
+        let bound = bind(self, &query).map_err(without_position)?;
+        self.views.pop();
+        self.levels = levels;
+        Ok(bound)
+    }
+
+    /// Gives a view's columns the names and types that the catalog has for them.
+    pub(super) fn as_declared(&self, view: &View, output: Output) -> Result<Output> {
+        if output.columns.len() != view.query.columns.len() {
+            bail!(INVALID_OBJECT_DEFINITION, "view \"{}\" no longer fits its tables; create it again", view.name);
+        }
+        let mut columns = Vec::new();
+        for ((number, (name, ty)), column) in (1..).zip(&view.query.columns).zip(output.columns) {
+            let fits = column.expr.ty.is(ty);
+            let expr: Expr = if fits { column.expr } else { column.expr.coerce(ty, Coercion::Assignment, self)? };
+            columns.push(Column { origin: Some((view.oid, number)), ..Column::new(name, expr) });
+        }
+        Ok(Output { node: output.node, columns })
+    }
+}
+
+/// For an error in stored SQL, whose positions are not the statement's.
+pub fn without_position(mut error: Error) -> Error {
+    error.position = None;
+    error
+}
+
+/// The composite type of a table's or view's rows.
+pub fn row_type(catalog: &Catalog, relation: Oid) -> Option<Type> {
+    let found = catalog.relation(relation)?;
+    let fields = match found {
+        catalog::Relation::Table(table) => {
+            table.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone())).collect()
+        }
+        catalog::Relation::View(view) => {
+            view.query.columns.iter().map(|(name, ty)| Field::new(name, ty.clone())).collect()
+        }
+        catalog::Relation::Index(_) | catalog::Relation::Sequence(_) => return None,
+    };
+    let (oid, schema) = (row_type_oid(relation), catalog.schema_name(catalog.schema_of(found)).to_owned());
+    Some(Type::new_composite(
+        TypeName { oid, array_oid: array_type_oid(oid), schema, name: found.name().to_owned() },
+        fields,
+    ))
+}

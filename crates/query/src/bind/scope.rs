@@ -1,0 +1,332 @@
+//! What names mean: the relations in FROM at each level, and their columns.
+
+use std::ops::Range;
+
+use siding_syntax::ast;
+use siding_tables::Oid;
+use siding_values::{Error, Expr, ExprKind, Field, Result, Test, Text, Type, bail, error};
+
+use super::Binder;
+use super::with::NamedQuery;
+use crate::plan::{AggregateCall, Slot, TableSlots, Window};
+
+/// The hidden column that every table has.
+pub const ROW_ID: &str = "_row_id";
+
+/// The hidden column that holds a relation's own OID.
+const TABLE_OID: &str = "tableoid";
+
+/// One query, as far as it has been bound.
+#[derive(Default)]
+pub struct Level {
+    pub items: Vec<Item>,
+    /// Items before this one are out of sight, as they are for an ON clause or a subquery that is not LATERAL.
+    pub first_visible: usize,
+    pub named_queries: Vec<NamedQuery>,
+    pub place: Place,
+    /// How often a column of this level was named. An aggregate belongs to the nearest level whose columns it names.
+    pub references: usize,
+    pub aggregates: Vec<AggregateCall>,
+    /// The slot and the arguments of each `GROUPING(..)`.
+    pub groupings: Vec<(Slot, Vec<Expr>)>,
+    pub named_windows: Vec<(String, ast::Window)>,
+    pub windows: Vec<Window>,
+    /// Kept where two equal subqueries must be seen to be the same, as in a select list and GROUP BY.
+    pub subqueries: Option<Vec<(ast::Expr, Expr)>>,
+}
+
+/// The clause that is being bound, and what may be in it.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub name: &'static str,
+    pub aggregates: bool,
+    pub windows: bool,
+    pub sets: bool,
+    pub subqueries: bool,
+}
+
+impl Place {
+    pub const SELECT_LIST: Self = Self { aggregates: true, windows: true, sets: true, ..Self::plain("SELECT") };
+    pub const HAVING: Self = Self { aggregates: true, ..Self::plain("HAVING") };
+    pub const GROUP_BY: Self = Self { sets: true, ..Self::plain("GROUP BY") };
+
+    pub const fn plain(name: &'static str) -> Self {
+        Self { subqueries: true, ..Self::stored(name) }
+    }
+
+    pub const fn stored(name: &'static str) -> Self {
+        Self { name, aggregates: false, windows: false, sets: false, subqueries: false }
+    }
+}
+
+/// Something in FROM: a relation, a subquery, a function or a join.
+#[derive(Clone, Default)]
+pub struct Item {
+    /// Empty for a join without an alias.
+    pub name: Text,
+    /// The relation, if it goes by its own name, which a schema may then qualify.
+    pub relation: Option<Oid>,
+    pub columns: Vec<Column>,
+    /// Whether its columns must be qualified, as once it is part of a join.
+    pub qualified_only: bool,
+    pub table: Option<TableSlots>,
+    pub whole_row: WholeRow,
+    /// On the nullable side of an outer join: a column that is NULL exactly where the join made the row up.
+    pub presence: Option<Expr>,
+    /// The slots that were handed out while it was bound.
+    pub slots: Range<Slot>,
+}
+
+/// What an item's name means as an expression.
+#[derive(Clone, Default)]
+pub enum WholeRow {
+    #[default]
+    Record,
+    /// A row of this table or view.
+    Relation(Oid),
+    /// The only column, as for a function that returns a scalar.
+    Scalar,
+}
+
+#[derive(Clone)]
+pub struct Column {
+    pub name: Text,
+    pub expr: Expr,
+    pub origin: Option<(Oid, i16)>,
+}
+
+impl Column {
+    pub fn new(name: &str, expr: Expr) -> Self {
+        Self { name: Text::new(name), expr, origin: None }
+    }
+}
+
+impl Item {
+    pub fn new(name: &str, columns: Vec<Column>) -> Self {
+        Self { name: Text::new(name), columns, ..Self::default() }
+    }
+
+    fn column(&self, name: &str) -> Result<Option<Column>> {
+        let mut named = self.columns.iter().filter(|column| column.name == name);
+        match (named.next(), named.next(), &self.table) {
+            (Some(_), Some(_), _) => Err(ambiguous(name)),
+            (None, _, Some(table)) if name == ROW_ID => {
+                Ok(Some(Column::new(name, Expr::column(table.row_id(), Type::UUID))))
+            }
+            (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
+                Ok(Some(Column::new(name, self.where_present(Expr::constant(*oid, Type::OID)))))
+            }
+            (found, ..) => Ok(found.cloned()),
+        }
+    }
+
+    /// `value`, or NULL where an outer join made this item's row up.
+    fn where_present(&self, value: Expr) -> Expr {
+        let Some(presence) = &self.presence else { return value };
+        let present = Expr::new(ExprKind::Is { operand: Box::new(presence.clone()), test: Test::NotNull }, Type::BOOL);
+        let ty = value.ty.clone();
+        Expr::new(ExprKind::Case { branches: vec![(present, value)], otherwise: Box::new(Expr::null(ty.clone())) }, ty)
+    }
+}
+
+impl Level {
+    fn visible(&self) -> &[Item] {
+        self.items.get(self.first_visible..).unwrap_or_default()
+    }
+
+    /// The column that an unqualified name means at this level.
+    pub fn column(&self, name: &str) -> Result<Option<Column>> {
+        let mut found = None;
+        for item in self.visible() {
+            // A join lists its sides' columns, but not their hidden ones.
+            if (!item.qualified_only || name == ROW_ID || name == TABLE_OID)
+                && let Some(column) = item.column(name)?
+                && found.replace(column).is_some()
+            {
+                return Err(ambiguous(name));
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn ambiguous(name: &str) -> Error {
+    error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+}
+
+impl Binder<'_> {
+    /// Resolves `a`, `t.a` or `s.t.a`, which may also be a variable, a variable's field or a whole row.
+    pub(super) fn column(&mut self, names: &[String]) -> Result<Column> {
+        let Some((name, qualifiers)) = names.split_last() else { bail!(SYNTAX_ERROR, "a column has no name") };
+        let column = match qualifiers {
+            [] => self.unqualified_column(name)?,
+            _ => self.qualified_column(qualifiers, name)?,
+        };
+        match (column, self.variable(names)) {
+            (Some(_), Some(Ok(_))) if self.parameters.refuse_ambiguity => Err(ambiguous(&names.join("."))
+                .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            (Some(column), _) => {
+                self.depend_on_column(&column);
+                Ok(column)
+            }
+            (None, Some(variable)) => Ok(Column::new(name, variable?)),
+            (None, None) if qualifiers.is_empty() => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+            (None, None) => match self.item(qualifiers)? {
+                Some(_) => bail!(UNDEFINED_COLUMN, "column {} does not exist", names[names.len() - 2..].join(".")),
+                None => Err(self.missing_item(qualifiers)),
+            },
+        }
+    }
+
+    fn unqualified_column(&mut self, name: &String) -> Result<Option<Column>> {
+        for level in self.levels.iter_mut().rev() {
+            if let Some(column) = level.column(name)? {
+                level.references += 1;
+                return Ok(Some(column));
+            }
+        }
+        let Some(place) = self.item(std::slice::from_ref(name))? else { return Ok(None) };
+        Ok(Some(Column::new(name, self.whole_row(place)?)))
+    }
+
+    fn qualified_column(&mut self, qualifiers: &[String], name: &str) -> Result<Option<Column>> {
+        let Some((level, item)) = self.item(qualifiers)? else { return Ok(None) };
+        self.levels[level].references += 1;
+        self.levels[level].items[item].column(name)
+    }
+
+    /// The level and the position of the item that `t` or `s.t` names.
+    fn item(&self, qualifiers: &[String]) -> Result<Option<(usize, usize)>> {
+        let (name, relation) = match qualifiers {
+            [name] => (name, None),
+            [schema, name] | [_, schema, name] => match self.host.relation(&ast::Name::qualified(schema, name)) {
+                Ok(relation) => (name, Some(relation.oid())),
+                Err(_) => return Ok(None),
+            },
+            _ => bail!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {}", qualifiers.join(".")),
+        };
+        for (depth, level) in self.levels.iter().enumerate().rev() {
+            let fits = |item: &Item| item.name == name && (relation.is_none() || relation == item.relation);
+            let mut named = level.visible().iter().enumerate().filter(|(_, item)| fits(item));
+            match (named.next(), named.next()) {
+                (Some(_), Some(_)) => bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous"),
+                (Some((position, _)), None) => return Ok(Some((depth, level.first_visible + position))),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn missing_item(&self, qualifiers: &[String]) -> Error {
+        let name = qualifiers.last().map_or("", String::as_str);
+        let is_named = |item: &Item| item.name == name || item.table.as_ref().is_some_and(|it| it.table.name == name);
+        if self.levels.iter().flat_map(|level| &level.items).any(is_named) {
+            return error!(UNDEFINED_TABLE, "invalid reference to FROM-clause entry for table \"{name}\"");
+        }
+        error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
+    }
+
+    /// The variable that the first one or two names mean, with the field that any further name picks.
+    fn variable(&self, names: &[String]) -> Option<Result<Expr>> {
+        let variables = if self.views.is_empty() { self.parameters.variables.as_slice() } else { &[] };
+        variables.iter().rev().find_map(|variable| {
+            let value = || Expr::parameter(variable.index, self.parameters.types[variable.index].clone());
+            let fields = match names {
+                [label, name, fields @ ..] if variable.label.as_ref() == Some(label) && variable.name == *name => {
+                    fields
+                }
+                [name, fields @ ..] if variable.name == *name && (fields.is_empty() || value().ty.is_record()) => {
+                    fields
+                }
+                _ => return None,
+            };
+            Some(fields.iter().try_fold(value(), |record, field| record.field(field)))
+        })
+    }
+
+    /// The columns of `*` or `t.*`.
+    pub(super) fn star(&mut self, qualifiers: &[String]) -> Result<Vec<Column>> {
+        let columns = if qualifiers.is_empty() {
+            let level = self.level();
+            if level.items.is_empty() {
+                bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+            }
+            level.references += 1;
+            level.visible().iter().filter(|item| !item.qualified_only).flat_map(|item| item.columns.clone()).collect()
+        } else if let Some((level, item)) = self.item(qualifiers)? {
+            self.levels[level].references += 1;
+            self.levels[level].items[item].columns.clone()
+        } else {
+            fields_of(self.variable(qualifiers).ok_or_else(|| self.missing_item(qualifiers))??)?
+        };
+        columns.iter().for_each(|column| self.depend_on_column(column));
+        Ok(columns)
+    }
+
+    /// `t.*` as one value.
+    pub(super) fn star_as_row(&mut self, qualifiers: &[String]) -> Result<Expr> {
+        match self.item(qualifiers)? {
+            Some(place) => self.whole_row(place),
+            None => self.variable(qualifiers).ok_or_else(|| self.missing_item(qualifiers))?,
+        }
+    }
+
+    fn whole_row(&mut self, (level, item): (usize, usize)) -> Result<Expr> {
+        self.levels[level].references += 1;
+        let item = self.levels[level].items[item].clone();
+        item.columns.iter().for_each(|column| self.depend_on_column(column));
+        let named = match item.whole_row {
+            WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
+            WholeRow::Relation(oid) => super::row_type(&self.catalog, oid),
+            WholeRow::Record => None,
+        };
+        let field = |column: &Column| Field::new(column.name.as_str(), column.expr.ty.clone());
+        let ty = named
+            .filter(|ty| ty.fields().is_some_and(|fields| fields.len() == item.columns.len()))
+            .unwrap_or_else(|| Type::new_record(item.columns.iter().map(field).collect()));
+        let values = item.columns.iter().map(|column| column.expr.clone()).collect();
+        Ok(item.where_present(Expr::new(ExprKind::Row(values), ty)))
+    }
+
+    pub(super) fn depend_on_column(&mut self, column: &Column) {
+        if let ExprKind::Column(slot) = column.expr.kind
+            && let Some((table, position)) = &self.slots[slot].source
+            && column.origin.is_some_and(|(relation, _)| relation == table.oid)
+        {
+            self.depend_on(table.columns[*position].oid);
+        }
+    }
+
+    /// Adds an item to the current level, whose other items must have other names.
+    pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
+        let clashes = |other: &Item| {
+            other.name == item.name && !matches!((other.relation, item.relation), (Some(a), Some(b)) if a != b)
+        };
+        if !item.name.is_empty() && self.level().items.iter().any(clashes) {
+            bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", item.name);
+        }
+        self.level().items.push(item);
+        Ok(())
+    }
+
+    /// Binds something from which only the current level's items from `first` on can be seen.
+    pub(super) fn seeing_from<T>(&mut self, first: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = std::mem::replace(&mut self.level().first_visible, first);
+        let bound = bind(self)?;
+        self.level().first_visible = before;
+        Ok(bound)
+    }
+}
+
+/// The columns of `(record).*`.
+pub fn fields_of(record: Expr) -> Result<Vec<Column>> {
+    let Some(fields) = record.ty.fields() else {
+        match record.ty.is_record() {
+            true => bail!(WRONG_OBJECT_TYPE, "record type has not been registered"),
+            false => bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty),
+        }
+    };
+    let field =
+        |index, field: &Field| Expr::new(ExprKind::Field { record: Box::new(record.clone()), index }, field.ty.clone());
+    Ok(fields.iter().enumerate().map(|(index, it)| Column::new(&it.name, field(index, it))).collect())
+}

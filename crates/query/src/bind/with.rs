@@ -1,0 +1,206 @@
+//! Binding WITH clauses, and references to their queries.
+
+use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
+use siding_values::{Result, Text, Type, bail};
+
+use super::call::check_equality;
+use super::query::{shared_type, slots_of};
+use super::scope::Column;
+use super::{Binder, Output, at};
+use crate::plan::{CommonScan, CommonTable, JoinKind, Node, Slot, Step};
+
+/// A query that a WITH clause has named.
+#[derive(Clone)]
+pub struct NamedQuery {
+    name: Text,
+    meaning: Meaning,
+    columns: Vec<Column>,
+    references: usize,
+}
+
+#[derive(Clone)]
+enum Meaning {
+    Bound {
+        id: usize,
+        outer: Vec<Slot>,
+    },
+    /// A write without RETURNING.
+    NoRows,
+    /// A recursive query, as its recursive term sees it.
+    Work {
+        generation: Slot,
+    },
+    /// A recursive query, as the rest of itself sees it.
+    Unfinished,
+}
+
+impl Binder<'_> {
+    pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
+        for table in &with.tables {
+            self.common_table(table, with.recursive).map_err(at(table.position))?;
+        }
+        Ok(())
+    }
+
+    fn common_table(&mut self, table: &ast::CommonTable, recursive: bool) -> Result<()> {
+        let name = Text::new(&table.name);
+        if self.level().named_queries.iter().any(|known| known.name == name) {
+            bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+        }
+        let output = match &table.statement {
+            DataStatement::Query(query) if recursive => self.recursive(table, query)?,
+            DataStatement::Query(query) => self.query(query)?,
+            DataStatement::Merge(_) => bail!(FEATURE_NOT_SUPPORTED, "MERGE not supported in WITH query"),
+            _ if self.levels.len() > 1 => {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "WITH clause containing a data-modifying statement must be at the top level"
+                )
+            }
+            write => self.statement(write)?,
+        };
+        let Output { node, mut columns } = self.put_in_slots(output, &name)?;
+        rename(&mut columns, &table.columns, "WITH query", &name)?;
+        let is_query = matches!(table.statement, DataStatement::Query(_));
+        let mut inline = is_query && table.materialized != Some(true) && !self.is_volatile(&node, []);
+        node.walk(&mut |node| inline &= !matches!(node.step, Step::Lock(_)));
+        let meaning = match is_query || !columns.is_empty() {
+            true => Meaning::Bound { id: self.common_tables.len(), outer: node.outer_reads([]) },
+            false => Meaning::NoRows,
+        };
+        self.common_tables.push(Some(CommonTable { name: name.clone(), node, slots: slots_of(&columns), inline }));
+        self.level().named_queries.push(NamedQuery { name, meaning, columns, references: 0 });
+        Ok(())
+    }
+
+    /// Binds a query of WITH RECURSIVE, which need not refer to itself.
+    fn recursive(&mut self, table: &ast::CommonTable, query: &ast::Query) -> Result<Output> {
+        let name = Text::new(&table.name);
+        let unfinished = NamedQuery { name, meaning: Meaning::Unfinished, columns: Vec::new(), references: 0 };
+        self.level().named_queries.push(unfinished);
+        let depth = self.levels.len() - 1;
+        let is_bare = query.order_by.is_empty() && query.limit.is_none() && query.offset.is_none();
+        let output = match &query.body {
+            QueryBody::SetOperation { operator: SetOperator::Union, all, operands }
+                if is_bare && query.locking.is_empty() =>
+            {
+                self.within(&query.with, |binder| binder.recursive_union(table, depth, *all, operands))?
+            }
+            _ => self.query(query)?,
+        };
+        self.level().named_queries.pop();
+        Ok(output)
+    }
+
+    fn recursive_union(
+        &mut self,
+        table: &ast::CommonTable,
+        depth: usize,
+        all: bool,
+        operands: &[ast::Query],
+    ) -> Result<Output> {
+        let (last, seeds) = operands.split_last().expect("a set operation has operands");
+        let mut seeds = seeds.iter().map(|seed| self.query(seed)).collect::<Result<Vec<_>>>()?;
+        let mut columns = self.shared_columns(&seeds, "UNION")?;
+        rename(&mut columns, &table.columns, "WITH query", &table.name)?;
+        let generation = self.new_slot("", "", Type::INT8);
+        let own = self.levels[depth].named_queries.len() - 1;
+        let named = &mut self.levels[depth].named_queries[own];
+        (named.meaning, named.columns) = (Meaning::Work { generation }, columns.clone());
+        let term = self.query(last)?;
+        if self.levels[depth].named_queries[own].references == 0 {
+            seeds.push(term);
+            return self.set_operation(SetOperator::Union, all, seeds);
+        }
+        check_term(&term, &columns, generation, &table.name)?;
+        if !all {
+            columns.iter().try_for_each(|column| check_equality(&column.expr.ty))?;
+        }
+        let seeds = seeds.into_iter().map(|seed| self.write_to(seed, &columns)).collect::<Result<_>>()?;
+        let inputs = vec![Node::new(Step::Append, seeds), self.write_to(term, &columns)?];
+        Ok(Output { node: Node::new(Step::Recursive { all, generation, slots: slots_of(&columns) }, inputs), columns })
+    }
+
+    /// Reads the query that a WITH clause in sight calls `name`, if there is one.
+    pub(super) fn named_query(&mut self, name: &str, alias: &str) -> Result<Option<Output>> {
+        let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
+        let Some(named) = in_sight.find(|named| named.name == name) else { return Ok(None) };
+        named.references += 1;
+        let NamedQuery { name, meaning, mut columns, references } = named.clone();
+        // The first reference has the query's own slots, so that the query can take its place if it is the only one.
+        if references > 1 || matches!(meaning, Meaning::Work { .. }) {
+            for column in &mut columns {
+                column.expr = self.new_column(alias, &column.name, column.expr.ty.clone()).expr;
+            }
+        }
+        let slots = slots_of(&columns);
+        let node = match meaning {
+            Meaning::Bound { id, outer } => {
+                let table = self.common_tables[id].as_mut().expect("nothing is dropped before planning");
+                table.inline &= references == 1;
+                Node {
+                    height: table.node.height + 1,
+                    ..Node::leaf(Step::Common(CommonScan { id, name, slots, outer }))
+                }
+            }
+            Meaning::Work { generation } if references == 1 => Node::leaf(Step::Work { name, generation, slots }),
+            Meaning::Work { .. } => {
+                bail!(INVALID_RECURSION, "recursive reference to query \"{name}\" must not appear more than once")
+            }
+            Meaning::NoRows => bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause"),
+            Meaning::Unfinished => bail!(
+                INVALID_RECURSION,
+                "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
+            ),
+        };
+        Ok(Some(Output { node, columns }))
+    }
+}
+
+/// Checks that a recursive term has the seed's types, and that it is monotonic as PostgreSQL demands.
+fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -> Result<()> {
+    if term.columns.len() != columns.len() {
+        bail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
+    }
+    for (number, (seed, later)) in (1..).zip(columns.iter().zip(&term.columns)) {
+        let (seed, overall) = (&seed.expr.ty, shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?);
+        if !seed.is(&overall) || seed.typmod() != overall.typmod() {
+            let (seed, overall) = (seed.full_name(), overall.full_name());
+            bail!(
+                DATATYPE_MISMATCH,
+                "recursive query \"{name}\" column {number} has type {seed} in non-recursive term but type {overall} overall"
+            );
+        }
+    }
+    let recurses = |node: &Node| node.outer_reads([]).contains(&generation);
+    let mut within = None;
+    term.node.walk(&mut |node| match &node.step {
+        Step::Aggregate(aggregate) if !aggregate.calls.is_empty() && recurses(node) => within = Some("an aggregate"),
+        Step::Join(join) if matches!(join.kind, JoinKind::Left | JoinKind::Full) && recurses(&node.inputs[1]) => {
+            within = Some("an outer join");
+        }
+        Step::Filter(conditions) if conditions.iter().any(|it| it.columns().contains(&generation)) => {
+            within = Some("a subquery");
+        }
+        _ => {}
+    });
+    match within {
+        Some(place) => {
+            bail!(INVALID_RECURSION, "recursive reference to query \"{name}\" must not appear within {place}")
+        }
+        None => Ok(()),
+    }
+}
+
+/// Gives the first columns the names in an alias.
+pub fn rename(columns: &mut [Column], names: &[String], kind: &str, relation: &str) -> Result<()> {
+    if names.len() > columns.len() {
+        let (available, specified) = (columns.len(), names.len());
+        bail!(
+            INVALID_COLUMN_REFERENCE,
+            "{kind} \"{relation}\" has {available} columns available but {specified} columns specified"
+        );
+    }
+    columns.iter_mut().zip(names).for_each(|(column, name)| column.name = Text::new(name));
+    Ok(())
+}

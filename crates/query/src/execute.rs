@@ -1,0 +1,272 @@
+//! Running a plan. Each node becomes an [`Operator`], which yields rows one at a time by writing its slots of the frame.
+//!
+//! One rule keeps that sound: an operator that puts saved values into its input's slots, as a sort does, must put
+//! back what the input last wrote before it asks for another row, since a loop within may still be reading it.
+
+mod aggregate;
+mod buffer;
+mod common;
+mod effects;
+mod join;
+mod lock;
+mod measure;
+mod scan;
+mod sets;
+mod simple;
+mod sort;
+mod subquery;
+mod window;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use siding_tables::{Oid, Snapshot};
+use siding_values::{Context, Expr, Result, Value, error};
+
+use buffer::{Buffer, Memory};
+pub use effects::Loader;
+pub use measure::Measurements;
+
+use crate::Host;
+use crate::host::forward_to_host;
+use crate::plan::{Node, Plan, Step};
+
+/// The state of one node.
+trait Operator<'p> {
+    /// Starts, or starts again. The slots that the node reads from outside have their values.
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()>;
+
+    /// Writes the next row. Once there is none, this is not called again without [`Self::open`].
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool>;
+
+    /// Says, after [`Self::open`], that no more than so many rows will be asked for.
+    fn limit_to(&mut self, _rows: usize) {}
+}
+
+type Input<'p> = Box<dyn Operator<'p> + 'p>;
+
+/// What all the operators of one run of a statement share.
+struct Shared<'p> {
+    plan: &'p Plan,
+    snapshot: Snapshot,
+    parameters: Vec<Value>,
+    memory: Memory,
+    subqueries: Vec<RefCell<Option<subquery::Runner<'p>>>>,
+    common_tables: Vec<RefCell<Option<common::SharedRows<'p>>>>,
+    /// The last round of each recursion that is under way, by the value of its generation slot.
+    rounds: RefCell<BTreeMap<i64, Rc<Buffer>>>,
+    generations: Cell<i64>,
+    virtual_rows: RefCell<BTreeMap<Oid, Arc<Vec<Vec<Value>>>>>,
+    effects: RefCell<Option<effects::Effects>>,
+    /// How many rows the statement itself, as opposed to its WITH clause, has written.
+    written: Cell<u64>,
+    measurements: Option<Rc<Measurements>>,
+}
+
+/// The shared state together with the session, which is lent anew for each row.
+struct Run<'a, 'p> {
+    host: &'a dyn Host,
+    shared: &'a Shared<'p>,
+}
+
+impl Context for Run<'_, '_> {
+    forward_to_host!();
+
+    fn parameter(&self, index: usize) -> Result<Value> {
+        parameter(&self.shared.parameters, index)
+    }
+
+    fn subquery(&self, id: usize, arguments: &[Value], _row: &[Value]) -> Result<Value> {
+        subquery::evaluate(self, id, arguments)
+    }
+}
+
+/// The context of an expression that has no subqueries, and so needs no run.
+pub struct WithParameters<'a> {
+    pub host: &'a dyn Host,
+    pub parameters: &'a [Value],
+}
+
+impl Context for WithParameters<'_> {
+    forward_to_host!();
+
+    fn parameter(&self, index: usize) -> Result<Value> {
+        parameter(self.parameters, index)
+    }
+}
+
+fn parameter(values: &[Value], index: usize) -> Result<Value> {
+    values.get(index).cloned().ok_or_else(|| error!(UNDEFINED_PARAMETER, "no value found for parameter {}", index + 1))
+}
+
+impl<'p> Shared<'p> {
+    fn operator(&self, node: &'p Node) -> Input<'p> {
+        let input = |position: usize| self.operator(&node.inputs[position]);
+        let memory = &self.memory;
+        let operator: Input = match &node.step {
+            Step::Unit => Box::new(simple::Unit::default()),
+            Step::Scan(scan) => Box::new(scan::TableScan::new(scan)),
+            Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan)),
+            Step::Values(values) => Box::new(simple::ValueRows::new(values)),
+            Step::Common(scan) => Box::new(common::CommonRows::new(scan)),
+            Step::Work { generation, slots, .. } => Box::new(common::WorkRows::new(*generation, slots)),
+            Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
+            Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
+            Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
+            Step::Expand(expand) => Box::new(simple::ExpandSets::new(input(0), expand)),
+            Step::Limit(limit) => Box::new(simple::LimitRows::new(input(0), limit)),
+            Step::Join(join) => match &join.hash {
+                Some(hash) => Box::new(join::HashJoin::new([input(0), input(1)], join, hash, memory)),
+                None => Box::new(join::NestedLoop::new([input(0), input(1)], join)),
+            },
+            Step::Aggregate(aggregate) => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
+            Step::Window(window) => Box::new(window::Windowing::new(input(0), window, memory)),
+            Step::Sort(sort) => Box::new(sort::Sorting::new(input(0), sort, memory)),
+            Step::Distinct { keys, adjacent } => Box::new(sets::Distinct::new(input(0), keys, *adjacent, memory)),
+            Step::Append => Box::new(sets::Append::new((0..node.inputs.len()).map(input).collect())),
+            Step::Compare { intersect, all, slots } => {
+                Box::new(sets::Compare::new([input(0), input(1)], *intersect, *all, slots, memory))
+            }
+            Step::Recursive { all, generation, slots } => {
+                Box::new(common::Recursion::new([input(0), input(1)], *all, *generation, slots, memory))
+            }
+            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock)),
+            Step::Write(write) => Box::new(write::WriteRows::new(input(0), write, std::ptr::eq(node, &self.plan.root))),
+        };
+        match &self.measurements {
+            Some(measurements) => measurements.wrap(node, operator),
+            None => operator,
+        }
+    }
+
+    fn new_frame(&self) -> Vec<Value> {
+        vec![Value::Null; self.plan.slots.len()]
+    }
+}
+
+/// Whether all conditions are true of the frame.
+#[inline]
+fn all_hold(conditions: &[Expr], frame: &[Value], run: &Run) -> Result<bool> {
+    for condition in conditions {
+        if !condition.test(frame, run)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Replaces `values` with those of the expressions.
+#[inline]
+fn evaluate_into<'e>(
+    values: &mut Vec<Value>,
+    all: impl IntoIterator<Item = &'e Expr>,
+    frame: &[Value],
+    run: &Run,
+) -> Result<()> {
+    values.clear();
+    for expr in all {
+        values.push(expr.eval(frame, run)?);
+    }
+    Ok(())
+}
+
+/// One run of a statement.
+pub struct Execution<'p> {
+    shared: Shared<'p>,
+    root: Input<'p>,
+    frame: Vec<Value>,
+    phase: Phase,
+    returned: u64,
+}
+
+enum Phase {
+    Ready,
+    Streaming,
+    /// A statement that writes is run to its end before any row is returned.
+    Buffered(Buffer),
+    Done,
+}
+
+impl<'p> Execution<'p> {
+    pub fn new(
+        plan: &'p Plan,
+        host: &dyn Host,
+        snapshot: Snapshot,
+        parameters: Vec<Value>,
+        measurements: Option<Rc<Measurements>>,
+    ) -> Self {
+        let shared = Shared {
+            plan,
+            snapshot,
+            parameters,
+            memory: Memory::new(host.memory_limit()),
+            subqueries: plan.subqueries.iter().map(|_| RefCell::new(None)).collect(),
+            common_tables: plan.common_tables.iter().map(|_| RefCell::new(None)).collect(),
+            rounds: RefCell::default(),
+            generations: Cell::new(0),
+            virtual_rows: RefCell::default(),
+            effects: RefCell::new(None),
+            written: Cell::new(0),
+            measurements,
+        };
+        Self { root: shared.operator(&plan.root), frame: shared.new_frame(), shared, phase: Phase::Ready, returned: 0 }
+    }
+
+    /// The number for the command tag.
+    pub fn count(&self) -> u64 {
+        if matches!(self.shared.plan.root.step, Step::Write(_)) { self.shared.written.get() } else { self.returned }
+    }
+
+    /// Puts the next row into `row`, if there is one. After an error there is none.
+    pub fn next(&mut self, host: &dyn Host, row: &mut Vec<Value>) -> Result<bool> {
+        let found = self.advance(host, row);
+        match found {
+            Ok(true) => self.returned += 1,
+            _ => self.phase = Phase::Done,
+        }
+        found
+    }
+
+    fn advance(&mut self, host: &dyn Host, row: &mut Vec<Value>) -> Result<bool> {
+        if matches!(self.phase, Phase::Ready) {
+            self.phase = self.start(host)?;
+        }
+        let run = &Run { host, shared: &self.shared };
+        match &self.phase {
+            Phase::Streaming if self.root.next(run, &mut self.frame)? => {
+                evaluate_into(row, &self.shared.plan.outputs, &self.frame, run)?;
+            }
+            Phase::Buffered(rows) if (self.returned as usize) < rows.len() => {
+                row.clear();
+                row.extend_from_slice(rows.row(self.returned as usize));
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn start(&mut self, host: &dyn Host) -> Result<Phase> {
+        crate::check_stack()?;
+        let (run, plan) = (&Run { host, shared: &self.shared }, self.shared.plan);
+        let is_write = |node: &Node| matches!(node.step, Step::Write(_));
+        let writing =
+            || (0..plan.common_tables.len()).filter(|id| plan.common_tables[*id].iter().any(|it| is_write(&it.node)));
+        if !is_write(&plan.root) && writing().next().is_none() {
+            self.root.open(run, &mut self.frame)?;
+            return Ok(Phase::Streaming);
+        }
+        *self.shared.effects.borrow_mut() = Some(effects::Effects::new(host, &self.shared.memory));
+        let (mut rows, mut row) = (Buffer::new(plan.outputs.len(), &self.shared.memory), Vec::new());
+        self.root.open(run, &mut self.frame)?;
+        while self.root.next(run, &mut self.frame)? {
+            evaluate_into(&mut row, &plan.outputs, &self.frame, run)?;
+            rows.push(row.drain(..))?;
+        }
+        writing().try_for_each(|id| common::run_to_end(run, id))?;
+        self.shared.effects.take().map_or(Ok(()), |effects| effects.finish(host))?;
+        Ok(Phase::Buffered(rows))
+    }
+}

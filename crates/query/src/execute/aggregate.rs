@@ -1,0 +1,218 @@
+//! Grouping. Groups leave in the order of their first rows, and each aggregate is fed its rows in the input's order, so
+//! even a sum of floats is the same on every node.
+
+use std::collections::BTreeSet;
+
+use siding_values::{Accumulator, Result, Value};
+
+use super::buffer::{Buffer, KeyTable, Memory, Reservation, restore, saved, size_of_row};
+use super::sort::compare;
+use super::{Input, Operator, Run, evaluate_into};
+use crate::plan::{Aggregate, AggregateCall, Slot};
+
+/// An accumulator is asked for its size once in so many of its rows.
+const SIZE_INTERVAL: u32 = 32;
+
+pub struct Grouping<'p> {
+    input: Input<'p>,
+    aggregate: &'p Aggregate,
+    sets: Vec<Groups>,
+    /// The slots that a group's row overwrites, which may be the input's.
+    overwritten: Vec<Slot>,
+    /// If groups are adjacent: what those slots held when the first row of the next group was read.
+    ahead: Option<Vec<Value>>,
+    is_exhausted: bool,
+    /// The set and the group to return next.
+    position: (usize, usize),
+    keys: Vec<Value>,
+    scratch: Vec<Value>,
+    reservation: Reservation,
+}
+
+/// The groups of one grouping set.
+struct Groups {
+    keys: KeyTable,
+    dependents: Buffer,
+    /// One for each group and call.
+    states: Vec<State>,
+}
+
+struct State {
+    accumulator: Box<dyn Accumulator>,
+    rows: u32,
+    size: usize,
+    held: Option<Box<Held>>,
+}
+
+/// Rows that wait until the group is whole. Each is its sort keys and then its arguments.
+#[derive(Default)]
+struct Held {
+    all: Vec<Vec<Value>>,
+    distinct: BTreeSet<Vec<Value>>,
+}
+
+impl State {
+    #[inline]
+    fn add(&mut self, call: &AggregateCall, row: &[Value], reservation: &mut Reservation, run: &Run) -> Result<()> {
+        if call.distinct || !call.order.is_empty() {
+            let held = self.held.get_or_insert_default();
+            match call.distinct {
+                true if held.distinct.contains(row) => return Ok(()),
+                true => drop(held.distinct.insert(row.to_vec())),
+                false => held.all.push(row.to_vec()),
+            }
+            return reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(row));
+        }
+        call.aggregate.add(&mut *self.accumulator, row, run)?;
+        self.rows = self.rows.wrapping_add(1);
+        if self.rows.is_multiple_of(SIZE_INTERVAL) {
+            let size = self.accumulator.memory_size().max(self.size);
+            reservation.grow(size - std::mem::replace(&mut self.size, size))?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, call: &AggregateCall, run: &Run) -> Result<Value> {
+        if let Some(held) = self.held.take() {
+            let mut rows = held.all;
+            rows.extend(held.distinct);
+            rows.sort_by(|left, right| compare(&call.order, left, right));
+            rows.iter()
+                .try_for_each(|row| call.aggregate.add(&mut *self.accumulator, &row[call.order.len()..], run))?;
+        }
+        call.aggregate.finish(&*self.accumulator, run)
+    }
+}
+
+impl<'p> Grouping<'p> {
+    pub fn new(input: Input<'p>, aggregate: &'p Aggregate, memory: &Memory) -> Self {
+        let groups = |set: &Vec<usize>| Groups {
+            keys: KeyTable::new(set.len(), memory),
+            dependents: Buffer::new(aggregate.dependents.len(), memory),
+            states: Vec::new(),
+        };
+        Self {
+            input,
+            aggregate,
+            sets: aggregate.sets.iter().map(groups).collect(),
+            overwritten: aggregate
+                .keys
+                .iter()
+                .map(|(slot, _)| *slot)
+                .chain(aggregate.dependents.iter().copied())
+                .collect(),
+            ahead: None,
+            is_exhausted: false,
+            position: (0, 0),
+            keys: Vec::new(),
+            scratch: Vec::new(),
+            reservation: memory.reserve(),
+        }
+    }
+
+    /// The number of the group that the current keys belong to in one set. It is made if it is new.
+    #[inline]
+    fn group(&mut self, set: usize, frame: &[Value]) -> Result<usize> {
+        let (groups, positions) = (&mut self.sets[set], &self.aggregate.sets[set]);
+        let (number, is_new) = if positions.is_empty() && groups.keys.len() > 0 {
+            (0, false)
+        } else if positions.len() == self.keys.len() {
+            groups.keys.insert(&self.keys)?
+        } else {
+            groups.keys.insert(&saved(&self.keys, positions).collect::<Vec<_>>())?
+        };
+        if is_new {
+            groups.dependents.push(saved(frame, &self.aggregate.dependents))?;
+            for call in &self.aggregate.calls {
+                let accumulator = call.aggregate.start()?;
+                let size = accumulator.memory_size();
+                self.reservation.grow(size_of::<State>() + size)?;
+                groups.states.push(State { accumulator, rows: 0, size, held: None });
+            }
+        }
+        Ok(number)
+    }
+
+    fn add_row(&mut self, run: &Run, frame: &[Value]) -> Result<()> {
+        let calls = &self.aggregate.calls;
+        for set in 0..self.sets.len() {
+            let first = self.group(set, frame)? * calls.len();
+            for (call, state) in calls.iter().zip(&mut self.sets[set].states[first..]) {
+                if call.filter.as_ref().map_or(Ok(true), |filter| filter.test(frame, run))? {
+                    let values = call.order.iter().map(|key| &key.expr).chain(&call.aggregate.arguments);
+                    evaluate_into(&mut self.scratch, values, frame, run)?;
+                    state.add(call, &self.scratch, &mut self.reservation, run)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads all of the input or, if groups are adjacent, the next group.
+    fn fill(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.reservation.release();
+        self.position = (0, 0);
+        for set in 0..self.sets.len() {
+            let groups = &mut self.sets[set];
+            groups.keys.clear();
+            groups.dependents.clear();
+            groups.states.clear();
+            // The empty set has its one group even if there are no rows.
+            if self.aggregate.sets[set].is_empty() {
+                self.group(set, frame)?;
+            }
+        }
+        if let Some(values) = self.ahead.take() {
+            restore(frame, &self.overwritten, &values);
+            self.add_row(run, frame)?;
+        }
+        while self.input.next(run, frame)? {
+            evaluate_into(&mut self.keys, self.aggregate.keys.iter().map(|(_, key)| key), frame, run)?;
+            if self.aggregate.adjacent && self.sets[0].keys.len() > 0 && self.sets[0].keys.key(0) != self.keys {
+                self.ahead = Some(saved(frame, &self.overwritten).collect());
+                return Ok(());
+            }
+            self.add_row(run, frame)?;
+        }
+        self.is_exhausted = true;
+        Ok(())
+    }
+
+    fn write_group(&mut self, (set, number): (usize, usize), run: &Run, frame: &mut [Value]) -> Result<()> {
+        let Aggregate { keys, sets, dependents, calls, groupings, .. } = self.aggregate;
+        let (groups, positions) = (&mut self.sets[set], &sets[set]);
+        keys.iter().for_each(|(slot, _)| frame[*slot] = Value::Null);
+        positions.iter().zip(groups.keys.key(number)).for_each(|(key, value)| frame[keys[*key].0] = value.clone());
+        restore(frame, dependents, groups.dependents.row(number));
+        for (call, state) in calls.iter().zip(&mut groups.states[number * calls.len()..]) {
+            frame[call.slot] = state.finish(call, run)?;
+        }
+        for (slot, arguments) in groupings {
+            frame[*slot] =
+                Value::Int(arguments.iter().fold(0, |bits, key| bits << 1 | i64::from(!positions.contains(key))));
+        }
+        Ok(())
+    }
+}
+
+impl<'p> Operator<'p> for Grouping<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        (self.ahead, self.is_exhausted, self.position) = (None, false, (self.sets.len(), 0));
+        self.input.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        loop {
+            let (set, number) = self.position;
+            match self.sets.get(set) {
+                Some(groups) if number < groups.keys.len() => {
+                    self.position.1 += 1;
+                    return self.write_group((set, number), run, frame).map(|()| true);
+                }
+                Some(_) => self.position = (set + 1, 0),
+                None if self.is_exhausted => return Ok(false),
+                None => self.fill(run, frame)?,
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Rows that are kept in memory, and the budget that they are charged to.
+//!
+//! A statement that outgrows its budget fails, and the node carries on. Only a sort can go to disk instead.
+
+use std::cell::Cell;
+use std::hash::BuildHasher;
+use std::rc::Rc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use siding_values::{Result, Value, error};
+
+use crate::plan::Slot;
+
+/// One statement's budget. Clones share it.
+#[derive(Clone)]
+pub struct Memory {
+    used: Rc<Cell<usize>>,
+    limit: usize,
+}
+
+impl Memory {
+    pub fn new(limit: usize) -> Self {
+        Self { used: Rc::default(), limit }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub fn reserve(&self) -> Reservation {
+        Reservation { memory: self.clone(), bytes: 0 }
+    }
+}
+
+/// A share of the budget, which is given back when this is dropped.
+pub struct Reservation {
+    memory: Memory,
+    bytes: usize,
+}
+
+impl Reservation {
+    #[inline]
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.memory.used.set(self.memory.used.get() + bytes);
+        if self.memory.used.get() > self.memory.limit {
+            return Err(error!(OUT_OF_MEMORY, "out of memory")
+                .with_detail(format!("The statement needs more than its limit of {} MB.", self.memory.limit >> 20))
+                .with_hint("Make it work on fewer rows at a time."));
+        }
+        Ok(())
+    }
+
+    pub fn release(&mut self) {
+        self.memory.used.set(self.memory.used.get() - std::mem::take(&mut self.bytes));
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+pub fn size_of_row(row: &[Value]) -> usize {
+    row.iter().map(Value::memory_size).sum()
+}
+
+/// Copies some slots out of a frame.
+pub fn saved<'a>(frame: &'a [Value], slots: &'a [Slot]) -> impl Iterator<Item = Value> + 'a {
+    slots.iter().map(|slot| frame[*slot].clone())
+}
+
+/// Copies values into some slots of a frame.
+#[inline]
+pub fn restore(frame: &mut [Value], slots: &[Slot], values: &[Value]) {
+    for (slot, value) in slots.iter().zip(values) {
+        frame[*slot] = value.clone();
+    }
+}
+
+/// Whether some slots of a frame still have these values.
+pub fn is_unchanged(frame: &[Value], slots: &[Slot], values: &[Value]) -> bool {
+    slots.iter().zip(values).all(|(slot, value)| frame[*slot].is_identical(value))
+}
+
+/// Rows of one width, end to end.
+pub struct Buffer {
+    width: usize,
+    len: usize,
+    values: Vec<Value>,
+    reservation: Reservation,
+}
+
+impl Buffer {
+    /// What a row is charged besides its values: its place in a hash table or a sort order.
+    const OVERHEAD: usize = 16;
+
+    pub fn new(width: usize, memory: &Memory) -> Self {
+        Self { width, len: 0, values: Vec::new(), reservation: memory.reserve() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.reservation.bytes
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: impl IntoIterator<Item = Value>) -> Result<()> {
+        self.values.extend(row);
+        self.len += 1;
+        debug_assert_eq!(self.values.len(), self.len * self.width);
+        self.reservation.grow(Self::OVERHEAD + size_of_row(self.row(self.len - 1)))
+    }
+
+    #[inline]
+    pub fn row(&self, index: usize) -> &[Value] {
+        &self.values[index * self.width..][..self.width]
+    }
+
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.len = 0;
+        self.reservation.release();
+    }
+
+    /// Leaves an empty buffer in this one's place.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::new(self.width, &self.reservation.memory))
+    }
+}
+
+/// Numbers the different keys that it is given, in the order of their first appearance. Nothing that can be seen from
+/// outside depends on the hash, so its seed may be random.
+pub struct KeyTable {
+    keys: Buffer,
+    numbers: HashTable<usize>,
+    hasher: RandomState,
+}
+
+impl KeyTable {
+    pub fn new(width: usize, memory: &Memory) -> Self {
+        Self { keys: Buffer::new(width, memory), numbers: HashTable::new(), hasher: RandomState::default() }
+    }
+
+    #[inline]
+    pub fn find(&self, key: &[Value]) -> Option<usize> {
+        self.numbers.find(self.hasher.hash_one(key), |number| self.keys.row(*number) == key).copied()
+    }
+
+    /// The key's number, and whether it is new.
+    #[inline]
+    pub fn insert(&mut self, key: &[Value]) -> Result<(usize, bool)> {
+        let Self { keys, numbers, hasher } = self;
+        let rehash = |number: &usize| hasher.hash_one(keys.row(*number));
+        match numbers.entry(hasher.hash_one(key), |number| keys.row(*number) == key, rehash) {
+            Entry::Occupied(known) => Ok((*known.get(), false)),
+            Entry::Vacant(place) => {
+                place.insert(keys.len());
+                keys.push(key.iter().cloned())?;
+                Ok((keys.len() - 1, true))
+            }
+        }
+    }
+
+    pub fn key(&self, number: usize) -> &[Value] {
+        self.keys.row(number)
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.numbers.clear();
+    }
+}

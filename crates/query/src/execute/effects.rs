@@ -1,0 +1,339 @@
+//! What a write sets off: triggers, referential actions and constraint checks.
+//!
+//! BEFORE triggers fire as each row is written. The rest waits for the end of the statement, and then comes in this
+//! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
+//! AFTER triggers for the statement.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use siding_tables::catalog::{Action, Constraint, ForeignKey, Timing, Trigger};
+use siding_tables::{Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait};
+use siding_values::{Coercion, Error, Expr, Result, Type, Value};
+
+use super::buffer::{Memory, Reservation, saved, size_of_row};
+use crate::bind::{Binder, row_type};
+use crate::plan::WriteTarget;
+use crate::{Event, Firing, Host, Parameters, fires};
+
+/// All that one statement has set off.
+pub struct Effects {
+    catalog: Arc<Catalog>,
+    checks: PendingChecks,
+    writers: Vec<Writer>,
+    /// The old and the new rows of each writer, if an AFTER trigger needs them.
+    written: Vec<[Vec<Vec<Value>>; 2]>,
+    /// The writer of each of those rows, in the order in which they were written.
+    sequence: Vec<usize>,
+    actions: VecDeque<Orphans>,
+    reservation: Reservation,
+}
+
+/// One kind of write to one relation. It is cheap to clone.
+#[derive(Clone)]
+pub struct Writer {
+    number: usize,
+    target: WriteTarget,
+    event: Event,
+    /// If it has triggers: those, and the type of its rows.
+    triggers: Option<Rc<(Vec<Arc<Trigger>>, Type)>>,
+}
+
+/// The children of a row whose key is gone.
+struct Orphans {
+    constraint: Arc<Constraint>,
+    children: Vec<(RowId, Vec<Value>)>,
+    /// The parent's new key, unless it was deleted.
+    new_key: Option<Vec<Value>>,
+}
+
+impl Writer {
+    fn table(&self) -> Result<&Arc<Table>> {
+        match &self.target {
+            WriteTarget::Table(table) => Ok(table),
+            WriteTarget::View(_) => Err(Error::internal("a view has no rows of its own")),
+        }
+    }
+
+    fn firings(&self, timing: Timing, for_each_row: bool) -> impl Iterator<Item = Firing<'_>> {
+        self.triggers.iter().flat_map(move |all| {
+            let fitting = all.0.iter().filter(move |it| it.timing == timing && it.for_each_row == for_each_row);
+            let (event, row_type) = (self.event, &all.1);
+            fitting.map(move |trigger| Firing {
+                trigger,
+                event,
+                row_type,
+                old: None,
+                new: None,
+                old_table: &[],
+                new_table: &[],
+            })
+        })
+    }
+
+    /// Fires the BEFORE triggers for a row, which may change `new`. False if one says to skip the row.
+    pub fn before(&self, host: &dyn Host, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+        self.intercept(host, Timing::Before, old, new)
+    }
+
+    /// As [`Self::before`], for the triggers that stand in for a write to a view.
+    pub fn instead(&self, host: &dyn Host, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+        self.intercept(host, Timing::InsteadOf, old, new)
+    }
+
+    fn intercept(&self, host: &dyn Host, timing: Timing, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+        for firing in self.firings(timing, true) {
+            let has_new = self.event != Event::Delete;
+            match host.fire_trigger(Firing { old, new: has_new.then_some(new), ..firing })? {
+                Some(row) if has_new => *new = row,
+                Some(_) => {}
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    fn keeps_rows(&self) -> bool {
+        let needs_rows = |it: &Arc<Trigger>| it.for_each_row || it.old_table.is_some() || it.new_table.is_some();
+        self.triggers.iter().flat_map(|all| &all.0).any(|it| it.timing == Timing::After && needs_rows(it))
+    }
+}
+
+impl Effects {
+    pub fn new(host: &dyn Host, memory: &Memory) -> Self {
+        Self {
+            catalog: host.transaction().catalog(),
+            checks: host.transaction().start_writing(),
+            writers: Vec::new(),
+            written: Vec::new(),
+            sequence: Vec::new(),
+            actions: VecDeque::new(),
+            reservation: memory.reserve(),
+        }
+    }
+
+    /// Gets ready to write, and fires the BEFORE STATEMENT triggers. `columns` are those that an UPDATE sets.
+    pub fn begin(&mut self, host: &dyn Host, target: &WriteTarget, event: Event, columns: &[usize]) -> Result<Writer> {
+        let applies = |trigger: &&Arc<Trigger>| {
+            let watches = event != Event::Update
+                || trigger.columns.is_empty()
+                || trigger.columns.iter().any(|it| columns.contains(it));
+            watches && fires(trigger, trigger.timing, event)
+        };
+        let triggers: Vec<Arc<Trigger>> = self.catalog.triggers(target.oid()).iter().filter(applies).cloned().collect();
+        let is_same = |known: &&Writer| {
+            (known.target.oid(), known.event) == (target.oid(), event)
+                && known.triggers.as_ref().map_or(&[][..], |all| &all.0) == triggers
+        };
+        if let Some(known) = self.writers.iter().find(is_same) {
+            return Ok(known.clone());
+        }
+        let ty = (!triggers.is_empty()).then(|| row_type(&self.catalog, target.oid())).flatten();
+        let writer = Writer {
+            number: self.writers.len(),
+            target: target.clone(),
+            event,
+            triggers: ty.map(|ty| Rc::new((triggers, ty))),
+        };
+        self.writers.push(writer.clone());
+        self.written.push(Default::default());
+        writer.firings(Timing::Before, false).try_for_each(|firing| host.fire_trigger(firing).map(drop))?;
+        Ok(writer)
+    }
+
+    /// Inserts a row that the BEFORE triggers have seen.
+    pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
+        let id = host.transaction().insert(writer.table()?, new, host)?;
+        self.note(writer, &[], new).map(|()| id)
+    }
+
+    /// False if a trigger skipped the row.
+    pub fn update(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow, new: &mut Vec<Value>) -> Result<bool> {
+        if !writer.before(host, Some(&old.values), new)? {
+            return Ok(false);
+        }
+        host.transaction().update(writer.table()?, old, new, host)?;
+        self.find_orphans(host, writer, &old.values, Some(new))?;
+        self.note(writer, &old.values, new).map(|()| true)
+    }
+
+    /// False if a trigger skipped the row.
+    pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
+        if !writer.before(host, Some(&old.values), &mut Vec::new())? {
+            return Ok(false);
+        }
+        host.transaction().delete(writer.table()?, old)?;
+        self.find_orphans(host, writer, &old.values, None)?;
+        self.note(writer, &old.values, &[]).map(|()| true)
+    }
+
+    fn note(&mut self, writer: &Writer, old: &[Value], new: &[Value]) -> Result<()> {
+        if writer.keeps_rows() {
+            let [olds, news] = &mut self.written[writer.number];
+            olds.extend((writer.event != Event::Insert).then(|| old.to_vec()));
+            news.extend((writer.event != Event::Delete).then(|| new.to_vec()));
+            self.sequence.push(writer.number);
+            self.reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(old) + size_of_row(new))?;
+        }
+        Ok(())
+    }
+
+    /// The children are found now rather than at the end, when another row may have taken over the parent's key.
+    fn find_orphans(&mut self, host: &dyn Host, writer: &Writer, old: &[Value], new: Option<&[Value]>) -> Result<()> {
+        for constraint in self.catalog.references_to(writer.target.oid()) {
+            let Some(key) = constraint.foreign_key() else { continue };
+            let is_kept = new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
+            if is_kept || matches!(action_of(key, new.is_some()), Action::NoAction | Action::Restrict) {
+                continue;
+            }
+            let rows = host.transaction().referencing_rows(constraint, old)?;
+            let children: Vec<_> =
+                rows.iter().map(|row| (row.id, saved(&row.values, &key.columns).collect())).collect();
+            if !children.is_empty() {
+                self.reservation.grow(children.len() * (64 + key.columns.len() * size_of::<Value>()))?;
+                let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
+                self.actions.push_back(Orphans { constraint: constraint.clone(), children, new_key });
+            }
+        }
+        Ok(())
+    }
+
+    fn act_on(&mut self, host: &dyn Host, orphans: Orphans) -> Result<()> {
+        let (Some(key), Some(table)) =
+            (orphans.constraint.foreign_key(), self.catalog.table(orphans.constraint.table).cloned())
+        else {
+            return Err(Error::internal("a foreign key has lost its table"));
+        };
+        let assignments = self.assignments(host, &table, key, orphans.new_key)?;
+        let event = if assignments.is_empty() { Event::Delete } else { Event::Update };
+        let columns: Vec<usize> = assignments.iter().map(|(position, _)| *position).collect();
+        let writer = self.begin(host, &WriteTarget::Table(table.clone()), event, &columns)?;
+        let snapshot = host.transaction().snapshot();
+        for (id, old_key) in orphans.children {
+            host.check_interrupt()?;
+            // The statement may since have deleted the child, or given it another parent.
+            let (Locked::Same(child) | Locked::Changed(child)) =
+                host.transaction().lock_row(&snapshot, &table, id, RowLock::Update, Wait::Block)?
+            else {
+                continue;
+            };
+            if !saved(&child.values, &key.columns).eq(old_key) {
+                continue;
+            } else if event == Event::Delete {
+                self.delete(host, &writer, &child)?;
+                continue;
+            }
+            let mut new = child.values.clone();
+            for (position, value) in &assignments {
+                new[*position] = value.eval(&[], host)?;
+            }
+            self.update(host, &writer, &child, &mut new)?;
+        }
+        Ok(())
+    }
+
+    /// What a referential action sets. Nothing, if it deletes.
+    fn assignments(
+        &self,
+        host: &dyn Host,
+        child: &Table,
+        key: &ForeignKey,
+        new_key: Option<Vec<Value>>,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let columns =
+            if new_key.is_none() && !key.on_delete_columns.is_empty() { &key.on_delete_columns } else { &key.columns };
+        let parent =
+            self.catalog.table(key.parent).ok_or_else(|| Error::internal("a foreign key has lost its parent"))?;
+        let action = action_of(key, new_key.is_some());
+        let value = |(index, position): (usize, &usize)| {
+            let value = match (action, &new_key) {
+                (Action::Cascade, None) => return None,
+                (Action::Cascade, Some(new)) => {
+                    Expr::constant(new[index].clone(), parent.columns[key.parent_columns[index]].data_type.clone())
+                        .coerce(&child.columns[*position].data_type, Coercion::Assignment, host)
+                }
+                (Action::SetDefault, _) => Binder::new(host, &Parameters::default()).default_of(child, *position),
+                _ => Expr::null(Type::UNKNOWN).coerce(&child.columns[*position].data_type, Coercion::Assignment, host),
+            };
+            Some(value.map(|value| (*position, value)))
+        };
+        columns.iter().enumerate().filter_map(value).collect()
+    }
+
+    /// Ends the statement.
+    pub fn finish(mut self, host: &dyn Host) -> Result<()> {
+        while let Some(orphans) = self.actions.pop_front() {
+            self.act_on(host, orphans)?;
+        }
+        host.transaction().check_constraints(self.checks)?;
+        let mut fired = vec![0; self.writers.len()];
+        for number in self.sequence {
+            let [old_table, new_table] = &self.written[number];
+            let [old, new] = [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
+            for firing in self.writers[number].firings(Timing::After, true) {
+                host.fire_trigger(Firing { old, new, old_table, new_table, ..firing })?;
+            }
+            fired[number] += 1;
+        }
+        for (writer, [old_table, new_table]) in self.writers.iter().zip(&self.written).rev() {
+            for firing in writer.firings(Timing::After, false) {
+                host.fire_trigger(Firing { old_table, new_table, ..firing })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn action_of(key: &ForeignKey, is_update: bool) -> Action {
+    if is_update { key.on_update } else { key.on_delete }
+}
+
+/// Inserts a stream of rows as one statement, with defaults, triggers and constraints: the work of COPY FROM.
+pub struct Loader {
+    effects: Effects,
+    writer: Writer,
+    columns: Vec<usize>,
+    defaults: Vec<(usize, Expr)>,
+    row: Vec<Value>,
+    count: u64,
+}
+
+impl Loader {
+    /// `columns` are the positions for which values will be given. The caller has locked the table.
+    pub fn new(host: &dyn Host, table: &Arc<Table>, columns: &[usize]) -> Result<Self> {
+        let parameters = Parameters::default();
+        let mut binder = Binder::new(host, &parameters);
+        let others = (0..table.columns.len()).filter(|position| !columns.contains(position));
+        let defaults =
+            others.map(|position| Ok((position, binder.default_of(table, position)?))).collect::<Result<_>>()?;
+        let mut effects = Effects::new(host, &Memory::new(host.memory_limit()));
+        let writer = effects.begin(host, &WriteTarget::Table(table.clone()), Event::Insert, &[])?;
+        Ok(Self {
+            effects,
+            writer,
+            columns: columns.to_vec(),
+            defaults,
+            row: vec![Value::Null; table.columns.len()],
+            count: 0,
+        })
+    }
+
+    /// Inserts one row, given as a value of the right type for each of the columns, and leaves `values` empty.
+    pub fn insert(&mut self, host: &dyn Host, values: &mut Vec<Value>) -> Result<()> {
+        self.columns.iter().zip(values.drain(..)).for_each(|(position, value)| self.row[*position] = value);
+        for (position, default) in &self.defaults {
+            self.row[*position] = default.eval(&[], host)?;
+        }
+        if self.writer.before(host, None, &mut self.row)? {
+            self.effects.insert(host, &self.writer, &mut self.row)?;
+            self.count += 1;
+        }
+        Ok(())
+    }
+
+    /// Ends the statement, and says how many rows it inserted.
+    pub fn finish(self, host: &dyn Host) -> Result<u64> {
+        self.effects.finish(host).map(|()| self.count)
+    }
+}

@@ -1,0 +1,222 @@
+//! Nested loops and hash joins. Both yield rows in the order of their left input.
+
+use siding_values::{Context, Result, Value};
+
+use super::buffer::{Buffer, KeyTable, Memory, is_unchanged, restore, saved};
+use super::{Input, Operator, Run, all_hold, evaluate_into};
+use crate::plan::{Hash, Join, JoinKind, Slot};
+
+fn fill_with_nulls(frame: &mut [Value], slots: &[Slot]) {
+    slots.iter().for_each(|slot| frame[*slot] = Value::Null);
+}
+
+/// Where a join is with its current left row.
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    NeedsRow,
+    Unmatched,
+    Matched,
+}
+
+impl Progress {
+    /// Takes note of a match, or of there being no more, and says whether that makes a row of the join.
+    #[inline]
+    fn step(&mut self, join: &Join, is_match: bool, frame: &mut [Value]) -> bool {
+        if is_match {
+            let needs_one = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+            *self = if needs_one { Self::NeedsRow } else { Self::Matched };
+            return join.kind != JoinKind::Anti;
+        }
+        let is_kept = *self == Self::Unmatched && matches!(join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti);
+        if is_kept {
+            fill_with_nulls(frame, &join.carried[1]);
+        }
+        *self = Self::NeedsRow;
+        is_kept
+    }
+}
+
+pub struct NestedLoop<'p> {
+    left: Input<'p>,
+    right: Input<'p>,
+    join: &'p Join,
+    progress: Progress,
+}
+
+impl<'p> NestedLoop<'p> {
+    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join) -> Self {
+        assert!(!matches!(join.kind, JoinKind::Right | JoinKind::Full), "a loop cannot remember its right rows");
+        Self { left, right, join, progress: Progress::NeedsRow }
+    }
+
+    fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        while self.right.next(run, frame)? {
+            if all_hold(&self.join.conditions, frame, run)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<'p> Operator<'p> for NestedLoop<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.progress = Progress::NeedsRow;
+        self.left.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        loop {
+            if self.progress == Progress::NeedsRow {
+                if !self.left.next(run, frame)? {
+                    return Ok(false);
+                }
+                self.right.open(run, frame)?;
+                self.progress = Progress::Unmatched;
+            }
+            let is_match = self.next_match(run, frame)?;
+            if self.progress.step(self.join, is_match, frame) {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+/// The end of a chain.
+const NONE: usize = usize::MAX;
+
+pub struct HashJoin<'p> {
+    left: Input<'p>,
+    right: Input<'p>,
+    join: &'p Join,
+    hash: &'p Hash,
+    /// The values of the outer slots that the table was built for, once it has been.
+    built_for: Option<Vec<Value>>,
+    keys: KeyTable,
+    rows: Buffer,
+    /// The first and last row of each key, and for each row the next with its key.
+    chains: Vec<(usize, usize)>,
+    following: Vec<usize>,
+    /// Which rows have had a match, if those without are wanted.
+    matched: Vec<bool>,
+    key: Vec<Value>,
+    candidate: usize,
+    progress: Progress,
+    /// Once the left rows are done, the next right row that may lack a match.
+    leftover: Option<usize>,
+}
+
+impl<'p> HashJoin<'p> {
+    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, hash: &'p Hash, memory: &Memory) -> Self {
+        Self {
+            left,
+            right,
+            join,
+            hash,
+            built_for: None,
+            keys: KeyTable::new(hash.keys.len(), memory),
+            rows: Buffer::new(join.carried[1].len(), memory),
+            chains: Vec::new(),
+            following: Vec::new(),
+            matched: Vec::new(),
+            key: Vec::new(),
+            candidate: NONE,
+            progress: Progress::NeedsRow,
+            leftover: None,
+        }
+    }
+
+    fn keeps_right(&self) -> bool {
+        matches!(self.join.kind, JoinKind::Right | JoinKind::Full)
+    }
+
+    fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.keys.clear();
+        self.rows.clear();
+        self.chains.clear();
+        self.following.clear();
+        let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti) && self.join.conditions.is_empty();
+        self.right.open(run, frame)?;
+        while self.right.next(run, frame)? {
+            evaluate_into(&mut self.key, self.hash.keys.iter().map(|(_, key)| key), frame, run)?;
+            let row = self.rows.len();
+            match self.key.iter().any(Value::is_null) {
+                true if self.keeps_right() => {}
+                true => continue,
+                false => match self.keys.insert(&self.key)? {
+                    (_, true) => self.chains.push((row, row)),
+                    _ if needs_one => continue,
+                    (number, false) => self.following[std::mem::replace(&mut self.chains[number].1, row)] = row,
+                },
+            }
+            self.following.push(NONE);
+            self.rows.push(saved(frame, &self.join.carried[1]))?;
+        }
+        self.matched = vec![false; if self.keeps_right() { self.rows.len() } else { 0 }];
+        self.built_for = Some(saved(frame, &self.hash.outer).collect());
+        Ok(())
+    }
+
+    /// Moves to the next left row, and to the first right row with its key.
+    fn probe(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        // With no left row, there may be no need for the table.
+        let has_row = self.left.next(run, frame)?;
+        if self.built_for.is_none() && (has_row || self.keeps_right()) {
+            self.build(run, frame)?;
+        }
+        if !has_row || (self.rows.len() == 0 && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)) {
+            return Ok(false);
+        }
+        evaluate_into(&mut self.key, self.hash.keys.iter().map(|(key, _)| key), frame, run)?;
+        self.candidate = self.keys.find(&self.key).map_or(NONE, |number| self.chains[number].0);
+        self.progress = Progress::Unmatched;
+        Ok(true)
+    }
+
+    fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        while self.candidate != NONE {
+            let row = self.candidate;
+            self.candidate = self.following[row];
+            if self.candidate != NONE {
+                run.check_interrupt()?;
+            }
+            restore(frame, &self.join.carried[1], self.rows.row(row));
+            if all_hold(&self.join.conditions, frame, run)? {
+                if let Some(matched) = self.matched.get_mut(row) {
+                    *matched = true;
+                }
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<'p> Operator<'p> for HashJoin<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.built_for.take_if(|values| !is_unchanged(frame, &self.hash.outer, values));
+        self.matched.fill(false);
+        (self.progress, self.leftover) = (Progress::NeedsRow, None);
+        self.left.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        while self.leftover.is_none() {
+            if self.progress == Progress::NeedsRow && !self.probe(run, frame)? {
+                self.leftover = Some(0);
+                break;
+            }
+            let is_match = self.next_match(run, frame)?;
+            if self.progress.step(self.join, is_match, frame) {
+                return Ok(true);
+            }
+        }
+        let Some(row) = (self.leftover.unwrap_or(0)..self.matched.len()).find(|row| !self.matched[*row]) else {
+            return Ok(false);
+        };
+        self.leftover = Some(row + 1);
+        fill_with_nulls(frame, &self.join.carried[0]);
+        restore(frame, &self.join.carried[1], self.rows.row(row));
+        Ok(true)
+    }
+}

@@ -1,0 +1,209 @@
+//! Reading tables, and the host's relations.
+
+use std::collections::HashSet;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use siding_tables::catalog::Index;
+use siding_tables::{KeyRange, RowId};
+use siding_values::key::{self, Order};
+use siding_values::{Context, Result, Value, bail};
+
+use super::buffer::Reservation;
+use super::{Operator, Run};
+use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan};
+
+/// How many ranges the lists of values in one scan may multiply out to.
+const RANGE_LIMIT: usize = 10_000_000;
+
+pub fn row_id_value(id: RowId) -> Value {
+    Value::Uuid(id.0.to_be_bytes())
+}
+
+pub fn as_row_id(value: &Value) -> Option<RowId> {
+    if let Value::Uuid(bytes) = value { Some(RowId(u128::from_be_bytes(*bytes))) } else { None }
+}
+
+pub struct TableScan<'p> {
+    scan: &'p Scan,
+    /// What is left to read, last first.
+    parts: Vec<Part<'p>>,
+    current: Option<siding_tables::Scan>,
+    /// The rows so far, if the parts may overlap.
+    seen: Option<(HashSet<RowId, foldhash::fast::RandomState>, Reservation)>,
+}
+
+enum Part<'p> {
+    Whole,
+    Row(RowId),
+    Range(&'p Index, KeyRange),
+}
+
+impl<'p> TableScan<'p> {
+    pub fn new(scan: &'p Scan) -> Self {
+        Self { scan, parts: Vec::new(), current: None, seen: None }
+    }
+
+    fn is_backwards(&self) -> bool {
+        matches!(self.scan.access, Access::Index { backwards: true, .. })
+    }
+
+    /// Adds a part for each combination of the values of a range's leading keys.
+    fn add_ranges(&mut self, range: &'p IndexRange, frame: &[Value], run: &Run) -> Result<()> {
+        let (Some(lower), Some(upper)) = (bound(&range.lower, frame, run)?, bound(&range.upper, frame, run)?) else {
+            return Ok(());
+        };
+        let first = self.parts.len();
+        let equal = Vec::with_capacity(range.equal.len());
+        self.parts.push(Part::Range(&range.index, KeyRange { equal, lower, upper }));
+        for values in &range.equal {
+            let mut values = key_values(values, frame, run)?;
+            if let ([Part::Range(_, only)], 1) = (&mut self.parts[first..], values.len()) {
+                only.equal.append(&mut values);
+                continue;
+            }
+            if (self.parts.len() - first).saturating_mul(values.len()) > RANGE_LIMIT {
+                bail!(PROGRAM_LIMIT_EXCEEDED, "too many keys to look up in index \"{}\"", range.index.name);
+            }
+            for part in self.parts.split_off(first) {
+                let Part::Range(index, start) = part else { continue };
+                self.parts.extend(values.iter().map(|value| {
+                    let equal = start.equal.iter().chain([value]).cloned().collect();
+                    Part::Range(index, KeyRange { equal, ..start.clone() })
+                }));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `None` if the bound is NULL, which no key meets.
+fn bound(bound: &Option<KeyBound>, frame: &[Value], run: &Run) -> Result<Option<Bound<Value>>> {
+    let Some(bound) = bound else { return Ok(Some(Bound::Unbounded)) };
+    Ok(match bound.value.eval(frame, run)? {
+        Value::Null => None,
+        value if bound.inclusive => Some(Bound::Included(value)),
+        value => Some(Bound::Excluded(value)),
+    })
+}
+
+/// The values in order, once each.
+fn key_values(values: &KeyValues, frame: &[Value], run: &Run) -> Result<Vec<Value>> {
+    let mut all = match values {
+        KeyValues::Null => return Ok(vec![Value::Null]),
+        KeyValues::List(list) => list.iter().map(|value| value.eval(frame, run)).collect::<Result<Vec<_>>>()?,
+        KeyValues::Array(array) => array.eval(frame, run)?.as_array().map_or(Vec::new(), |it| it.elements().to_vec()),
+    };
+    all.retain(|value| !value.is_null());
+    all.sort();
+    all.dedup();
+    Ok(all)
+}
+
+/// Something that sorts as the place where reading a range begins. If ranges are read in that order and no row is
+/// returned twice, the rows are in the index's order even where the ranges overlap.
+fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
+    let order = |part: usize| {
+        let key = &index.keys[part];
+        Order { descending: key.descending != backwards, nulls_first: key.nulls_first != backwards }
+    };
+    let mut bytes = Vec::new();
+    range.equal.iter().enumerate().for_each(|(part, value)| key::encode(value, order(part), &mut bytes));
+    let mut after = None;
+    if range.lower != Bound::Unbounded || range.upper != Bound::Unbounded {
+        let order = order(range.equal.len());
+        let start = if order.descending { &range.upper } else { &range.lower };
+        match start {
+            Bound::Included(value) | Bound::Excluded(value) => key::encode(value, order, &mut bytes),
+            // After any NULLs that come first, and before all else.
+            Bound::Unbounded => bytes.push(1),
+        }
+        after = matches!(start, Bound::Excluded(_)).then_some(u16::MAX);
+    }
+    bytes.into_iter().map(u16::from).chain(after).collect()
+}
+
+impl<'p> Operator<'p> for TableScan<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.parts.clear();
+        self.current = None;
+        match &self.scan.access {
+            Access::Full => self.parts.push(Part::Whole),
+            Access::Rows(ids) => {
+                self.parts.extend(key_values(ids, frame, run)?.iter().filter_map(as_row_id).map(Part::Row))
+            }
+            Access::Index { ranges, backwards } => {
+                ranges.iter().try_for_each(|range| self.add_ranges(range, frame, run))?;
+                self.seen = (ranges.len() > 1).then(|| (HashSet::default(), run.shared.memory.reserve()));
+                self.parts.sort_by_cached_key(|part| match part {
+                    Part::Range(index, range) => (index.oid, start_of(index, range, *backwards)),
+                    Part::Whole | Part::Row(_) => Default::default(),
+                });
+            }
+        }
+        self.parts.reverse();
+        Ok(())
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let (slots, wanted, snapshot) = (&self.scan.slots, &self.scan.wanted, &run.shared.snapshot);
+        loop {
+            while let Some(current) = &mut self.current
+                && let Some(id) = current.next(&mut frame[slots.columns()])?
+            {
+                if let Some((seen, reservation)) = &mut self.seen {
+                    if !seen.insert(id) {
+                        continue;
+                    }
+                    reservation.grow(2 * size_of::<RowId>())?;
+                }
+                frame[slots.row_id()] = row_id_value(id);
+                return Ok(true);
+            }
+            self.current = None;
+            self.current = Some(match self.parts.pop() {
+                Some(Part::Whole) => snapshot.scan(&slots.table, wanted)?,
+                Some(Part::Row(id)) => snapshot.scan_row(&slots.table, id, wanted)?,
+                Some(Part::Range(index, range)) => {
+                    snapshot.scan_index(&slots.table, index.oid, &range, self.is_backwards(), wanted)?
+                }
+                None => return Ok(false),
+            });
+        }
+    }
+}
+
+pub struct VirtualRows<'p> {
+    scan: &'p VirtualScan,
+    rows: Option<Arc<Vec<Vec<Value>>>>,
+    position: usize,
+}
+
+impl<'p> VirtualRows<'p> {
+    pub fn new(scan: &'p VirtualScan) -> Self {
+        Self { scan, rows: None, position: 0 }
+    }
+}
+
+impl<'p> Operator<'p> for VirtualRows<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+        self.position = 0;
+        if self.rows.is_none() {
+            let (oid, known) = (self.scan.relation.oid, &run.shared.virtual_rows);
+            let rows = known.borrow().get(&oid).cloned();
+            let rows = rows.map_or_else(|| run.host.virtual_rows(oid, &run.shared.snapshot), Ok)?;
+            known.borrow_mut().insert(oid, rows.clone());
+            self.rows = Some(rows);
+        }
+        run.check_interrupt()
+    }
+
+    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else { return Ok(false) };
+        self.position += 1;
+        for position in &self.scan.wanted {
+            frame[self.scan.first + position] = row[*position].clone();
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,203 @@
+//! Window functions. One partition is kept at a time, and each function is computed for all of its rows at once.
+
+mod frames;
+
+use siding_values::{Accumulator, Context, Error, Result, Value, bail};
+
+use super::buffer::{Buffer, Memory, Reservation, restore, saved};
+use super::{Input, Operator, Run, evaluate_into};
+use crate::plan::{Window, WindowCall};
+use frames::{Frames, Partition};
+
+pub struct Windowing<'p> {
+    input: Input<'p>,
+    window: &'p Window,
+    partition: Partition<'p>,
+    /// For each call, its result for each row.
+    results: Vec<Vec<Value>>,
+    reservation: Reservation,
+    position: usize,
+    /// The carried values of the first row of the next partition.
+    ahead: Option<Vec<Value>>,
+    is_exhausted: bool,
+}
+
+impl<'p> Windowing<'p> {
+    pub fn new(input: Input<'p>, window: &'p Window, memory: &Memory) -> Self {
+        let partition = Partition {
+            window,
+            rows: Buffer::new(window.carried.len(), memory),
+            peers: Vec::new(),
+            starts: Vec::new(),
+        };
+        let reservation = memory.reserve();
+        Self {
+            input,
+            window,
+            partition,
+            results: Vec::new(),
+            reservation,
+            position: 0,
+            ahead: None,
+            is_exhausted: false,
+        }
+    }
+
+    fn read_partition(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let (Window { partition: keys, order, carried, .. }, partition) = (self.window, &mut self.partition);
+        partition.rows.clear();
+        partition.peers.clear();
+        partition.starts.clear();
+        let (mut current, mut previous) = (Vec::new(), Vec::new());
+        let mut has_row = self.ahead.take().map(|values| restore(frame, carried, &values)).is_some();
+        while std::mem::take(&mut has_row) || self.input.next(run, frame)? {
+            evaluate_into(&mut current, keys.iter().chain(order.iter().map(|key| &key.expr)), frame, run)?;
+            let is_first = partition.rows.len() == 0;
+            if !is_first && current[..keys.len()] != previous[..keys.len()] {
+                self.ahead = Some(saved(frame, carried).collect());
+                break;
+            }
+            if is_first || current != previous {
+                partition.starts.push(partition.rows.len());
+            }
+            partition.peers.push(partition.starts.len() - 1);
+            partition.rows.push(saved(frame, carried))?;
+            std::mem::swap(&mut current, &mut previous);
+        }
+        partition.starts.push(partition.rows.len());
+        self.is_exhausted = self.ahead.is_none();
+        Ok(())
+    }
+
+    fn compute(&mut self, call: &WindowCall, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
+        let partition = &self.partition;
+        let arguments = call.function.arguments.iter().map(|argument| partition.column(argument, run, frame));
+        let arguments: Vec<Vec<Value>> = arguments.collect::<Result<_>>()?;
+        let frames = Frames::new(partition, &call.frame, run, frame)?;
+        let mut aggregate = match call.function.function.is_aggregate() {
+            true => {
+                Some(Running::new(call, call.filter.as_ref().map(|it| partition.column(it, run, frame)).transpose()?)?)
+            }
+            false => None,
+        };
+        let mut results = Vec::with_capacity(partition.rows.len());
+        for row in 0..partition.rows.len() {
+            run.check_interrupt()?;
+            let result = match &mut aggregate {
+                Some(aggregate) => aggregate.over(frames.of(row), &arguments, run)?,
+                None => built_in(&call.function.function.name, row, partition, &frames, &arguments)?,
+            };
+            self.reservation.grow(result.memory_size())?;
+            results.push(result);
+        }
+        Ok(results)
+    }
+}
+
+impl<'p> Operator<'p> for Windowing<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.partition.rows.clear();
+        (self.position, self.ahead, self.is_exhausted) = (0, None, false);
+        self.input.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let window = self.window;
+        while self.position == self.partition.rows.len() {
+            if self.is_exhausted {
+                return Ok(false);
+            }
+            self.read_partition(run, frame)?;
+            self.reservation.release();
+            self.results = window.calls.iter().map(|call| self.compute(call, run, frame)).collect::<Result<_>>()?;
+            self.position = 0;
+        }
+        restore(frame, &window.carried, self.partition.rows.row(self.position));
+        for (call, results) in window.calls.iter().zip(&mut self.results) {
+            frame[call.slot] = std::mem::take(&mut results[self.position]);
+        }
+        self.position += 1;
+        Ok(true)
+    }
+}
+
+/// An aggregate over a moving frame. It starts afresh only when a row leaves the frame.
+struct Running<'a> {
+    call: &'a WindowCall,
+    filter: Option<Vec<Value>>,
+    accumulator: Box<dyn Accumulator>,
+    /// The rows that it has had, unless they had a gap, and its result for them.
+    covered: Option<(std::ops::Range<usize>, Value)>,
+    values: Vec<Value>,
+}
+
+impl<'a> Running<'a> {
+    fn new(call: &'a WindowCall, filter: Option<Vec<Value>>) -> Result<Self> {
+        Ok(Self { call, filter, accumulator: call.function.start()?, covered: None, values: Vec::new() })
+    }
+
+    fn over(&mut self, mut parts: [std::ops::Range<usize>; 3], arguments: &[Vec<Value>], run: &Run) -> Result<Value> {
+        let whole = (parts[1].is_empty() && parts[2].is_empty()).then(|| parts[0].clone());
+        match (&self.covered, &whole) {
+            (Some((covered, result)), Some(whole)) if covered == whole => return Ok(result.clone()),
+            (Some((covered, _)), Some(whole)) if covered.start == whole.start && covered.end <= whole.end => {
+                parts[0].start = covered.end;
+            }
+            _ => self.accumulator = self.call.function.start()?,
+        }
+        for row in
+            parts.into_iter().flatten().filter(|row| self.filter.as_ref().is_none_or(|kept| kept[*row].is_true()))
+        {
+            self.values.clear();
+            self.values.extend(arguments.iter().map(|argument| argument[row].clone()));
+            self.call.function.add(&mut *self.accumulator, &self.values, run)?;
+        }
+        let result = self.call.function.finish(&*self.accumulator, run)?;
+        self.covered = whole.map(|whole| (whole, result.clone()));
+        Ok(result)
+    }
+}
+
+/// The result for one row of a function that is not an aggregate.
+fn built_in(name: &str, row: usize, partition: &Partition, frames: &Frames, arguments: &[Vec<Value>]) -> Result<Value> {
+    let (count, peers) = (partition.rows.len(), partition.peers_of(row));
+    let in_frame = || frames.of(row).into_iter().flatten();
+    let value_at = |found: Option<usize>| found.map_or(Value::Null, |found| arguments[0][found].clone());
+    Ok(match name {
+        "row_number" => Value::from(row + 1),
+        "rank" => Value::from(peers.start + 1),
+        "dense_rank" => Value::from(partition.peers[row] + 1),
+        "percent_rank" => Value::Float8(peers.start as f64 / (count - 1).max(1) as f64),
+        "cume_dist" => Value::Float8(peers.end as f64 / count as f64),
+        "ntile" => match arguments[0][0].as_int() {
+            Some(..=0) => bail!(INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "argument of ntile must be greater than zero"),
+            buckets => buckets.map(|buckets| bucket(row, count, buckets as usize)).into(),
+        },
+        "lag" | "lead" => {
+            let Some(offset) = arguments.get(1).map_or(Some(1), |offsets| offsets[row].as_int()) else {
+                return Ok(Value::Null);
+            };
+            let other = row.checked_add_signed(if name == "lag" { -offset } else { offset } as isize);
+            let default = arguments.get(2).map(|defaults| &defaults[row]);
+            other.and_then(|other| arguments[0].get(other)).or(default).cloned().unwrap_or_default()
+        }
+        "first_value" => value_at(in_frame().next()),
+        "last_value" => value_at(in_frame().next_back()),
+        "nth_value" => match arguments[1][row].as_int() {
+            Some(..=0) => {
+                bail!(INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "argument of nth_value must be greater than zero")
+            }
+            number => value_at(number.and_then(|number| in_frame().nth(number as usize - 1))),
+        },
+        _ => return Err(Error::unsupported(format_args!("window function {name}"))),
+    })
+}
+
+/// The buckets are as equal as can be, with the larger ones first.
+fn bucket(row: usize, rows: usize, buckets: usize) -> usize {
+    let (size, larger) = (rows / buckets, rows % buckets);
+    match row.checked_sub(larger * (size + 1)) {
+        Some(past_larger) => larger + past_larger / size + 1,
+        None => row / (size + 1) + 1,
+    }
+}

@@ -1,0 +1,125 @@
+//! Which rows of a partition are in each row's frame.
+
+use std::ops::Range;
+
+use siding_syntax::ast::{FrameExclusion, FrameUnits};
+use siding_values::{Expr, Interval, Numeric, Result, Value, bail};
+
+use crate::execute::Run;
+use crate::execute::buffer::{Buffer, restore};
+use crate::plan::{Frame, FrameBound, Window};
+
+/// The rows of one partition, in order. Rows with equal sort keys are peers, and form a group.
+pub struct Partition<'p> {
+    pub window: &'p Window,
+    pub rows: Buffer,
+    /// The number of each row's group.
+    pub peers: Vec<usize>,
+    /// The first row of each group, and then the number of rows.
+    pub starts: Vec<usize>,
+}
+
+impl Partition<'_> {
+    pub fn peers_of(&self, row: usize) -> Range<usize> {
+        self.starts[self.peers[row]]..self.starts[self.peers[row] + 1]
+    }
+
+    /// The value of an expression for each row.
+    pub fn column(&self, expr: &Expr, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
+        let value = |row| {
+            restore(frame, &self.window.carried, self.rows.row(row));
+            expr.eval(frame, run)
+        };
+        (0..self.rows.len()).map(value).collect()
+    }
+}
+
+pub struct Frames<'a> {
+    partition: &'a Partition<'a>,
+    definition: &'a Frame,
+    start: Edge,
+    end: Edge,
+}
+
+/// A [`FrameBound`] with its expressions evaluated.
+enum Edge {
+    Unbounded,
+    Rows(i64),
+    Groups(i64),
+    Distance { keys: Vec<Value>, edges: Vec<Value> },
+}
+
+impl<'a> Frames<'a> {
+    pub fn new(partition: &'a Partition, definition: &'a Frame, run: &Run, frame: &mut [Value]) -> Result<Self> {
+        let by_units = if definition.units == FrameUnits::Rows { Edge::Rows } else { Edge::Groups };
+        let mut edge = |bound: &FrameBound, side: &str| -> Result<Edge> {
+            Ok(match bound {
+                FrameBound::Unbounded => Edge::Unbounded,
+                FrameBound::Current => by_units(0),
+                FrameBound::Count { offset, preceding } => {
+                    let count = checked(offset.eval(frame, run)?, side)?.as_int().unwrap_or(0);
+                    by_units(if *preceding { -count } else { count })
+                }
+                FrameBound::Distance { offset, key, edge } => {
+                    checked(offset.eval(frame, run)?, side)?;
+                    Edge::Distance {
+                        keys: partition.column(key, run, frame)?,
+                        edges: partition.column(edge, run, frame)?,
+                    }
+                }
+            })
+        };
+        Ok(Self {
+            partition,
+            definition,
+            start: edge(&definition.start, "starting")?,
+            end: edge(&definition.end, "ending")?,
+        })
+    }
+
+    /// A row's frame, in order. The second and third parts are empty unless an exclusion splits it.
+    pub fn of(&self, row: usize) -> [Range<usize>; 3] {
+        let start = self.position(&self.start, row, false);
+        let end = self.position(&self.end, row, true).max(start);
+        let (left_out, kept) = match self.definition.exclusion {
+            FrameExclusion::NoOthers => return [start..end, 0..0, 0..0],
+            FrameExclusion::CurrentRow => (row..row + 1, 0..0),
+            FrameExclusion::Group => (self.partition.peers_of(row), 0..0),
+            FrameExclusion::Ties => (self.partition.peers_of(row), row..row + 1),
+        };
+        [0..left_out.start, kept, left_out.end..end]
+            .map(|part| part.start.clamp(start, end)..part.end.clamp(start, end))
+    }
+
+    /// The first row of a frame, or the row after its last.
+    fn position(&self, edge: &Edge, row: usize, is_end: bool) -> usize {
+        let Partition { window, rows, peers, starts } = self.partition;
+        let moved = |from: usize, by: i64, most: usize| {
+            (from + usize::from(is_end)).saturating_add_signed(by as isize).min(most)
+        };
+        match edge {
+            Edge::Unbounded if is_end => rows.len(),
+            Edge::Unbounded => 0,
+            Edge::Rows(by) => moved(row, *by, rows.len()),
+            Edge::Groups(by) => starts[moved(peers[row], *by, starts.len() - 1)],
+            Edge::Distance { keys, edges } => keys.partition_point(|key| {
+                let ordering = window.order[0].order.compare(key, &edges[row]);
+                ordering.is_lt() || (is_end && ordering.is_eq())
+            }),
+        }
+    }
+}
+
+fn checked(offset: Value, side: &str) -> Result<Value> {
+    let is_valid = match &offset {
+        Value::Null => bail!(NULL_VALUE_NOT_ALLOWED, "frame {side} offset must not be null"),
+        Value::Int(number) => *number >= 0,
+        Value::Float8(number) => *number >= 0.0,
+        Value::Numeric(number) => *number >= Numeric::from(0),
+        other => *other >= Value::Interval(Interval::default()),
+    };
+    if !is_valid {
+        bail!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame {side} offset must not be negative");
+    }
+    Ok(offset)
+}

@@ -1,0 +1,236 @@
+//! INSERT, UPDATE, DELETE and MERGE: choosing what to do with each row. What follows from a write is in `effects`.
+
+use std::cell::RefMut;
+use std::sync::Arc;
+
+use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
+use siding_values::{Result, Value, bail, error};
+
+use super::effects::{Effects, Writer};
+use super::lock::still_qualifies;
+use super::scan::{as_row_id, row_id_value};
+use super::{Input, Operator, Run, evaluate_into};
+use crate::plan::{Action, Clause, OnConflict, Write, WriteTarget};
+use crate::{Command, Event};
+
+pub struct WriteRows<'p> {
+    input: Input<'p>,
+    write: &'p Write,
+    /// Whether this is the statement itself, whose rows the command tag counts.
+    is_main: bool,
+    /// By [`Event`], for those that the clauses have.
+    writers: [Option<Writer>; 3],
+    /// The new row, or the old one if it was deleted.
+    row: Vec<Value>,
+}
+
+/// The row that an UPDATE or DELETE is about to change.
+enum Old {
+    Stored(LockedRow),
+    /// A row of a view.
+    Shown(Vec<Value>),
+}
+
+impl Old {
+    fn values(&self) -> &[Value] {
+        match self {
+            Self::Stored(row) => &row.values,
+            Self::Shown(values) => values,
+        }
+    }
+}
+
+fn effects<'a>(run: &Run<'a, '_>) -> RefMut<'a, Effects> {
+    RefMut::map(run.shared.effects.borrow_mut(), |effects| {
+        effects.as_mut().expect("a statement that writes has effects")
+    })
+}
+
+impl<'p> WriteRows<'p> {
+    pub fn new(input: Input<'p>, write: &'p Write, is_main: bool) -> Self {
+        Self { input, write, is_main, writers: [None, None, None], row: Vec::new() }
+    }
+
+    fn writer(&self, event: Event) -> Writer {
+        self.writers[event as usize].clone().expect("each clause has its writer")
+    }
+
+    /// The first clause that fits the current row.
+    fn clause(&self, matched: bool, run: &Run, frame: &[Value]) -> Result<Option<&'p Clause>> {
+        for clause in self.write.clauses.iter().filter(|clause| clause.matched == matched) {
+            if clause.condition.as_ref().map_or(Ok(true), |condition| condition.test(frame, run))? {
+                return Ok(Some(clause).filter(|clause| !matches!(clause.action, Action::Nothing)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deals with one input row, and says whether anything was written.
+    fn apply(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
+        let write = self.write;
+        let matched = write.command != Command::Insert && !frame[write.row_id()].is_null();
+        let Some(clause) = self.clause(matched, run, frame)? else { return Ok(false) };
+        let (WriteTarget::Table(table), Some(id), true) = (&write.target, as_row_id(&frame[write.row_id()]), matched)
+        else {
+            let old = matched.then(|| Old::Shown(frame[write.first..write.row_id()].to_vec()));
+            return self.act(&clause.action, old, run, frame);
+        };
+        let deletes = write.clauses.iter().any(|clause| matches!(clause.action, Action::Delete));
+        let (row, still_matches) =
+            match lock(table, id, if deletes { RowLock::Update } else { RowLock::NoKeyUpdate }, run)? {
+                Locked::Same(row) => return self.act(&clause.action, Some(Old::Stored(row)), run, frame),
+                Locked::Changed(row) => {
+                    frame[write.first..write.row_id()].clone_from_slice(&row.values);
+                    (Some(row), still_qualifies(&write.recheck, run, frame)?)
+                }
+                Locked::WrittenHere if write.command == Command::Merge => {
+                    let error = error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time");
+                    return Err(error.with_hint("Ensure that not more than one source row matches any one target row."));
+                }
+                Locked::WrittenHere | Locked::Deleted | Locked::Skipped => (None, false),
+            };
+        match self.clause(still_matches, run, frame)? {
+            Some(clause) => self.act(&clause.action, row.map(Old::Stored), run, frame),
+            None => Ok(false),
+        }
+    }
+
+    fn act(&mut self, action: &Action, old: Option<Old>, run: &Run, frame: &mut [Value]) -> Result<bool> {
+        match (action, old) {
+            (Action::Insert(values), _) => {
+                evaluate_into(&mut self.row, values, frame, run)?;
+                self.insert(run, frame)
+            }
+            (Action::Update { shared, columns }, Some(old)) => {
+                for (slot, row) in shared {
+                    frame[*slot] = row.eval(frame, run)?;
+                }
+                old.values().clone_into(&mut self.row);
+                for (position, value) in columns {
+                    self.row[*position] = value.eval(frame, run)?;
+                }
+                let writer = self.writer(Event::Update);
+                let is_done = match &old {
+                    Old::Stored(old) => effects(run).update(run.host, &writer, old, &mut self.row)?,
+                    Old::Shown(old) => writer.instead(run.host, Some(old), &mut self.row)?,
+                };
+                Ok(is_done && self.show_row(None, run, frame).map(|()| true)?)
+            }
+            (Action::Delete, Some(old)) => {
+                let writer = self.writer(Event::Delete);
+                let is_done = match &old {
+                    Old::Stored(old) => effects(run).delete(run.host, &writer, old)?,
+                    Old::Shown(old) => writer.instead(run.host, Some(old), &mut Vec::new())?,
+                };
+                Ok(is_done)
+            }
+            (Action::Nothing, _) | (_, None) => Ok(false),
+        }
+    }
+
+    fn insert(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
+        let writer = self.writer(Event::Insert);
+        let WriteTarget::Table(table) = &self.write.target else {
+            return Ok(
+                writer.instead(run.host, None, &mut self.row)? && self.show_row(None, run, frame).map(|()| true)?
+            );
+        };
+        if !writer.before(run.host, None, &mut self.row)? {
+            return Ok(false);
+        }
+        if let Some(on_conflict) = &self.write.on_conflict
+            && let Some(is_written) = self.resolve_conflict(table, on_conflict, run, frame)?
+        {
+            return Ok(is_written);
+        }
+        let id = effects(run).insert(run.host, &writer, &mut self.row)?;
+        self.show_row(Some(id), run, frame).map(|()| true)
+    }
+
+    /// If the new row conflicts with one that exists, does what ON CONFLICT says, and says whether that wrote it.
+    fn resolve_conflict(
+        &mut self,
+        table: &Arc<Table>,
+        on_conflict: &OnConflict,
+        run: &Run,
+        frame: &mut [Value],
+    ) -> Result<Option<bool>> {
+        let (write, transaction) = (self.write, run.host.transaction());
+        while let Some(id) = transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.host)? {
+            let Some(update) = &on_conflict.update else { return Ok(Some(false)) };
+            let existing = match lock(table, id, RowLock::NoKeyUpdate, run)? {
+                Locked::Same(row) | Locked::Changed(row) => row,
+                Locked::Deleted | Locked::Skipped => continue,
+                Locked::WrittenHere => {
+                    return Err(error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+                        .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
+                }
+            };
+            // Its key may have changed while the lock was awaited.
+            if transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.host)? != Some(id) {
+                continue;
+            }
+            frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
+            frame[write.first..write.row_id()].clone_from_slice(&existing.values);
+            frame[write.row_id()] = row_id_value(id);
+            let is_wanted = update.condition.as_ref().map_or(Ok(true), |condition| condition.test(frame, run))?;
+            return Ok(Some(is_wanted && self.act(&update.action, Some(Old::Stored(existing)), run, frame)?));
+        }
+        Ok(None)
+    }
+
+    /// Puts the new row where RETURNING and views' conditions read it.
+    fn show_row(&mut self, id: Option<RowId>, run: &Run, frame: &mut [Value]) -> Result<()> {
+        let write = self.write;
+        if write.returning.is_empty() && write.view_checks.is_empty() {
+            return Ok(());
+        }
+        frame[write.first..write.row_id()].swap_with_slice(&mut self.row);
+        if let Some(id) = id {
+            frame[write.row_id()] = row_id_value(id);
+        }
+        for (view, condition) in &write.view_checks {
+            if !condition.test(frame, run)? {
+                bail!(WITH_CHECK_OPTION_VIOLATION, "new row violates check option for view \"{view}\"");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn lock(table: &Arc<Table>, id: RowId, mode: RowLock, run: &Run) -> Result<Locked> {
+    run.host.transaction().lock_row(&run.shared.snapshot, table, id, mode, Wait::Block)
+}
+
+impl<'p> Operator<'p> for WriteRows<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let updated = self.write.all_clauses().flat_map(|clause| match &clause.action {
+            Action::Update { columns, .. } => columns.as_slice(),
+            _ => &[],
+        });
+        let updated: Vec<usize> = updated.map(|(position, _)| *position).collect();
+        for event in [Event::Insert, Event::Update, Event::Delete] {
+            if self.write.all_clauses().any(|clause| clause.action.event() == Some(event)) {
+                self.writers[event as usize] =
+                    Some(effects(run).begin(run.host, &self.write.target, event, &updated)?);
+            }
+        }
+        self.input.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        while self.input.next(run, frame)? {
+            if !self.apply(run, frame)? {
+                continue;
+            }
+            run.shared.written.set(run.shared.written.get() + u64::from(self.is_main));
+            if !self.write.returning.is_empty() {
+                for (slot, value) in &self.write.returning {
+                    frame[*slot] = value.eval(frame, run)?;
+                }
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

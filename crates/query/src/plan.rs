@@ -1,0 +1,343 @@
+//! The tree of steps that a statement becomes.
+//!
+//! Steps do not hand rows to each other. Every column that a statement reads or computes has one [`Slot`] in a flat
+//! frame, and a step yields a row by writing its own slots there. So a join copies nothing, an expression means the
+//! same wherever the planner moves it, and a lateral or correlated reference is an ordinary column.
+//!
+//! The binder makes a tree that is right but naive: full scans, and joins in the order written. The planner makes a
+//! better tree of the same type.
+
+mod access;
+mod grouping;
+mod slots;
+mod write;
+
+use std::sync::Arc;
+
+use siding_tables::{RowLock, Table, Wait};
+use siding_values::key::Order;
+use siding_values::{Expr, Text, Type};
+
+pub use access::{Access, IndexRange, KeyBound, KeyValues};
+pub use grouping::{Aggregate, AggregateCall, Frame, FrameBound, Window, WindowCall};
+pub use slots::{Slots, add_reads, reads_any, reads_only, substitute};
+pub use write::{Action, Clause, OnConflict, Recheck, Write, WriteTarget};
+
+use crate::VirtualRelation;
+
+/// A place in the frame. `ExprKind::Column` holds one.
+pub type Slot = usize;
+
+/// What is known about a slot.
+#[derive(Clone, Debug)]
+pub struct SlotInfo {
+    pub ty: Type,
+    /// The alias of its relation and its own name, for EXPLAIN and for errors. Either may be empty.
+    pub relation: Text,
+    pub name: Text,
+    /// The table and position, if a scan fills it.
+    pub source: Option<(Arc<Table>, usize)>,
+}
+
+/// A whole statement, before or after planning.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub root: Node,
+    /// The result's columns, evaluated against each row of the root.
+    pub outputs: Vec<Expr>,
+    /// By the id in `ExprKind::Subquery`. After planning, those that nothing uses are `None`.
+    pub subqueries: Vec<Option<Subquery>>,
+    /// The queries of all WITH clauses, likewise.
+    pub common_tables: Vec<Option<CommonTable>>,
+    pub slots: Arc<Vec<SlotInfo>>,
+}
+
+/// A step with its inputs.
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub step: Step,
+    pub inputs: Vec<Node>,
+    pub estimate: Estimate,
+    /// The length of the longest path down from here, which the binder limits.
+    pub height: usize,
+}
+
+/// What the planner expects of one run of a node. Costs are roughly microseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Estimate {
+    pub rows: f64,
+    /// The cost before the first row.
+    pub startup: f64,
+    pub total: f64,
+    /// How many leading keys of the order that was asked for the rows are in.
+    pub sorted: usize,
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// One row with no columns.
+    Unit,
+    Scan(Scan),
+    Virtual(VirtualScan),
+    Values(Values),
+    /// Reads a query of WITH.
+    Common(CommonScan),
+    /// Reads the rows of the last round of the [`Step::Recursive`] that has this generation slot.
+    Work {
+        name: Text,
+        generation: Slot,
+        slots: Vec<Slot>,
+    },
+    /// Keeps the rows for which all conditions hold.
+    Filter(Vec<Expr>),
+    /// Runs its input only if conditions hold that do not depend on it.
+    Gate(Vec<Expr>),
+    /// Computes further slots. None of the expressions reads another's slot.
+    Project(Vec<(Slot, Expr)>),
+    /// Repeats each row for the results of set-returning functions.
+    Expand(Expand),
+    Join(Join),
+    Aggregate(Box<Aggregate>),
+    Window(Box<Window>),
+    Sort(Sort),
+    /// Keeps the first row for each value of the keys. If `adjacent`, equal keys are known to arrive together.
+    Distinct {
+        keys: Vec<Expr>,
+        adjacent: bool,
+    },
+    Limit(Box<Limit>),
+    /// The rows of each input in turn. They all write the same slots.
+    Append,
+    /// INTERSECT or EXCEPT of two inputs that both write `slots`.
+    Compare {
+        intersect: bool,
+        all: bool,
+        slots: Vec<Slot>,
+    },
+    /// Runs its first input, and then its second until that adds nothing. Both write `slots`. `generation` gets a new
+    /// value for each round, so that whatever was remembered about the last round is seen to be stale.
+    Recursive {
+        all: bool,
+        generation: Slot,
+        slots: Vec<Slot>,
+    },
+    Lock(Lock),
+    Write(Box<Write>),
+}
+
+/// A table's columns in consecutive slots, followed by the row id.
+#[derive(Clone, Debug)]
+pub struct TableSlots {
+    pub table: Arc<Table>,
+    pub first: Slot,
+}
+
+impl TableSlots {
+    pub fn row_id(&self) -> Slot {
+        self.first + self.table.columns.len()
+    }
+
+    pub fn columns(&self) -> std::ops::Range<Slot> {
+        self.first..self.row_id()
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        (self.first..=self.row_id()).contains(&slot)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub slots: TableSlots,
+    pub alias: Text,
+    pub access: Access,
+    /// The positions of the columns that anything reads.
+    pub wanted: Vec<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct VirtualScan {
+    pub relation: Arc<VirtualRelation>,
+    pub alias: Text,
+    pub first: Slot,
+    pub wanted: Vec<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Values {
+    /// Shared, because a list may be very long and the planner copies steps.
+    pub rows: Arc<Vec<Vec<Expr>>>,
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub struct CommonScan {
+    pub id: usize,
+    pub name: Text,
+    pub slots: Vec<Slot>,
+    /// The slots of outer queries on which the rows depend.
+    pub outer: Vec<Slot>,
+}
+
+/// Functions that run side by side; those that end early are padded with NULL.
+#[derive(Clone, Debug)]
+pub struct Expand {
+    pub calls: Vec<SetCall>,
+    pub ordinality: Option<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SetCall {
+    pub call: Expr,
+    pub slots: Vec<Slot>,
+    /// Whether each result is a record whose fields go to the slots, rather than a value for the only slot.
+    pub spread: bool,
+}
+
+/// Which rows a join yields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    /// Made only by the planner, when it hashes the preserved side of a left join.
+    Right,
+    Full,
+    /// The left rows that have a match, once each.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub conditions: Vec<Expr>,
+    /// Without this, the right input is run anew for each left row, and may read its slots.
+    pub hash: Option<Hash>,
+    /// The slots of each input that are read later: those to keep in the hash table, or to fill with NULL.
+    pub carried: [Vec<Slot>; 2],
+}
+
+/// Keeps a join's right input in a hash table. With no keys, it is simply kept.
+#[derive(Clone, Debug, Default)]
+pub struct Hash {
+    /// Pairs of a left and a right expression that must be equal.
+    pub keys: Vec<(Expr, Expr)>,
+    /// The slots from outside that the right input reads. The table is good for as long as they keep their values.
+    pub outer: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub order: Order,
+}
+
+impl SortKey {
+    pub fn ascending(expr: Expr) -> Self {
+        Self { expr, order: Order::ASCENDING }
+    }
+}
+
+/// A stable sort.
+#[derive(Clone, Debug)]
+pub struct Sort {
+    pub keys: Vec<SortKey>,
+    /// How many leading keys the input is already in order of.
+    pub presorted: usize,
+    /// The input's slots that are read later.
+    pub carried: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Limit {
+    pub count: Option<Expr>,
+    pub offset: Option<Expr>,
+    /// For `WITH TIES`: rows past the limit are kept while these equal the last row's.
+    pub ties: Vec<Expr>,
+}
+
+/// `FOR UPDATE` and its kin.
+#[derive(Clone, Debug)]
+pub struct Lock {
+    pub tables: Vec<(TableSlots, RowLock, Wait)>,
+    pub recheck: Vec<Recheck>,
+}
+
+/// A query within an expression. It runs in a frame of its own.
+#[derive(Clone, Debug)]
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub node: Node,
+    /// What `kind` makes of each row.
+    pub result: Expr,
+    /// The slots that the expression's first arguments go to: the outer columns that the query reads.
+    pub outer: Vec<Slot>,
+    /// The slots that its other arguments go to, which only `result` reads: the left side of `IN`.
+    pub operands: Vec<Slot>,
+    pub volatile: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubqueryKind {
+    /// The result for the only row, or NULL if there is none.
+    Scalar,
+    Exists,
+    /// The results of all rows.
+    Array,
+    /// Whether the result is true for any row.
+    Any,
+}
+
+/// A query of WITH. It runs in a frame of its own, once and only as far as it is read.
+#[derive(Clone, Debug)]
+pub struct CommonTable {
+    pub name: Text,
+    pub node: Node,
+    pub slots: Vec<Slot>,
+    /// Whether the planner may put the query in the place of its only reference, which has the same slots.
+    pub inline: bool,
+}
+
+impl Node {
+    pub fn new(step: Step, inputs: Vec<Node>) -> Self {
+        let height = 1 + inputs.iter().map(|input| input.height).max().unwrap_or(0);
+        Self { step, inputs, estimate: Estimate::default(), height }
+    }
+
+    pub fn leaf(step: Step) -> Self {
+        Self::new(step, Vec::new())
+    }
+
+    /// `step` over this node.
+    pub fn then(self, step: Step) -> Self {
+        Self::new(step, vec![self])
+    }
+
+    pub fn filter(self, conditions: Vec<Expr>) -> Self {
+        if conditions.is_empty() { self } else { self.then(Step::Filter(conditions)) }
+    }
+
+    pub fn project(self, assignments: Vec<(Slot, Expr)>) -> Self {
+        if assignments.is_empty() { self } else { self.then(Step::Project(assignments)) }
+    }
+
+    pub fn sort(self, keys: Vec<SortKey>) -> Self {
+        if keys.is_empty() { self } else { self.then(Step::Sort(Sort { keys, presorted: 0, carried: Vec::new() })) }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Self {
+        Self::new(Step::Join(Join { kind, conditions, hash: None, carried: Default::default() }), vec![self, right])
+    }
+
+    /// Leaves a [`Step::Unit`] in this node's place.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::leaf(Step::Unit))
+    }
+
+    /// Visits this node and then all below it.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
+        visit(self);
+        self.inputs.iter().for_each(|input| input.walk(visit));
+    }
+}

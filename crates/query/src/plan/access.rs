@@ -1,0 +1,76 @@
+//! The ways in which a scan finds its rows.
+
+use std::sync::Arc;
+
+use siding_tables::catalog::Index;
+use siding_values::Expr;
+
+/// The expressions here are evaluated when the scan starts, so they may read the slots of a join's left side.
+#[derive(Clone, Debug)]
+pub enum Access {
+    Full,
+    /// By `_row_id`.
+    Rows(KeyValues),
+    /// The rows that are in any of the ranges, once each. If the ranges share an index, the rows are in its order.
+    Index {
+        ranges: Vec<IndexRange>,
+        backwards: bool,
+    },
+}
+
+/// Keys with given first parts, and the next part between bounds.
+#[derive(Clone, Debug)]
+pub struct IndexRange {
+    pub index: Arc<Index>,
+    pub equal: Vec<KeyValues>,
+    pub lower: Option<KeyBound>,
+    pub upper: Option<KeyBound>,
+    /// Whether the next part must not be NULL, which a bound implies.
+    pub not_null: bool,
+}
+
+/// The values that one part of a key may have. A NULL among them matches nothing.
+#[derive(Clone, Debug)]
+pub enum KeyValues {
+    List(Vec<Expr>),
+    /// The elements of an array.
+    Array(Expr),
+    /// `IS NULL`.
+    Null,
+}
+
+#[derive(Clone, Debug)]
+pub struct KeyBound {
+    pub value: Expr,
+    pub inclusive: bool,
+}
+
+impl KeyValues {
+    pub fn expressions(&self) -> &[Expr] {
+        match self {
+            Self::List(list) => list,
+            Self::Array(array) => std::slice::from_ref(array),
+            Self::Null => &[],
+        }
+    }
+
+    /// Whether there is one value at most, so that the next part of the key is in order.
+    pub fn is_single(&self) -> bool {
+        !matches!(self, Self::Array(_)) && self.expressions().len() <= 1
+    }
+}
+
+impl Access {
+    pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        match self {
+            Self::Full => {}
+            Self::Rows(ids) => ids.expressions().iter().for_each(visit),
+            Self::Index { ranges, .. } => {
+                for range in ranges {
+                    range.equal.iter().flat_map(KeyValues::expressions).for_each(&mut *visit);
+                    range.lower.iter().chain(&range.upper).for_each(|bound| visit(&bound.value));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The step that writes rows. INSERT, UPDATE and DELETE are each a MERGE with one clause.
+
+use std::sync::Arc;
+
+use siding_tables::catalog::View;
+use siding_tables::{Oid, Table};
+use siding_values::{Expr, Text};
+
+use super::Slot;
+use crate::{Command, Event};
+
+/// Applies to each input row the first clause that fits it.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub command: Command,
+    pub target: WriteTarget,
+    /// The target's columns start here and its row id follows them, which is NULL where MERGE found no match. They
+    /// hold the old row for the clauses, and then the new row for RETURNING.
+    pub first: Slot,
+    pub clauses: Vec<Clause>,
+    pub on_conflict: Option<OnConflict>,
+    pub recheck: Vec<Recheck>,
+    /// The conditions of views `WITH CHECK OPTION`, each with its view's name.
+    pub view_checks: Vec<(Text, Expr)>,
+    pub returning: Vec<(Slot, Expr)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum WriteTarget {
+    Table(Arc<Table>),
+    /// A view with INSTEAD OF triggers.
+    View(Arc<View>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Clause {
+    pub matched: bool,
+    pub condition: Option<Expr>,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Nothing,
+    /// One value for each column.
+    Insert(Vec<Expr>),
+    /// Computes `shared`, which are the rows of `SET (a, b) = (SELECT ..)`, and then the new values by position.
+    Update {
+        shared: Vec<(Slot, Expr)>,
+        columns: Vec<(usize, Expr)>,
+    },
+    Delete,
+}
+
+#[derive(Clone, Debug)]
+pub struct OnConflict {
+    pub indexes: Vec<Oid>,
+    /// Where the columns of `excluded` start.
+    pub excluded: Slot,
+    /// `DO UPDATE`.
+    pub update: Option<Clause>,
+}
+
+/// In READ COMMITTED, a row that changed while its lock was awaited is put into its slots, and all that led to its
+/// being chosen is done again, with the rows that it was joined to as they were.
+#[derive(Clone, Debug)]
+pub enum Recheck {
+    Test(Expr),
+    Compute(Slot, Expr),
+}
+
+impl Action {
+    pub fn event(&self) -> Option<Event> {
+        match self {
+            Self::Nothing => None,
+            Self::Insert(_) => Some(Event::Insert),
+            Self::Update { .. } => Some(Event::Update),
+            Self::Delete => Some(Event::Delete),
+        }
+    }
+}
+
+impl Recheck {
+    pub fn expression(&self) -> &Expr {
+        match self {
+            Self::Test(expr) | Self::Compute(_, expr) => expr,
+        }
+    }
+}
+
+impl WriteTarget {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Self::Table(table) => table.oid,
+            Self::View(view) => view.oid,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+        }
+    }
+
+    pub fn width(&self) -> usize {
+        match self {
+            Self::Table(table) => table.columns.len(),
+            Self::View(view) => view.query.columns.len(),
+        }
+    }
+}
+
+impl Write {
+    pub fn row_id(&self) -> Slot {
+        self.first + self.target.width()
+    }
+
+    pub fn all_clauses(&self) -> impl Iterator<Item = &Clause> {
+        self.clauses.iter().chain(self.on_conflict.iter().flat_map(|on_conflict| &on_conflict.update))
+    }
+
+    pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        for clause in self.all_clauses() {
+            clause.condition.iter().for_each(&mut *visit);
+            match &clause.action {
+                Action::Nothing | Action::Delete => {}
+                Action::Insert(values) => values.iter().for_each(&mut *visit),
+                Action::Update { shared, columns } => shared.iter().chain(columns).for_each(|(_, expr)| visit(expr)),
+            }
+        }
+        self.recheck.iter().for_each(|step| visit(step.expression()));
+        self.view_checks.iter().for_each(|(_, expr)| visit(expr));
+        self.returning.iter().for_each(|(_, expr)| visit(expr));
+    }
+}

@@ -1,0 +1,236 @@
+//! Choosing how to read one table: whole, by row id, by a range of an index, or by a range for each branch of an OR.
+
+use std::sync::Arc;
+
+use siding_tables::catalog::Index;
+use siding_values::key::Order;
+use siding_values::{Expr, ExprKind};
+
+use super::Planner;
+use super::conditions::{Demand, DemandKind, add_demands, implies_predicate, key_expression};
+use super::estimate::{Goal, INDEX_ROW, NULL_SHARE, OPERATION, SCAN_ROW, SEEK, UNKNOWN_ELEMENTS, range_share};
+use crate::plan::{Access, Estimate, IndexRange, KeyValues, Node, Scan, Step};
+
+/// How many branches an OR may have and still be read by ranges.
+const BRANCH_LIMIT: usize = 1000;
+
+/// The share of a table's rows that a partial index is taken to have.
+const PARTIAL_SHARE: f64 = 0.1;
+
+/// One way to read a table.
+struct Path {
+    access: Access,
+    /// The positions of the conditions that need no further test.
+    met: Vec<usize>,
+    seeks: f64,
+    rows: f64,
+    sorted: usize,
+}
+
+/// An index that has all the rows in question, with its key as expressions.
+struct Usable<'a> {
+    index: &'a Arc<Index>,
+    keys: Vec<Expr>,
+}
+
+/// A range of an index that covers some demands.
+struct Cover {
+    range: IndexRange,
+    met: Vec<usize>,
+    seeks: f64,
+    rows: f64,
+}
+
+impl Cover {
+    fn cost(&self) -> f64 {
+        self.seeks * SEEK + self.rows * INDEX_ROW
+    }
+}
+
+impl Path {
+    fn estimate(&self) -> Estimate {
+        let each = if matches!(self.access, Access::Full) { SCAN_ROW } else { INDEX_ROW };
+        Estimate {
+            rows: self.rows.max(1.0),
+            startup: SEEK,
+            total: self.seeks * SEEK + self.rows * each,
+            sorted: self.sorted,
+        }
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn scan(&self, scan: &Scan, conditions: Vec<Expr>, goal: &Goal) -> Node {
+        let is_local = |slot| scan.slots.contains(slot);
+        let paths = self.paths(scan, &conditions, goal);
+        let size = self.size(&scan.slots.table);
+        let rows =
+            paths.iter().map(|path| path.rows).fold(size * self.selectivity(&conditions, &is_local), f64::min).max(1.0);
+        let cost = |path: &Path| {
+            let tests = (conditions.len() - path.met.len()) as f64 * OPERATION * path.rows;
+            let estimate = path.estimate();
+            goal.cost(&Estimate { rows, total: estimate.total + tests, ..estimate })
+        };
+        let best =
+            paths.into_iter().min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a table can always be read whole");
+        let others = conditions.into_iter().enumerate().filter(|(position, _)| !best.met.contains(position));
+        let others = others.map(|(_, condition)| condition).collect();
+        let node =
+            Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
+        let mut node = self.filter(node, others);
+        node.estimate.rows = rows;
+        node
+    }
+
+    fn paths(&self, scan: &Scan, conditions: &[Expr], goal: &Goal) -> Vec<Path> {
+        let (table, first) = (&scan.slots.table, scan.slots.first);
+        let size = self.size(table);
+        let mut demands = Vec::new();
+        for (position, condition) in conditions.iter().enumerate() {
+            add_demands(condition, Some(position), |slot| scan.slots.contains(slot), &mut demands);
+        }
+        let sorted = goal.order.iter().take_while(|key| is_single_valued(&key.expr, &demands)).count();
+        let mut paths = vec![Path { access: Access::Full, met: Vec::new(), seeks: 1.0, rows: size, sorted }];
+        for demand in demands.iter().filter(|demand| demand.key.as_column() == Some(scan.slots.row_id())) {
+            if let DemandKind::Equal(ids @ (KeyValues::List(_) | KeyValues::Array(_))) = &demand.kind {
+                let met = demand.condition.into_iter().collect();
+                paths.push(Path { access: Access::Rows(ids.clone()), met, seeks: 1.0, rows: count(ids), sorted });
+            }
+        }
+        let usable =
+            |index| Usable { index, keys: index.keys.iter().map(|key| key_expression(table, key, first)).collect() };
+        let indexes: Vec<Usable> =
+            table.indexes.iter().filter(|it| implies_predicate(conditions, it, first)).map(usable).collect();
+        let ordered = |index: &Usable, covers: Vec<Cover>, met| {
+            let (sorted, backwards) = order_of(index, &demands, goal);
+            combine(covers, met, sorted, backwards)
+        };
+        for index in &indexes {
+            let mut cover = self.cover(index, &demands, size);
+            let met = std::mem::take(&mut cover.met);
+            paths.push(ordered(index, vec![cover], met));
+        }
+        for branches in conditions.iter().filter(|it| matches!(it.kind, ExprKind::Or(_))).filter_map(branches) {
+            let covers = |branch: &Vec<&Expr>| {
+                let mut all = Vec::new();
+                branch.iter().for_each(|part| add_demands(part, None, |slot| scan.slots.contains(slot), &mut all));
+                all.extend_from_slice(&demands);
+                indexes.iter().map(|index| self.cover(index, &all, size)).collect::<Vec<_>>()
+            };
+            let cheapest = |branch| covers(branch).into_iter().min_by(|a, b| a.cost().total_cmp(&b.cost()));
+            let mixed: Option<Vec<Cover>> = branches.iter().map(cheapest).collect();
+            paths.extend(mixed.map(|covers| combine(covers, Vec::new(), sorted, false)));
+            // Keyset paging is an OR whose branches are consecutive ranges of one index.
+            for (position, index) in indexes.iter().enumerate().filter(|_| !goal.order.is_empty()) {
+                paths.push(ordered(
+                    index,
+                    branches.iter().map(|branch| covers(branch).swap_remove(position)).collect(),
+                    Vec::new(),
+                ));
+            }
+        }
+        paths
+    }
+
+    /// The narrowest range of an index that the demands allow.
+    fn cover(&self, usable: &Usable, demands: &[Demand], size: f64) -> Cover {
+        let index = usable.index;
+        let range = IndexRange { index: index.clone(), equal: Vec::new(), lower: None, upper: None, not_null: false };
+        let rows = if index.predicate.is_some() { size * PARTIAL_SHARE } else { size };
+        let mut cover = Cover { range, met: Vec::new(), seeks: 1.0, rows };
+        for key in &usable.keys {
+            let own = || demands.iter().filter(|demand| demand.key == key.peel());
+            let equal = own().filter_map(|it| {
+                if let DemandKind::Equal(values) = &it.kind { Some((values, it.condition)) } else { None }
+            });
+            // Each further list multiplies the number of ranges, so only one may be of unknown or great length.
+            let is_affordable = |values: &KeyValues| {
+                values.is_single() || cover.seeks == 1.0 || cover.seeks * count(values) < UNKNOWN_ELEMENTS * 2.0
+            };
+            if let Some((values, condition)) =
+                equal.filter(|it| is_affordable(it.0)).min_by(|a, b| count(a.0).total_cmp(&count(b.0)))
+            {
+                let share =
+                    if matches!(values, KeyValues::Null) { NULL_SHARE } else { count(values) * self.equal_share(key) };
+                (cover.seeks, cover.rows) = (cover.seeks * count(values), cover.rows * share.min(1.0));
+                cover.range.equal.push(values.clone());
+                cover.met.extend(condition);
+                continue;
+            }
+            for demand in own() {
+                match &demand.kind {
+                    DemandKind::Lower(bound) if cover.range.lower.is_none() => cover.range.lower = Some(bound.clone()),
+                    DemandKind::Upper(bound) if cover.range.upper.is_none() => cover.range.upper = Some(bound.clone()),
+                    DemandKind::NotNull => {
+                        cover.range.not_null = true;
+                        continue;
+                    }
+                    _ => continue,
+                }
+                cover.range.not_null = true;
+                cover.met.extend(demand.condition);
+            }
+            cover.rows *= range_share(cover.range.lower.iter().chain(&cover.range.upper).count());
+            return cover;
+        }
+        if index.unique && !cover.range.equal.iter().any(|values| matches!(values, KeyValues::Null)) {
+            cover.rows = cover.rows.min(cover.seeks * 0.99);
+        }
+        cover
+    }
+}
+
+fn combine(covers: Vec<Cover>, met: Vec<usize>, sorted: usize, backwards: bool) -> Path {
+    let (seeks, rows) = covers.iter().fold((0.0, 0.0), |(seeks, rows), cover| (seeks + cover.seeks, rows + cover.rows));
+    let ranges = covers.into_iter().map(|cover| cover.range).collect();
+    Path { access: Access::Index { ranges, backwards }, met, seeks, rows, sorted }
+}
+
+fn count(values: &KeyValues) -> f64 {
+    match values {
+        KeyValues::List(list) => list.len() as f64,
+        KeyValues::Array(array) => {
+            let known = array.as_constant().and_then(|value| value.as_array());
+            known.map_or(UNKNOWN_ELEMENTS, |array| array.elements().len().max(1) as f64)
+        }
+        KeyValues::Null => 1.0,
+    }
+}
+
+fn is_single_valued(expr: &Expr, demands: &[Demand]) -> bool {
+    let fixes = |demand: &Demand| matches!(&demand.kind, DemandKind::Equal(values) if values.is_single());
+    expr.as_constant().is_some() || demands.iter().any(|demand| demand.key == expr.peel() && fixes(demand))
+}
+
+/// How many of the goal's keys an index is in order of, and whether it must be read backwards for that.
+fn order_of(usable: &Usable, demands: &[Demand], goal: &Goal) -> (usize, bool) {
+    let mut parts = usable.keys.iter().zip(&usable.index.keys).filter(|(key, _)| !is_single_valued(key, demands));
+    let mut direction = None;
+    let is_in_order = |wanted: &&crate::plan::SortKey| {
+        if is_single_valued(&wanted.expr, demands) {
+            return true;
+        }
+        let Some((key, part)) = parts.next().filter(|(key, _)| key.peel() == wanted.expr.peel()) else { return false };
+        let backwards = direction.unwrap_or(part.descending != wanted.order.descending);
+        let order = Order { descending: part.descending != backwards, nulls_first: part.nulls_first != backwards };
+        let has_no_nulls =
+            demands.iter().any(|it| it.key == key.peel() && !matches!(it.kind, DemandKind::Equal(KeyValues::Null)));
+        let fits = order == wanted.order || (has_no_nulls && order.descending == wanted.order.descending);
+        direction = direction.or(fits.then_some(backwards));
+        fits
+    };
+    (goal.order.iter().take_while(is_in_order).count(), direction.unwrap_or(false))
+}
+
+/// A condition as an OR of ANDs, if that is not too long.
+fn branches(condition: &Expr) -> Option<Vec<Vec<&Expr>>> {
+    let all: Vec<Vec<&Expr>> = match &condition.kind {
+        ExprKind::Or(parts) => parts.iter().map(branches).collect::<Option<Vec<_>>>()?.concat(),
+        ExprKind::And(parts) => parts.iter().try_fold(vec![Vec::new()], |so_far: Vec<Vec<&Expr>>, part| {
+            let more = branches(part).filter(|more| more.len() * so_far.len() <= BRANCH_LIMIT)?;
+            Some(so_far.iter().flat_map(|start| more.iter().map(move |end| [start.as_slice(), end].concat())).collect())
+        })?,
+        _ => vec![vec![condition]],
+    };
+    (all.len() <= BRANCH_LIMIT).then_some(all)
+}

@@ -1,0 +1,161 @@
+//! What conditions say about single expressions.
+
+use siding_tables::Table;
+use siding_tables::catalog::{Index, IndexKey, KeySource};
+use siding_values::{Comparison, Expr, ExprKind, NoSession, Test, Type, Value};
+
+use crate::bind::conjuncts;
+use crate::plan::{KeyBound, KeyValues, Slot, reads_any};
+
+/// What a condition demands of the expression `key`.
+#[derive(Clone)]
+pub struct Demand<'a> {
+    pub key: &'a Expr,
+    pub kind: DemandKind,
+    /// The condition's position, if meeting this demand is all that it asks.
+    pub condition: Option<usize>,
+}
+
+#[derive(Clone)]
+pub enum DemandKind {
+    Equal(KeyValues),
+    Lower(KeyBound),
+    Upper(KeyBound),
+    NotNull,
+}
+
+/// Adds what a condition demands of expressions on local slots, in terms of expressions on no local slot.
+pub fn add_demands<'a>(
+    condition: &'a Expr,
+    position: Option<usize>,
+    is_local: impl Fn(Slot) -> bool + Copy,
+    demands: &mut Vec<Demand<'a>>,
+) {
+    let is_fixed = |expr: &Expr| !reads_any(expr, is_local);
+    let one = |value: Expr| DemandKind::Equal(KeyValues::List(vec![value]));
+    let (key, kind): (&Expr, _) = match &condition.kind {
+        ExprKind::Compare { comparison, left, right } => {
+            let (key, comparison, value) = match is_fixed(right) {
+                true => (left, *comparison, right),
+                false if is_fixed(left) => (right, comparison.swapped(), left),
+                false => return,
+            };
+            let bound = KeyBound { value: (**value).clone(), inclusive: comparison.holds(std::cmp::Ordering::Equal) };
+            match comparison {
+                Comparison::Equal => (key, one(bound.value)),
+                Comparison::Less | Comparison::LessOrEqual => (key, DemandKind::Upper(bound)),
+                Comparison::Greater | Comparison::GreaterOrEqual => (key, DemandKind::Lower(bound)),
+                Comparison::NotEqual => return,
+            }
+        }
+        ExprKind::InList { operand, list } if list.iter().all(is_fixed) => {
+            (operand, DemandKind::Equal(KeyValues::List(list.clone())))
+        }
+        ExprKind::Quantified { all: false, operand, array, test } if is_fixed(array) && is_plain_equality(test) => {
+            (operand, DemandKind::Equal(KeyValues::Array((**array).clone())))
+        }
+        ExprKind::Is { operand, .. } if operand.ty.is_record() => return,
+        ExprKind::Is { operand, test: Test::Null } => (operand, DemandKind::Equal(KeyValues::Null)),
+        ExprKind::Is { operand, test: Test::NotNull } => (operand, DemandKind::NotNull),
+        ExprKind::Is { operand, test: Test::True } => (operand, one(Expr::boolean(true))),
+        ExprKind::Is { operand, test: Test::False } | ExprKind::Not(operand) => (operand, one(Expr::boolean(false))),
+        ExprKind::Column(_) => (condition, one(Expr::boolean(true))),
+        ExprKind::Call { function, arguments } if function.name == "~~" => {
+            return add_prefix_demands(arguments, demands);
+        }
+        _ => return,
+    };
+    demands.push(Demand { key: key.peel(), kind, condition: position });
+}
+
+/// Whether the test of `= ANY` compares its two columns as they are.
+fn is_plain_equality(test: &Expr) -> bool {
+    matches!(&test.kind, ExprKind::Compare { comparison: Comparison::Equal, left, right }
+        if left.as_column().is_some() && right.as_column().is_some())
+}
+
+/// Text that is LIKE a pattern lies between the pattern's fixed start and the text that follows all with that start.
+fn add_prefix_demands<'a>(arguments: &'a [Expr], demands: &mut Vec<Demand<'a>>) {
+    let [key, pattern] = arguments else { return };
+    let Some(Value::Text(pattern)) = pattern.as_constant() else { return };
+    let prefix = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
+    let Some(last) = prefix.chars().next_back().filter(|_| !key.ty.base().is(&Type::BPCHAR)) else { return };
+    let mut demand = |kind| demands.push(Demand { key: key.peel(), kind, condition: None });
+    demand(DemandKind::Lower(KeyBound { value: Expr::constant(prefix, Type::TEXT), inclusive: true }));
+    if let Some(next) = char::from_u32(u32::from(last) + 1) {
+        let after = format!("{}{next}", &prefix[..prefix.len() - last.len_utf8()]);
+        demand(DemandKind::Upper(KeyBound { value: Expr::constant(after, Type::TEXT), inclusive: false }));
+    }
+}
+
+/// Whether a condition cannot be true when all local slots are NULL.
+pub fn rejects_nulls(condition: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool {
+    match &condition.kind {
+        ExprKind::And(parts) => parts.iter().any(|part| rejects_nulls(part, is_local)),
+        ExprKind::Or(parts) => parts.iter().all(|part| rejects_nulls(part, is_local)),
+        ExprKind::Is { operand, test: Test::NotNull | Test::True | Test::False } => is_null_then(operand, is_local),
+        ExprKind::Quantified { all: false, operand, test, .. } if is_plain_equality(test) => {
+            is_null_then(operand, is_local)
+        }
+        _ => is_null_then(condition, is_local),
+    }
+}
+
+fn is_null_then(expr: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool {
+    match &expr.kind {
+        ExprKind::Column(slot) => is_local(*slot),
+        ExprKind::Relabel(operand) | ExprKind::Not(operand) => is_null_then(operand, is_local),
+        ExprKind::Cast { operand, .. } | ExprKind::InList { operand, .. } => is_null_then(operand, is_local),
+        ExprKind::Compare { left, right, .. } => is_null_then(left, is_local) || is_null_then(right, is_local),
+        ExprKind::Call { function, arguments } => {
+            function.strict && arguments.iter().any(|it| is_null_then(it, is_local))
+        }
+        _ => false,
+    }
+}
+
+/// A part of an index's key, for a table whose slots start at `first`.
+pub fn key_expression(table: &Table, key: &IndexKey, first: Slot) -> Expr {
+    match &key.source {
+        KeySource::Column(position) => Expr::column(first + position, table.columns[*position].data_type.clone()),
+        KeySource::Expression(expression, _) => in_slots(&expression.bound, first),
+    }
+}
+
+fn in_slots(stored: &Expr, first: Slot) -> Expr {
+    let mut expr = stored.clone();
+    expr.map_columns(|position| first + position);
+    expr.fold_constants(&NoSession);
+    expr
+}
+
+/// Whether an index has every row that meets the conditions.
+pub fn implies_predicate(conditions: &[Expr], index: &Index, first: Slot) -> bool {
+    let Some(predicate) = &index.predicate else { return true };
+    let wanted = conjuncts(in_slots(&predicate.bound, first));
+    wanted.iter().all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
+}
+
+fn implies(known: &Expr, wanted: &Expr) -> bool {
+    if known == wanted || matches!(&wanted.kind, ExprKind::Or(parts) if parts.iter().any(|part| implies(known, part))) {
+        return true;
+    }
+    let [slot] = wanted.columns()[..] else { return false };
+    if matches!(&wanted.kind, ExprKind::Is { operand, test: Test::NotNull } if operand.as_column().is_some() && !operand.ty.is_record())
+    {
+        return rejects_nulls(known, &|other| other == slot);
+    }
+    // If the column can only have certain values, try each. Values that are equal must then be interchangeable.
+    let mut demands = Vec::new();
+    add_demands(known, None, |other| other == slot, &mut demands);
+    let [Demand { key, kind: DemandKind::Equal(KeyValues::List(values)), .. }] = demands.as_slice() else {
+        return false;
+    };
+    let mut test = wanted.clone();
+    test.map_columns(|_| 0);
+    let passes = |value: &Value| {
+        matches!(value, Value::Bool(_) | Value::Int(_) | Value::Text(_) | Value::Enum(_) | Value::Date(_))
+            && test.test(std::slice::from_ref(value), &NoSession).unwrap_or(false)
+    };
+    key.as_column() == Some(slot) && values.iter().all(|value| value.as_constant().is_some_and(passes))
+}

@@ -1,0 +1,117 @@
+//! The last pass: from the top down, find which slots are really read.
+//!
+//! Scans then decode only those columns, sorts and hash tables keep only those values, and what nothing reads is not
+//! computed. Subqueries and queries of WITH join the plan as they turn out to be used.
+
+use siding_values::{Expr, ExprKind};
+
+use super::Planner;
+use crate::plan::{Node, Plan, Slot, Slots, Step, add_reads};
+
+/// The queries that have frames of their own, and that are yet to be pruned.
+#[derive(Default)]
+struct Pending {
+    subqueries: Vec<usize>,
+    common_tables: Vec<usize>,
+}
+
+impl Pending {
+    fn note(&mut self, expr: &Expr) {
+        expr.walk(&mut |part| {
+            if let ExprKind::Subquery { id, .. } = part.kind {
+                self.subqueries.push(id);
+            }
+        });
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn finish(&self, plan: &mut Plan) {
+        let mut pending = Pending::default();
+        // A write in WITH is done whether or not anything reads it.
+        let tables = self.bound.common_tables.iter().enumerate();
+        let writes =
+            tables.filter(|(_, table)| table.as_ref().is_some_and(|table| matches!(table.node.step, Step::Write(_))));
+        pending.common_tables.extend(writes.map(|(id, _)| id));
+        self.prune_under(&mut plan.root, &plan.outputs, &mut pending);
+        loop {
+            if let Some(id) = pending.subqueries.pop() {
+                if plan.subqueries[id].is_none() {
+                    let subquery = plan.subqueries[id].insert(self.subquery(id).clone());
+                    self.prune_under(&mut subquery.node, std::slice::from_ref(&subquery.result), &mut pending);
+                }
+            } else if let Some(id) = pending.common_tables.pop() {
+                if plan.common_tables[id].is_none() {
+                    let table = plan.common_tables[id].insert(self.common_table(id).clone());
+                    self.prune(&mut table.node, table.slots.iter().copied().collect(), &mut pending);
+                }
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn prune_under(&self, node: &mut Node, outputs: &[Expr], pending: &mut Pending) {
+        let mut needed = Slots::new();
+        for output in outputs {
+            add_reads(output, &mut needed);
+            if !self.bound.subqueries.is_empty() {
+                pending.note(output);
+            }
+        }
+        self.prune(node, needed, pending);
+    }
+
+    /// `needed` has the slots that are read above this node, or by a loop's inner side to its right.
+    fn prune(&self, node: &mut Node, mut needed: Slots, pending: &mut Pending) {
+        let among = |needed: &Slots, input: &Node| needed.intersection(&input.writes()).copied().collect::<Vec<Slot>>();
+        let positions =
+            |first: Slot, count: usize| needed.range(first..first + count).map(|slot| slot - first).collect();
+        match &mut node.step {
+            Step::Scan(scan) => scan.wanted = positions(scan.slots.first, scan.slots.table.columns.len()),
+            Step::Virtual(scan) => scan.wanted = positions(scan.first, scan.relation.columns.len()),
+            Step::Common(scan) => pending.common_tables.push(scan.id),
+            Step::Project(assignments) => {
+                assignments.retain(|(slot, expr)| needed.contains(slot) || self.is_volatile(expr));
+                if assignments.is_empty() {
+                    *node = node.inputs[0].take();
+                    return self.prune(node, needed, pending);
+                }
+            }
+            Step::Sort(sort) => sort.carried = among(&needed, &node.inputs[0]),
+            Step::Aggregate(aggregate) => {
+                aggregate
+                    .calls
+                    .retain(|call| needed.contains(&call.slot) || call.expressions().any(|it| self.is_volatile(it)));
+                aggregate.dependents.retain(|slot| needed.contains(slot));
+            }
+            Step::Window(window) => {
+                window.expressions().into_iter().for_each(|expr| add_reads(expr, &mut needed));
+                window.carried = among(&needed, &node.inputs[0]);
+            }
+            Step::Join(join) => {
+                join.conditions.iter().for_each(|condition| add_reads(condition, &mut needed));
+                join.carried = [among(&needed, &node.inputs[0]), among(&needed, &node.inputs[1])];
+            }
+            Step::Write(write) if matches!(write.target, crate::plan::WriteTarget::View(_)) => {
+                needed.extend(write.first..write.row_id())
+            }
+            _ => {}
+        }
+        node.step.add_reads(&mut needed);
+        if !self.bound.subqueries.is_empty() {
+            node.step.for_each_expression(&mut |expr| pending.note(expr));
+        }
+        match (&mut node.step, node.inputs.as_mut_slice()) {
+            (Step::Join(join), [left, right]) => {
+                self.prune(right, needed.clone(), pending);
+                let outer = right.outer_reads([]);
+                needed.extend(&outer);
+                join.hash.iter_mut().for_each(|hash| hash.outer.clone_from(&outer));
+                self.prune(left, needed, pending);
+            }
+            (_, [input]) => self.prune(input, needed, pending),
+            (_, inputs) => inputs.iter_mut().for_each(|input| self.prune(input, needed.clone(), pending)),
+        }
+    }
+}

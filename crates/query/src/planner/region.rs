@@ -1,0 +1,97 @@
+//! Taking a tree of joins apart into a region: members that may be joined in many orders, and their conditions.
+//!
+//! The right side of a left, semi or anti join is one member, which owns that join's conditions. Such a join only adds
+//! columns to its left rows or drops some of them, so it can be done at any point after the members that it reads.
+
+use siding_values::Expr;
+
+use super::Planner;
+use super::conditions::rejects_nulls;
+use crate::plan::{JoinKind, Node, Slot, Slots, Step};
+
+/// A set of members, one bit each.
+pub type Members = u64;
+
+pub struct Region<'a> {
+    pub members: Vec<Member<'a>>,
+    pub conditions: Vec<Condition>,
+}
+
+pub struct Member<'a> {
+    pub node: &'a Node,
+    pub kind: JoinKind,
+    pub writes: Slots,
+    /// The other members whose slots its node reads.
+    pub lateral: Members,
+    /// The other members that must come before it.
+    pub requires: Members,
+}
+
+pub struct Condition {
+    pub expr: Expr,
+    pub reads: Members,
+    /// The member whose outer, semi or anti join this belongs to. Otherwise it applies to the region's rows.
+    pub owner: Option<usize>,
+}
+
+impl<'a> Region<'a> {
+    pub fn new(planner: &Planner, node: &'a Node, conditions: Vec<Expr>) -> Self {
+        let mut region = Self { members: Vec::new(), conditions: Vec::new() };
+        region.add_conditions(&conditions, None);
+        region.gather(planner, node, Members::BITS as usize);
+        for index in 0..region.conditions.len() {
+            region.conditions[index].reads = region.writers(&region.conditions[index].expr.columns());
+        }
+        for index in 0..region.members.len() {
+            let lateral = region.writers(&region.members[index].node.outer_reads([]));
+            let owned = region.conditions.iter().filter(|condition| condition.owner == Some(index));
+            let requires = owned.fold(lateral, |all, condition| all | condition.reads) & !(1 << index);
+            (region.members[index].lateral, region.members[index].requires) = (lateral, requires);
+        }
+        region
+    }
+
+    /// Adds a tree as at most `room` members.
+    fn gather(&mut self, planner: &Planner, node: &'a Node, room: usize) {
+        let is_movable = |conditions: &[Expr]| !conditions.iter().any(|condition| planner.is_volatile(condition));
+        match &node.step {
+            Step::Filter(conditions) if is_movable(conditions) => {
+                self.add_conditions(conditions, None);
+                self.gather(planner, &node.inputs[0], room);
+            }
+            Step::Join(join) if room > 1 && join.kind != JoinKind::Full && is_movable(&join.conditions) => {
+                let (left, right, before) = (&node.inputs[0], &node.inputs[1], self.members.len());
+                if join.kind == JoinKind::Inner || (join.kind == JoinKind::Left && self.rejects_made_up_rows(right)) {
+                    self.add_conditions(&join.conditions, None);
+                    self.gather(planner, left, room - 1);
+                    self.gather(planner, right, room - (self.members.len() - before));
+                } else {
+                    self.gather(planner, left, room - 1);
+                    self.add_conditions(&join.conditions, Some(self.members.len()));
+                    self.add_member(right, join.kind);
+                }
+            }
+            _ => self.add_member(node, JoinKind::Inner),
+        }
+    }
+
+    fn add_member(&mut self, node: &'a Node, kind: JoinKind) {
+        self.members.push(Member { node, kind, writes: node.writes(), lateral: 0, requires: 0 });
+    }
+
+    fn add_conditions(&mut self, conditions: &[Expr], owner: Option<usize>) {
+        self.conditions.extend(conditions.iter().map(|expr| Condition { expr: expr.clone(), reads: 0, owner }));
+    }
+
+    /// Whether the conditions above a left join drop every row in which its right side is NULL.
+    fn rejects_made_up_rows(&self, right: &Node) -> bool {
+        let nullable = right.writes();
+        self.conditions.iter().any(|it| it.owner.is_none() && rejects_nulls(&it.expr, &|slot| nullable.contains(&slot)))
+    }
+
+    /// The members that write any of these slots.
+    pub fn writers(&self, slots: &[Slot]) -> Members {
+        let writes = |member: &Member| slots.iter().any(|slot| member.writes.contains(slot));
+        self.members.iter().enumerate().filter(|(_, member)| writes(member)).fold(0, |all, (index, _)| all | 1 << index)
+    }
+}

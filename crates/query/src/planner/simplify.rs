@@ -1,0 +1,135 @@
+//! Rewrites that are good whatever the tables' sizes, and so are done once, straight after binding.
+//!
+//! A query of WITH that is read once takes the place of its reference. Constant expressions are evaluated. EXISTS and
+//! IN among the conditions of a WHERE become semi joins, and NOT EXISTS an anti join, for the planner to reorder.
+
+use siding_values::{Context, Expr, ExprKind};
+
+use crate::bind::conjuncts;
+use crate::plan::{CommonTable, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any, substitute};
+
+/// How many subqueries of one WHERE become joins. Each makes the plan taller.
+const JOIN_LIMIT: usize = 16;
+
+pub fn simplify(plan: &mut Plan, context: &dyn Context) {
+    let Plan { root, subqueries, common_tables, outputs, .. } = plan;
+    // A query of WITH reads only earlier ones.
+    for id in 0..common_tables.len() {
+        let (earlier, rest) = common_tables.split_at_mut(id);
+        rest[0].iter_mut().for_each(|table| inline(&mut table.node, earlier));
+    }
+    if !common_tables.is_empty() {
+        subqueries.iter_mut().flatten().for_each(|subquery| inline(&mut subquery.node, common_tables));
+        inline(root, common_tables);
+    }
+    rewrite(root, subqueries, context);
+    common_tables.iter_mut().flatten().for_each(|table| rewrite(&mut table.node, subqueries, context));
+    // A subquery has a higher id than those within it, which it copies as they were bound.
+    for id in (0..subqueries.len()).rev() {
+        let (inner, rest) = subqueries.split_at_mut(id);
+        rest[0].iter_mut().for_each(|subquery| rewrite(&mut subquery.node, inner, context));
+    }
+    if !matches!(root.step, Step::Unit) {
+        outputs.iter_mut().for_each(|output| fold(output, context));
+    }
+}
+
+fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {
+    match &node.step {
+        Step::Common(scan) => {
+            if let Some(table) = tables[scan.id].take_if(|table| table.inline) {
+                *node = table.node;
+            }
+        }
+        _ => node.inputs.iter_mut().for_each(|input| inline(input, tables)),
+    }
+}
+
+fn fold(expr: &mut Expr, context: &dyn Context) {
+    if !matches!(expr.kind, ExprKind::Column(_) | ExprKind::Constant(_)) {
+        expr.fold_constants(context);
+    }
+}
+
+fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], context: &dyn Context) {
+    let fold = |expr: &mut Expr| fold(expr, context);
+    let tidy = |conditions: &mut Vec<Expr>| {
+        conditions.iter_mut().for_each(fold);
+        *conditions = std::mem::take(conditions).into_iter().flat_map(conjuncts).collect();
+    };
+    match &mut node.step {
+        Step::Filter(conditions) => {
+            tidy(conditions);
+            let mut joins = Vec::new();
+            conditions.retain(|condition| {
+                let join = (joins.len() < JOIN_LIMIT).then(|| as_join(condition, subqueries)).flatten();
+                join.map(|join| joins.push(join)).is_none()
+            });
+            let input = node.inputs[0].take();
+            node.inputs[0] =
+                joins.into_iter().fold(input, |left, (kind, right, conditions)| left.join(kind, right, conditions));
+        }
+        Step::Join(join) => tidy(&mut join.conditions),
+        Step::Project(assignments) => assignments.iter_mut().for_each(|(_, expr)| fold(expr)),
+        Step::Sort(sort) => sort.keys.iter_mut().for_each(|key| fold(&mut key.expr)),
+        Step::Limit(limit) => limit.count.iter_mut().chain(&mut limit.offset).for_each(fold),
+        Step::Aggregate(aggregate) => {
+            aggregate.keys.iter_mut().for_each(|(_, key)| fold(key));
+            aggregate
+                .calls
+                .iter_mut()
+                .flat_map(|call| call.aggregate.arguments.iter_mut().chain(&mut call.filter))
+                .for_each(fold);
+        }
+        _ => {}
+    }
+    node.inputs.iter_mut().for_each(|input| rewrite(input, subqueries, context));
+}
+
+/// The join that does what a condition does, if the condition is a subquery of the right kind.
+fn as_join(condition: &Expr, subqueries: &[Option<Subquery>]) -> Option<(JoinKind, Node, Vec<Expr>)> {
+    let (negated, condition) =
+        if let ExprKind::Not(operand) = &condition.kind { (true, &**operand) } else { (false, condition) };
+    let ExprKind::Subquery { id, arguments } = &condition.kind else { return None };
+    let subquery = subqueries[*id].as_ref().filter(|subquery| !subquery.volatile)?;
+    let (outer, operands) = arguments.split_at(subquery.outer.len());
+    let kind = match (subquery.kind, negated) {
+        // An EXISTS that reads nothing from outside is evaluated only once as it is.
+        (SubqueryKind::Exists, _) if outer.is_empty() => return None,
+        (SubqueryKind::Exists, true) => JoinKind::Anti,
+        (SubqueryKind::Exists | SubqueryKind::Any, false) => JoinKind::Semi,
+        _ => return None,
+    };
+    let is_in_place =
+        outer.iter().zip(&subquery.outer).all(|(argument, slot)| argument.kind == ExprKind::Column(*slot));
+    if !is_in_place || operands.iter().any(|operand| crate::bind::is_volatile(operand, subqueries)) {
+        return None;
+    }
+    let mut test = subquery.result.clone();
+    substitute(&mut test, &subquery.operands.iter().copied().zip(operands.iter().cloned()).collect::<Vec<_>>());
+    let mut conditions = conjuncts(test);
+    let right = lift_conditions(subquery.node.clone(), &subquery.outer, &mut conditions);
+    Some((kind, right, conditions))
+}
+
+/// Drops the steps that do not affect whether a match exists, and moves conditions on outer slots to the join.
+fn lift_conditions(mut node: Node, outer: &[usize], conditions: &mut Vec<Expr>) -> Node {
+    loop {
+        match &mut node.step {
+            Step::Sort(_) => {}
+            Step::Distinct { adjacent, .. } if !*adjacent || conditions.is_empty() => {}
+            Step::Project(_) if conditions.is_empty() => {}
+            Step::Limit(limit) if conditions.is_empty() && limit.offset.is_none() => {
+                if limit.count.as_ref().and_then(|count| count.as_constant()?.as_int()).is_none_or(|count| count < 1) {
+                    return node;
+                }
+            }
+            Step::Filter(own) => {
+                conditions.extend(own.extract_if(.., |condition| reads_any(condition, |slot| outer.contains(&slot))));
+                return node;
+            }
+            _ => return node,
+        }
+        node = node.inputs[0].take();
+    }
+}
