@@ -67,6 +67,7 @@ pub enum Relation {
 pub enum UserType {
     Enum(Arc<Enum>),
     Domain(Arc<Domain>),
+    Composite(Arc<Composite>),
 }
 
 /// A table with its parts. It dereferences to its [`TableDefinition`].
@@ -156,6 +157,7 @@ impl UserType {
         match self {
             Self::Enum(definition) => definition.oid,
             Self::Domain(definition) => definition.oid,
+            Self::Composite(definition) => definition.oid,
         }
     }
 
@@ -163,6 +165,7 @@ impl UserType {
         match self {
             Self::Enum(definition) => definition.schema,
             Self::Domain(definition) => definition.schema,
+            Self::Composite(definition) => definition.schema,
         }
     }
 
@@ -170,6 +173,7 @@ impl UserType {
         match self {
             Self::Enum(definition) => &definition.name,
             Self::Domain(definition) => &definition.name,
+            Self::Composite(definition) => &definition.name,
         }
     }
 }
@@ -220,6 +224,20 @@ impl Catalog {
         }
     }
 
+    /// The query of a view or of a materialized view.
+    pub fn query(&self, relation: Oid) -> Option<&ViewQuery> {
+        match self.relation(relation)? {
+            Relation::View(view) => Some(&view.query),
+            Relation::Table(table) => table.materialized.as_ref().map(|materialized| &materialized.query),
+            Relation::Index(_) | Relation::Sequence(_) => None,
+        }
+    }
+
+    /// The views and materialized views, each with its query.
+    pub fn queries(&self) -> impl Iterator<Item = (Oid, &ViewQuery)> {
+        self.relations.keys().filter_map(|&oid| Some((oid, self.query(oid)?)))
+    }
+
     pub fn types(&self) -> impl Iterator<Item = &UserType> {
         self.types.values()
     }
@@ -228,7 +246,7 @@ impl Catalog {
         self.types.get(&oid)
     }
 
-    /// The enum or domain with this OID, or the array of one, as the type of a value.
+    /// The user's type with this OID, or the array of one, as the type of a value.
     pub fn data_type(&self, oid: Oid) -> Option<Type> {
         let array = || self.data_types.get(&oid.checked_sub(array_type_oid(0))?)?.array().ok();
         self.data_types.get(&oid).cloned().or_else(array)
@@ -285,7 +303,8 @@ impl Catalog {
             }
             ObjectKind::Sequence => Definition::Sequence(Sequence::clone(self.sequence(oid)?)),
             ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
-            ObjectKind::Enum | ObjectKind::Domain => match self.user_type(oid)? {
+            ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => match self.user_type(oid)? {
+                UserType::Composite(definition) => Definition::Composite(Composite::clone(definition)),
                 UserType::Enum(definition) => Definition::Enum(Enum::clone(definition)),
                 UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
             },

@@ -31,6 +31,7 @@ pub enum Definition {
     Domain(Domain),
     Function(Function),
     Comment(Comment),
+    Composite(Composite),
 }
 
 impl Definition {
@@ -64,6 +65,16 @@ pub struct TableDefinition {
     pub scope: ScopeRule,
     /// Storage parameters, which are kept only to be shown.
     pub options: Vec<(String, String)>,
+    /// Set if this table is a materialized view.
+    pub materialized: Option<Materialized>,
+}
+
+/// Where the rows of a materialized view come from. In all else it is a table, and replicates as one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    pub query: ViewQuery,
+    /// False after `WITH NO DATA`, when it may not be read.
+    pub populated: bool,
 }
 
 /// Which scope a table's rows are in.
@@ -362,6 +373,15 @@ pub struct EnumLabel {
     pub name: String,
     /// PostgreSQL's `enumsortorder`. It never changes.
     pub order: f32,
+}
+
+/// A composite type that is not the row type of a relation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Composite {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub fields: Vec<(String, Type)>,
 }
 
 /// A domain.

@@ -24,6 +24,7 @@ pub enum ObjectKind {
     Function,
     Comment,
     EnumLabel,
+    Composite,
 }
 
 /// PostgreSQL's own objects are below this.
@@ -100,6 +101,7 @@ impl Definition {
             Self::View(object) => (ObjectKind::View, object.oid, object.schema, &object.name),
             Self::Enum(object) => (ObjectKind::Enum, object.oid, object.schema, &object.name),
             Self::Domain(object) => (ObjectKind::Domain, object.oid, object.schema, &object.name),
+            Self::Composite(object) => (ObjectKind::Composite, object.oid, object.schema, &object.name),
             Self::Function(object) => (ObjectKind::Function, object.oid, object.schema, &object.name),
             Self::Comment(object) => (ObjectKind::Comment, object.oid, object.object, ""),
         };

@@ -12,7 +12,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_values::{DomainType, EnumType, TypeName};
+use siding_values::{DomainType, EnumType, Field, TypeName};
 
 use super::stored::Cells;
 use super::*;
@@ -43,7 +43,7 @@ impl Catalog {
             let table = if heading.is_part() { heading.parent } else { oid };
             touched.insert(table);
             touched.extend(self.references_to(table).iter().map(|key| key.table));
-            all_touched |= matches!(heading.kind, ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain)
+            all_touched |= matches!(heading.kind, ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite)
                 || matches!(heading.kind, ObjectKind::Function | ObjectKind::Sequence)
                     && next.objects.live(oid).is_none();
         }
@@ -78,6 +78,7 @@ impl Catalog {
             let resolved = match definition {
                 Definition::Enum(stored) => UserType::Enum(Arc::new(Enum { name: name(), ..distinct_labels(stored) })),
                 Definition::Domain(stored) => UserType::Domain(Arc::new(Domain { name: name(), ..stored.clone() })),
+                Definition::Composite(stored) => UserType::Composite(Arc::new(Composite { name: name(), ..stored.clone() })),
                 _ => continue,
             };
             self.types.insert(heading.oid, resolved);
@@ -103,6 +104,10 @@ impl Catalog {
                     Arc::new(siding_values::EnumLabel { oid: label.oid, order: label.order, text: label.name.clone() })
                 };
                 Type::new_enum(EnumType { name, labels: definition.labels.iter().map(label).collect() })
+            }
+            UserType::Composite(composite) => {
+                let fields = composite.fields.iter().map(|(name, ty)| Field::new(name, self.current(ty)));
+                Type::new_composite(name, fields.collect())
             }
             UserType::Domain(domain) => Type::new_domain(DomainType {
                 name,

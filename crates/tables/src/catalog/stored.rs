@@ -71,7 +71,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; }
+    1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; }
     2 Column(Column) {
         32: name; 33: table; 34: number; 35: data_type, storage; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated;
@@ -88,6 +88,7 @@ formats! {
     9 Domain(Domain) { 32: name; 33: schema; 34: base; 35: not_null; 36: default; 37: checks; }
     10 Function(Function) { 32: name; 33: schema; 34: routine; }
     11 Comment(Comment) { 32: object, part; 33: text; }
+    12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
 }
 
 /// The cells of a definition whose columns are given by OID.

@@ -205,7 +205,7 @@ impl Catalog {
             Definition::Table(_) | Definition::View(_) => {
                 relation_clash().or_else(|| self.type_named(parent, name).map(|_| type_clash()))
             }
-            Definition::Enum(_) | Definition::Domain(_) => {
+            Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_) => {
                 let has_row_type = matches!(relation(), Some(Relation::Table(_) | Relation::View(_)));
                 (has_row_type || self.type_named(parent, name).is_some()).then(type_clash)
             }
