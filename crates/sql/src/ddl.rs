@@ -10,6 +10,7 @@ mod constraint;
 mod dependency;
 mod expression;
 mod index;
+mod materialized;
 mod naming;
 mod object;
 mod rename;
@@ -80,8 +81,10 @@ impl Runner {
             }
             Written::Grant(grant) => self.grant(grant),
             Written::GrantRole { roles, members, revoke, .. } => self.grant_roles(roles, members, *revoke),
-            Written::RefreshMaterializedView { .. } => Err(Error::unsupported("a materialized view")),
-            Written::CreateComposite { .. } => Err(Error::unsupported("CREATE TYPE of a composite type")),
+            Written::RefreshMaterializedView { name, with_data, concurrently } => {
+                self.refresh(name, *with_data, *concurrently)
+            }
+            Written::CreateComposite { name, fields } => self.create_composite(name, fields),
         }?;
         Ok(tag)
     }
@@ -154,6 +157,7 @@ fn tag(statement: &Written) -> Cow<'static, str> {
             return about("ALTER", object);
         }
         Written::CreateTable(_) => "CREATE TABLE",
+        Written::CreateTableAs(create) if create.materialized_view => "CREATE MATERIALIZED VIEW",
         Written::CreateTableAs(_) => "CREATE TABLE AS",
         Written::CreateIndex(_) => "CREATE INDEX",
         Written::CreateView(_) => "CREATE VIEW",

@@ -25,6 +25,7 @@ pub struct Engine {
     pub(crate) database_name: String,
     pub(crate) logins: Logins,
     pub(crate) started_at: i64,
+    pub(crate) catalog_cache: crate::system::Cache,
     last_transaction_id: AtomicI64,
     sessions: Mutex<Sessions>,
 }
@@ -58,6 +59,7 @@ impl Engine {
             network,
             database_name: database_name.to_owned(),
             started_at,
+            catalog_cache: Default::default(),
             // Starting from the clock keeps them rising across restarts.
             last_transaction_id: AtomicI64::new(started_at),
             sessions: Mutex::default(),

@@ -227,6 +227,15 @@ impl Runner {
 
     /// Finds a table and locks it.
     pub fn lock_table(&self, name: &Name, mode: TableLock) -> Result<Arc<Table>> {
+        let table = self.lock_any_table(name, mode)?;
+        if table.materialized.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", name.name);
+        }
+        Ok(table)
+    }
+
+    /// Finds a table or a materialized view, and locks it.
+    pub fn lock_any_table(&self, name: &Name, mode: TableLock) -> Result<Arc<Table>> {
         self.check_schema_of(name)?;
         match self.lock_relation(name, mode, Wait::Block)? {
             Some(Relation::Table(table)) => Ok(table),

@@ -364,7 +364,7 @@ impl Host for Runner {
         } else if let Some(rows) = crate::administration::rows(self, relation, snapshot) {
             rows?
         } else {
-            return crate::system::rows(self, relation, snapshot);
+            return crate::system::rows(self, relation);
         };
         Ok(Arc::new(rows))
     }

@@ -13,7 +13,7 @@ use siding_syntax::ast::IsolationLevel;
 use siding_syntax::ast::{SetValue, TransactionModes};
 use siding_tables::Isolation;
 use siding_values::{DateOrder, Error, IntervalStyle, Result, bail, error, parse_time_zone, quote_identifier};
-pub use table::{DEFINITIONS, REPORTED, on_or_off, parse_boolean};
+pub use table::{DEFINITIONS, Kind, REPORTED, on_or_off, parse_boolean};
 use table::{Definition, LEVELS};
 
 use crate::runner::Runner;

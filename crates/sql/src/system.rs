@@ -1,34 +1,159 @@
-//! `pg_catalog` and `information_schema`.
+//! `pg_catalog` and `information_schema`: the schema, described as relations that any query can read and join.
+//!
+//! Nothing here is stored. The rows of a relation are a function of the [`Catalog`] and of the tables of built-in types
+//! and functions, so they are transactional and replicated because the catalog is. A relation for something that
+//! Siding does not have, such as `pg_inherits`, has its columns and no rows.
 
-use std::sync::{Arc, LazyLock};
+mod declaration;
+mod definitions;
+mod deparse;
+mod functions;
+mod information_schema;
+mod naming;
+mod pg_depend;
+mod pg_objects;
+mod pg_relations;
+mod pg_routines;
+mod pg_types;
+mod pg_views;
+mod relations;
+mod routines;
+mod views;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use siding_query::Relation;
-use siding_tables::{Oid, Snapshot};
-use siding_values::{Error, Library, Result, Type, Value};
+use siding_tables::{Catalog, Oid};
+use siding_values::{Error, Result, Value};
 
-use crate::names::{parse_name, undefined_relation};
 use crate::runner::Runner;
+use declaration::Rows;
+pub(crate) use functions::functions;
+pub(crate) use naming::{object_name, object_oid};
+pub(crate) use views::view_query;
 
-pub fn relation(_schema: &str, _name: &str) -> Option<Relation> {
-    None
+/// The first administrator, who owns everything.
+const OWNER: Oid = 10;
+
+/// The node's one database.
+const DATABASE: Oid = 16383;
+
+/// The OIDs of the catalogs themselves, by which `pg_depend` and `pg_description` say what kind an object is.
+mod class {
+    use siding_tables::Oid;
+
+    pub const ATTRDEF: Oid = 2604;
+    pub const CLASS: Oid = 1259;
+    pub const CONSTRAINT: Oid = 2606;
+    pub const EXTENSION: Oid = 3079;
+    pub const LANGUAGE: Oid = 2612;
+    pub const NAMESPACE: Oid = 2615;
+    pub const PROC: Oid = 1255;
+    pub const REWRITE: Oid = 2618;
+    pub const TRIGGER: Oid = 2620;
+    pub const TYPE: Oid = 1247;
 }
 
-pub fn rows(_runner: &Runner, _oid: Oid, _snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>> {
-    Err(Error::unsupported("a system catalog"))
+/// One session's view of the schema. Everything in this module is a method of it.
+struct Reader<'a> {
+    runner: &'a Runner,
+    catalog: Arc<Catalog>,
 }
 
-pub fn functions() -> &'static Library {
-    static LIBRARY: LazyLock<Library> = LazyLock::new(|| Library::new(10_500));
-    &LIBRARY
+impl<'a> Reader<'a> {
+    fn new(runner: &'a Runner) -> Self {
+        Self { runner, catalog: runner.catalog() }
+    }
 }
 
-pub fn object_oid(runner: &Runner, _ty: &Type, text: &str) -> Result<Oid> {
-    text.parse().or_else(|_| {
-        let name = parse_name(text)?;
-        Ok(runner.find_relation(&name)?.ok_or_else(|| undefined_relation(&name))?.oid())
-    })
+type SharedRows = Arc<Vec<Vec<Value>>>;
+
+/// The rows of each relation that depends on the catalog alone, for the version of it that was last asked about.
+#[derive(Default)]
+pub(crate) struct Cache(Mutex<BTreeMap<Oid, (u64, SharedRows)>>);
+
+/// The system relation with this name.
+pub(crate) fn relation(schema: &str, name: &str) -> Option<Relation> {
+    declaration::named(schema, name).map(|declared| Relation::Virtual(declared.relation.clone()))
 }
 
-pub fn object_name(runner: &Runner, _ty: &Type, oid: Oid) -> Option<String> {
-    Some(runner.catalog().relation(oid)?.name().to_owned())
+/// The rows of a system relation.
+pub(crate) fn rows(runner: &Runner, relation: Oid) -> Result<SharedRows> {
+    let declared = declaration::with_oid(relation).ok_or_else(|| Error::internal("no such system relation"))?;
+    let (reader, cache) = (Reader::new(runner), &runner.engine().catalog_cache.0);
+    let version = reader.catalog.version();
+    if let Some((_, rows)) = cache.lock().get(&relation).filter(|(cached, _)| *cached == version) {
+        return Ok(rows.clone());
+    }
+    let (name, mut rows) = (declared.relation.name.as_str(), Rows::new(declared));
+    let is_cacheable = reader.fill_from_catalog(name, &mut rows);
+    if !is_cacheable {
+        reader.fill_from_session(name, &mut rows)?;
+    }
+    let rows = Arc::new(rows.into_values());
+    if is_cacheable {
+        cache.lock().insert(relation, (version, rows.clone()));
+    }
+    Ok(rows)
+}
+
+impl Reader<'_> {
+    /// Fills a relation whose rows are the same for every session, and says whether this is one.
+    fn fill_from_catalog(&self, name: &str, rows: &mut Rows) -> bool {
+        match name {
+            "pg_aggregate" => pg_routines::pg_aggregate(rows),
+            "pg_am" => pg_objects::pg_am(rows),
+            "pg_attrdef" => self.pg_attrdef(rows),
+            "pg_attribute" => self.pg_attribute(rows),
+            "pg_cast" => pg_types::pg_cast(rows),
+            "pg_class" => self.pg_class(rows),
+            "pg_collation" => pg_objects::pg_collation(rows),
+            "pg_constraint" => self.pg_constraint(rows),
+            "pg_database" => self.pg_database(rows),
+            "pg_depend" => self.pg_depend(rows),
+            "pg_description" => self.pg_description(rows),
+            "pg_enum" => self.pg_enum(rows),
+            "pg_extension" => pg_objects::pg_extension(rows),
+            "pg_index" => self.pg_index(rows),
+            "pg_language" => pg_objects::pg_language(rows),
+            "pg_opclass" => pg_types::pg_opclass(rows),
+            "pg_operator" => pg_routines::pg_operator(rows),
+            "pg_proc" => self.pg_proc(rows),
+            "pg_rewrite" => self.pg_rewrite(rows),
+            "pg_sequence" => self.pg_sequence(rows),
+            "pg_tablespace" => pg_objects::pg_tablespace(rows),
+            "pg_trigger" => self.pg_trigger(rows),
+            "pg_type" => self.pg_type(rows),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Fills a relation that shows the node's state, or text that depends on the search path.
+    fn fill_from_session(&self, name: &str, rows: &mut Rows) -> Result<()> {
+        match name {
+            "pg_authid" | "pg_roles" => self.pg_roles(rows),
+            "pg_available_extensions" => pg_objects::pg_available_extensions(rows),
+            "pg_cursors" => self.pg_cursors(rows),
+            "pg_indexes" => self.pg_indexes(rows),
+            // The lock table keeps only hashes, and no rows would be a wrong answer.
+            "pg_locks" => return Err(Error::unsupported("pg_locks")),
+            "pg_matviews" => self.pg_matviews(rows),
+            "pg_namespace" => self.pg_namespace(rows),
+            "pg_prepared_statements" => self.pg_prepared_statements(rows),
+            "pg_sequences" => self.pg_sequences(rows)?,
+            "pg_settings" => self.pg_settings(rows),
+            "pg_shadow" | "pg_user" => self.pg_user(rows),
+            "pg_stat_activity" => self.pg_stat_activity(rows),
+            "pg_stat_user_indexes" => self.pg_stat_user_indexes(rows),
+            "pg_stat_user_tables" => self.pg_stat_user_tables(rows),
+            "pg_tables" => self.pg_tables(rows),
+            "pg_timezone_names" => self.pg_timezone_names(rows),
+            "pg_views" => self.pg_views(rows),
+            _ => self.information_schema(name, rows),
+        }
+        Ok(())
+    }
 }

@@ -43,6 +43,10 @@ fn lock_for(action: &TableAction) -> TableLock {
     }
 }
 
+fn changes_storage(action: &TableAction) -> bool {
+    matches!(action, TableAction::SetStorage(_) | TableAction::ResetStorage(_))
+}
+
 /// Storage parameters after SET or RESET.
 fn changed_options(options: &[(String, String)], action: &TableAction) -> Vec<(String, String)> {
     let (added, removed) = match action {
@@ -65,7 +69,9 @@ impl Runner {
             match (&relation, action) {
                 // No object has an owner, and every table is logged.
                 (_, TableAction::Owner(_) | TableAction::SetLogged(_)) => {}
-                (Relation::Table(table), _) => self.apply(&self.table(table.oid)?, action)?,
+                (Relation::Table(table), _) if table.materialized.is_none() || changes_storage(action) => {
+                    self.apply(&self.table(table.oid)?, action)?;
+                }
                 (Relation::Index(index), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
                     let options = changed_options(&index.options, action);
                     self.store(Definition::Index(Index { options, ..Index::clone(index) }))?;

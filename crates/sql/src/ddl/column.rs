@@ -264,9 +264,10 @@ impl Runner {
     fn check_type_may_change(&self, table: &Table, position: usize, new: &Type) -> Result<()> {
         let (catalog, column) = (self.catalog(), &table.columns[position]);
         let mut generated = table.columns.iter().filter_map(|other| other.generated.as_ref());
-        if let Some(view) = catalog.views().find(|view| view.query.depends_on.contains(&column.oid)) {
+        let user = catalog.queries().find(|(_, query)| query.depends_on.contains(&column.oid));
+        if let Some(view) = user.and_then(|(view, _)| catalog.relation(view)) {
             return Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
-                .with_detail(format!("rule _RETURN on view {} depends on column \"{}\"", view.name, column.name)));
+                .with_detail(format!("rule _RETURN on view {} depends on column \"{}\"", view.name(), column.name)));
         } else if generated.any(|expression| expression.bound.columns().contains(&position)) {
             return Err(Error::unsupported("altering the type of a column used by a generated column"));
         } else if column.identity.is_some() && !new.is_integer() {

@@ -71,11 +71,13 @@ impl Target {
             Definition::Constraint(constraint) => format!("constraint {} on table {table}", constraint.name),
             Definition::Trigger(trigger) => format!("trigger {} on table {table}", trigger.name),
             Definition::Schema(schema) => format!("schema {}", schema.name),
+            Definition::Table(view) if view.materialized.is_some() => format!("materialized view {}", view.name),
             Definition::Table(table) => format!("table {}", table.name),
             Definition::Index(index) => format!("index {}", index.name),
             Definition::Sequence(sequence) => format!("sequence {}", sequence.name),
             Definition::View(view) => format!("view {}", view.name),
             Definition::Enum(ty) => format!("type {}", ty.name),
+            Definition::Composite(ty) => format!("type {}", ty.name),
             Definition::Domain(ty) => format!("type {}", ty.name),
             Definition::Function(function) => {
                 format!("function {}", routine::with_arguments(&function.name, &function.routine))
@@ -128,7 +130,11 @@ impl Dependents {
     fn add_users_of_type(&mut self, catalog: &Catalog, oid: Oid) {
         let columns = catalog.tables().flat_map(|table| &table.columns);
         self.add_others(columns.filter(|column| is_of_type(&column.data_type, oid)).map(|column| column.oid));
-        let is_based = |ty: &&UserType| matches!(ty, UserType::Domain(domain) if is_of_type(&domain.base, oid));
+        let is_based = |ty: &&UserType| match ty {
+            UserType::Enum(_) => false,
+            UserType::Domain(domain) => is_of_type(&domain.base, oid),
+            UserType::Composite(composite) => composite.fields.iter().any(|(_, field)| is_of_type(field, oid)),
+        };
         self.add_others(catalog.types().filter(is_based).map(UserType::oid));
         let functions = catalog.functions().filter(|function| {
             let parameters = function.routine.parameters.iter().map(|parameter| &parameter.data_type);
@@ -168,7 +174,7 @@ impl Runner {
     fn dependents(&self, catalog: &Catalog, target: Target) -> Dependents {
         let mut found = Dependents::default();
         let Target::Object(oid) = target else { return found };
-        found.add_others(catalog.views().filter(|view| view.query.depends_on.contains(&oid)).map(|view| view.oid));
+        found.add_others(catalog.queries().filter(|(_, query)| query.depends_on.contains(&oid)).map(|(view, _)| view));
         found.add_parts(catalog.triggers(oid).iter().map(|trigger| trigger.oid));
         if let Some(table) = catalog.table(oid) {
             found.add_parts(table.columns.iter().map(|column| column.oid));
@@ -186,7 +192,7 @@ impl Runner {
                 constraint.index().inspect(|&index| found.add_users_of_index(catalog, constraint.table, index));
             }
             Some(Definition::Sequence(_)) => found.add_users_in_expressions(self, catalog, oid, &oid.to_string()),
-            Some(Definition::Enum(_) | Definition::Domain(_)) => {
+            Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 found.add_users_of_type(catalog, oid);
                 found.add_users_in_expressions(self, catalog, oid, "::");
             }

@@ -72,7 +72,7 @@ impl Runner {
         if create.concurrently {
             self.check_outside_block("CREATE INDEX CONCURRENTLY")?;
         }
-        let table = self.lock_table(&create.table, TableLock::Share)?;
+        let table = self.lock_any_table(&create.table, TableLock::Share)?;
         match &create.name {
             Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => Ok(()),
             _ => self.build_index(&table, create, "idx").map(drop),

@@ -32,6 +32,7 @@ pub fn noun(object: &Object) -> &'static str {
 
 fn kind_of(relation: &Relation) -> RelationKind {
     match relation {
+        Relation::Table(table) if table.materialized.is_some() => RelationKind::MaterializedView,
         Relation::Table(_) => RelationKind::Table,
         Relation::Index(_) => RelationKind::Index,
         Relation::Sequence(_) => RelationKind::Sequence,
@@ -70,7 +71,7 @@ impl Runner {
                 relation.oid()
             }
             Object::Column { table, name } => {
-                let table = self.lock_table(table, mode)?;
+                let table = self.lock_any_table(table, mode)?;
                 table.columns[column_position(&table, name)?].oid
             }
             Object::Constraint { table, name } => constraint::named(&*self.lock_table(table, mode)?, name)?.oid,

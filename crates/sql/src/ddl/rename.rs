@@ -9,8 +9,8 @@ use siding_syntax::ast::{self, DataStatement, FromItem, Literal, Name, Object};
 use siding_syntax::visit::{Visitor, walk_expression, walk_query, walk_source};
 use siding_syntax::{parse_expression, parse_statement};
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Definition, Enum, Index, KeySource, Relation, Sequence, TEMPORARY_SCHEMA, Trigger,
-    UserType, View,
+    Constraint, ConstraintKind, Definition, Enum, Index, KeySource, Relation, Sequence, TEMPORARY_SCHEMA,
+    TableDefinition, Trigger, UserType, View, ViewQuery,
 };
 use siding_tables::{Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, bail};
@@ -78,10 +78,10 @@ fn rewrite(sql: &mut String, change: &mut impl FnMut(Node)) -> Result<bool> {
     Ok(expr != before)
 }
 
-fn query_of(view: &View) -> Result<ast::Query> {
-    match parse_statement(&view.query.sql)? {
+fn query_of(view: &ViewQuery) -> Result<ast::Query> {
+    match parse_statement(&view.sql)? {
         ast::Statement::Data(DataStatement::Query(query)) => Ok(*query),
-        _ => Err(Error::corrupt(format_args!("the definition of view \"{}\" is not a query", view.name))),
+        _ => Err(Error::corrupt("the definition of a view is not a query")),
     }
 }
 
@@ -92,6 +92,7 @@ fn place(definition: &mut Definition) -> Option<(&mut Oid, &mut String)> {
         Definition::View(view) => Some((&mut view.schema, &mut view.name)),
         Definition::Sequence(sequence) => Some((&mut sequence.schema, &mut sequence.name)),
         Definition::Enum(ty) => Some((&mut ty.schema, &mut ty.name)),
+        Definition::Composite(ty) => Some((&mut ty.schema, &mut ty.name)),
         Definition::Domain(ty) => Some((&mut ty.schema, &mut ty.name)),
         Definition::Function(function) => Some((&mut function.schema, &mut function.name)),
         _ => None,
@@ -209,8 +210,10 @@ impl Runner {
     /// Rewrites all stored SQL, but of views only those that use `object` if one is given.
     fn rewrite_users(&self, object: Option<Oid>, change: &mut impl FnMut(Node)) -> Result<()> {
         let catalog = self.catalog();
-        for view in catalog.views().filter(|view| object.is_none_or(|oid| view.query.depends_on.contains(&oid))) {
-            let mut query = query_of(view)?;
+        for (view, stored) in
+            catalog.queries().filter(|(_, query)| object.is_none_or(|oid| query.depends_on.contains(&oid)))
+        {
+            let mut query = query_of(stored)?;
             Each(&mut *change).query(&mut query);
             self.store_query(view, &query)?;
         }
@@ -259,10 +262,15 @@ impl Runner {
         Ok(())
     }
 
-    fn store_query(&self, view: &View, query: &ast::Query) -> Result<()> {
-        let mut changed = view.clone();
-        changed.query.sql = query.to_string();
-        if changed.query.sql == view.query.sql { Ok(()) } else { self.store(Definition::View(changed)) }
+    fn store_query(&self, view: Oid, query: &ast::Query) -> Result<()> {
+        let Some(mut definition) = self.catalog().definition(view) else { return Ok(()) };
+        let stored = match &mut definition {
+            Definition::View(view) => &mut view.query,
+            Definition::Table(TableDefinition { materialized: Some(materialized), .. }) => &mut materialized.query,
+            _ => return Ok(()),
+        };
+        let old = std::mem::replace(&mut stored.sql, query.to_string());
+        if old == stored.sql { Ok(()) } else { self.store(definition) }
     }
 
     /// After an enum's label was renamed: it may be a default, or be cast to the enum.
@@ -280,8 +288,8 @@ impl Runner {
 
     /// After a relation has moved. Where a view qualifies columns by the old name, that becomes an alias.
     fn follow_relation(&self, relation: Oid, old: &Name, new: &Name) -> Result<()> {
-        for view in self.catalog().views().filter(|view| view.query.depends_on.contains(&relation)) {
-            let mut query = query_of(view)?;
+        for (view, stored) in self.catalog().queries().filter(|(_, query)| query.depends_on.contains(&relation)) {
+            let mut query = query_of(stored)?;
             let mut needs_alias = false;
             Each(|node: Node| match node {
                 Node::Expression(ast::Expr::Column(path, _) | ast::Expr::Star(path, _)) if path.contains(&old.name) => {
@@ -348,11 +356,10 @@ impl Runner {
                 Some(_) => bail!(WRONG_OBJECT_TYPE, "cannot rename columns of relation \"{}\"", relation.name),
             };
         let relation = Name::qualified(self.schema_name(schema).unwrap_or_default(), &relation.name);
-        for view in catalog.views().filter(|view| view.query.depends_on.contains(&oid)) {
-            let used =
-                used.iter().filter(|(oid, _)| view.query.depends_on.contains(oid)).map(|(_, name)| name.as_str());
+        for (view, stored) in catalog.queries().filter(|(_, query)| query.depends_on.contains(&oid)) {
+            let used = used.iter().filter(|(oid, _)| stored.depends_on.contains(oid)).map(|(_, name)| name.as_str());
             let renaming = ColumnRenaming { relation: &relation, used: used.collect(), old, new };
-            self.store_query(view, &renaming.apply(query_of(view)?))?;
+            self.store_query(view, &renaming.apply(query_of(stored)?))?;
         }
         Ok(())
     }

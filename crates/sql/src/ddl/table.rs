@@ -10,7 +10,7 @@ use siding_tables::catalog::{
     Timing,
 };
 use siding_tables::{Oid, Table, TableLock};
-use siding_values::{Error, Result, bail, error};
+use siding_values::{Result, bail, error};
 
 use super::{column, constraint, naming, storage_options};
 use crate::runner::Runner;
@@ -37,7 +37,14 @@ impl Runner {
             bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
         }
         let (name, options) = (name.name.clone(), storage_options(storage));
-        self.store(Definition::Table(TableDefinition { oid, schema, name, scope: ScopeRule::Global, options }))?;
+        self.store(Definition::Table(TableDefinition {
+            oid,
+            schema,
+            name,
+            scope: ScopeRule::Global,
+            options,
+            materialized: None,
+        }))?;
         Ok(Some(oid))
     }
 
@@ -56,7 +63,7 @@ impl Runner {
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
                 TableElement::Like(name, options) => {
-                    let model = self.lock_table(name, TableLock::AccessShare)?;
+                    let model = self.lock_any_table(name, TableLock::AccessShare)?;
                     for column in &model.columns {
                         self.copy_column(table, column, options)?;
                         if let Some(expression) = column.generated.as_ref().filter(|_| options.generated) {
@@ -137,9 +144,6 @@ impl Runner {
 
     /// Says how many rows it copied, if it ran the query.
     pub(super) fn create_table_as(&self, create: &ast::CreateTableAs, inputs: Inputs) -> Result<Option<u64>> {
-        if create.materialized_view {
-            return Err(Error::unsupported("a materialized view"));
-        }
         let mut results = self.start(&DataStatement::Query(Box::new(create.query.clone())), inputs)?;
         let columns = column::named_outputs(results.columns().unwrap_or_default(), &create.columns)?;
         let lifetime = (create.persistence, create.on_commit);
@@ -149,6 +153,9 @@ impl Runner {
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
         for (name, ty) in &columns {
             self.store(Definition::Column(self.new_column(table, name, ty.clone())?))?;
+        }
+        if create.materialized_view {
+            self.materialize(table, create)?;
         }
         if !create.with_data {
             return Ok(None);

@@ -1,8 +1,10 @@
-//! Enums and domains.
+//! Enums, domains and composite types.
 
 use siding_syntax::ast::{self, DomainAction, EnumAction, Name};
 use siding_syntax::parse_expression;
-use siding_tables::catalog::{Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType};
+use siding_tables::catalog::{
+    Composite, Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType,
+};
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Category, Field, Result, Type, Value, bail, error};
 
@@ -41,7 +43,7 @@ impl Runner {
     pub(super) fn user_type(&self, name: &Name) -> Result<UserType> {
         let ty = self.resolve_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false })?;
         let found = self.catalog().user_type(ty.oid()).cloned();
-        found.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "{ty} is neither an enum nor a domain"))
+        found.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "{ty} is not a type that CREATE TYPE or CREATE DOMAIN made"))
     }
 
     pub(super) fn create_enum(&self, name: &Name, labels: &[String]) -> Result<()> {
@@ -96,6 +98,18 @@ impl Runner {
         }
     }
 
+    pub(super) fn create_composite(&self, name: &Name, written: &[(String, ast::TypeName)]) -> Result<()> {
+        let (schema, oid) = self.place_type(name, ObjectKind::Composite)?;
+        naming::check_distinct(written.iter().map(|(name, _)| name))?;
+        let mut fields = Vec::new();
+        for (name, ty) in written {
+            let ty = self.resolve_type(ty)?;
+            super::column::check_storable(name, &ty)?;
+            fields.push((name.clone(), ty));
+        }
+        self.store(Definition::Composite(Composite { oid, schema, name: name.name.clone(), fields }))
+    }
+
     pub(super) fn create_domain(&self, create: &ast::CreateDomain) -> Result<()> {
         let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain)?;
         let (name, base) = (create.name.name.clone(), self.resolve_type(&create.type_name)?);
@@ -136,7 +150,7 @@ impl Runner {
     pub(super) fn domain(&self, name: &Name) -> Result<Domain> {
         match self.user_type(name)? {
             UserType::Domain(domain) => Ok(Domain::clone(&domain)),
-            UserType::Enum(_) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a domain", name.name),
+            _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a domain", name.name),
         }
     }
 

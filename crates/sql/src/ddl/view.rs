@@ -14,7 +14,7 @@ use crate::runner::Runner;
 
 impl Runner {
     pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
-        let query = self.view_query(create)?;
+        let query = self.view_query(&create.query, &create.columns)?;
         let (catalog, name) = (self.catalog(), &create.name.name);
         let mut relations = query.depends_on.iter().filter_map(|&oid| catalog.relation(oid));
         let reads_temporary = relations.any(|relation| catalog.schema_of(relation) == TEMPORARY_SCHEMA);
@@ -38,20 +38,20 @@ impl Runner {
         self.store(Definition::View(View { oid, schema, name: name.clone(), query, options: Vec::new() }))
     }
 
-    fn view_query(&self, create: &ast::CreateView) -> Result<ViewQuery> {
-        let statement = DataStatement::Query(Box::new(create.query.clone()));
+    pub(super) fn view_query(&self, written: &ast::Query, names: &[String]) -> Result<ViewQuery> {
+        let statement = DataStatement::Query(Box::new(written.clone()));
         let mut plan = Prepared::new(self, &statement, &Parameters::default())?;
         while !plan.lock(self)? {
             plan = Prepared::new(self, &statement, &Parameters::default())?;
         }
-        let mut common_tables = create.query.with.iter().flat_map(|with| &with.tables);
+        let mut common_tables = written.with.iter().flat_map(|with| &with.tables);
         if common_tables.any(|table| !matches!(table.statement, DataStatement::Query(_))) {
             bail!(FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
         }
-        let columns = named_outputs(plan.columns().unwrap_or_default(), &create.columns)?;
+        let columns = named_outputs(plan.columns().unwrap_or_default(), names)?;
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
         columns.iter().try_for_each(|(name, ty)| check_storable(name, ty))?;
-        let mut query = create.query.clone();
+        let mut query = written.clone();
         Pin(self).query(&mut query);
         Ok(ViewQuery { sql: query.to_string(), columns, depends_on: plan.dependencies() })
     }

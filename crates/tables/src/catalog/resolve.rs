@@ -43,9 +43,11 @@ impl Catalog {
             let table = if heading.is_part() { heading.parent } else { oid };
             touched.insert(table);
             touched.extend(self.references_to(table).iter().map(|key| key.table));
-            all_touched |= matches!(heading.kind, ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite)
-                || matches!(heading.kind, ObjectKind::Function | ObjectKind::Sequence)
-                    && next.objects.live(oid).is_none();
+            all_touched |= matches!(
+                heading.kind,
+                ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite
+            ) || matches!(heading.kind, ObjectKind::Function | ObjectKind::Sequence)
+                && next.objects.live(oid).is_none();
         }
 
         let objects = next.objects.clone();
@@ -78,7 +80,9 @@ impl Catalog {
             let resolved = match definition {
                 Definition::Enum(stored) => UserType::Enum(Arc::new(Enum { name: name(), ..distinct_labels(stored) })),
                 Definition::Domain(stored) => UserType::Domain(Arc::new(Domain { name: name(), ..stored.clone() })),
-                Definition::Composite(stored) => UserType::Composite(Arc::new(Composite { name: name(), ..stored.clone() })),
+                Definition::Composite(stored) => {
+                    UserType::Composite(Arc::new(Composite { name: name(), ..stored.clone() }))
+                }
                 _ => continue,
             };
             self.types.insert(heading.oid, resolved);

@@ -29,7 +29,14 @@ impl Fixture {
 
 pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
     let oid = transaction.new_oid(ObjectKind::Table, schema, "t").unwrap();
-    let table = TableDefinition { oid, schema, name: "t".into(), scope: ScopeRule::Global, options: Vec::new() };
+    let table = TableDefinition {
+        materialized: None,
+        oid,
+        schema,
+        name: "t".into(),
+        scope: ScopeRule::Global,
+        options: Vec::new(),
+    };
     transaction.define(Definition::Table(table), &NoSession).unwrap();
     for name in ["a", "b", "c"] {
         let column = Column::new(transaction.new_oid(ObjectKind::Column, oid, name).unwrap(), oid, name, Type::INT4);

@@ -1,0 +1,432 @@
+//! The views of `information_schema`: the same facts as in `pg_catalog`, in the SQL standard's terms.
+
+use siding_syntax::Brackets;
+use siding_tables::catalog::{
+    Column, Constraint, ConstraintKind, Deferral, Definition, ParameterMode, Trigger, array_type_oid,
+};
+use siding_tables::{Oid, Table};
+use siding_values::{Type, Volatility, oid};
+
+use super::Reader;
+use super::declaration::{Rows, row, set};
+use super::definitions::{action_name, event_names, timing_name};
+use super::pg_objects::COLLATIONS;
+use super::pg_relations::constrained_columns;
+use super::relations::Listed;
+use super::routines::ListedRoutine;
+use crate::names::CATALOG_SCHEMA;
+
+fn yes_or_no(condition: bool) -> &'static str {
+    if condition { "YES" } else { "NO" }
+}
+
+impl Reader<'_> {
+    /// Fills the view with this name. Any other relation is left with no rows.
+    pub(super) fn information_schema(&self, name: &str, rows: &mut Rows) {
+        match name {
+            "character_sets" => {
+                row!(rows, character_set_name: "UTF8", character_repertoire: "UCS", form_of_use: "UTF8")
+            }
+            "check_constraints" => self.check_constraints(rows),
+            "collations" => self.collations(rows),
+            "columns" => self.columns(rows),
+            "constraint_column_usage" | "constraint_table_usage" => {
+                self.constraint_usage(rows, name.contains("column"))
+            }
+            "domain_constraints" => self.domain_constraints(rows),
+            "domains" => self.standard_domains(rows),
+            "enabled_roles" => self.runner.roles().values().for_each(|role| row!(rows, role_name: &role.name)),
+            "information_schema_catalog_name" => row!(rows, catalog_name: self.database_name()),
+            "key_column_usage" => self.key_column_usage(rows),
+            "parameters" => self.routines().for_each(|routine| self.parameters(rows, &routine)),
+            "referential_constraints" => self.referential_constraints(rows),
+            "role_table_grants" | "table_privileges" => self.table_privileges(rows),
+            "routines" => self.routines().for_each(|routine| self.standard_routine(rows, &routine)),
+            "schemata" => self.schemata(rows),
+            "sequences" => self.sequences(rows),
+            "table_constraints" => self.table_constraints(rows),
+            "tables" => self.tables(rows),
+            "triggers" => self.standard_triggers(rows),
+            "view_column_usage" | "view_table_usage" => self.view_usage(rows, name.contains("column")),
+            "views" => self.views(rows),
+            _ => {}
+        }
+    }
+
+    /// Sets the three columns by which the standard names an object: `table_catalog`, `table_schema`, `table_name`.
+    fn name(&self, rows: &mut Rows, prefix: &str, schema: Oid, name: &str) {
+        rows.offer(&format!("{prefix}_catalog"), self.database_name());
+        rows.offer(&format!("{prefix}_schema"), self.schema_name(schema));
+        rows.offer(&format!("{prefix}_name"), name);
+    }
+
+    /// Adds a row about an object.
+    fn start(&self, rows: &mut Rows, prefix: &str, schema: Oid, name: &str) {
+        rows.start();
+        self.name(rows, prefix, schema, name);
+    }
+
+    /// Sets `data_type`, and the columns that start with `prefix` to the type's own name.
+    fn name_type(&self, rows: &mut Rows, prefix: &str, ty: &Type) {
+        let element = ty.is_array().then(|| ty.oid() - array_type_oid(0)).filter(|_| ty.definition().is_some());
+        match self.user_type_name(element.unwrap_or(ty.oid())) {
+            Some((schema, name)) => self.name(rows, prefix, schema, &format!("{}{name}", element.map_or("", |_| "_"))),
+            None => self.name(rows, prefix, CATALOG_SCHEMA, &ty.name()),
+        }
+        let data_type = match ty.user_name() {
+            _ if ty.is_array() => "ARRAY".to_owned(),
+            Some(_) => "USER-DEFINED".to_owned(),
+            None => ty.to_string(),
+        };
+        set!(rows, data_type: data_type);
+    }
+
+    fn tables_and_views(&self) -> impl Iterator<Item = Listed<'_>> {
+        self.relations().filter(|relation| matches!(relation.kind, 'r' | 'v'))
+    }
+
+    fn constraints(&self) -> impl Iterator<Item = (&Table, &Constraint)> {
+        self.catalog.tables().flat_map(|table| table.constraints.iter().map(|constraint| (&**table, &**constraint)))
+    }
+
+    /// The standard sees NOT NULL as a check, which PostgreSQL names after the column's place.
+    fn not_null_checks(&self) -> impl Iterator<Item = (&Table, &Column, String)> {
+        let columns = self.catalog.tables().flat_map(|table| table.columns.iter().map(|column| (&**table, column)));
+        columns.filter(|(_, column)| column.not_null).map(|(table, column)| {
+            (table, column, format!("{}_{}_{}_not_null", table.schema, table.oid, column.number))
+        })
+    }
+
+    fn schemata(&self, rows: &mut Rows) {
+        let owner = self.owner_name();
+        for (_, name) in self.schemas() {
+            let owner = if name == "public" { "pg_database_owner" } else { &owner };
+            row!(rows, catalog_name: self.database_name(), schema_name: name, schema_owner: owner);
+        }
+    }
+
+    fn collations(&self, rows: &mut Rows) {
+        for (_, name) in COLLATIONS {
+            self.start(rows, "collation", CATALOG_SCHEMA, name);
+            set!(rows, pad_attribute: "NO PAD");
+        }
+    }
+
+    fn tables(&self, rows: &mut Rows) {
+        for relation in self.tables_and_views() {
+            self.start(rows, "table", relation.schema, relation.name);
+            let kind = if relation.kind == 'v' { "VIEW" } else { "BASE TABLE" };
+            set!(rows,
+                table_type: if relation.is_temporary() { "LOCAL TEMPORARY" } else { kind },
+                is_insertable_into: yes_or_no(relation.table().is_some()),
+            );
+        }
+    }
+
+    fn table_privileges(&self, rows: &mut Rows) {
+        let owner = self.owner_name();
+        for relation in self.tables_and_views() {
+            for privilege in ["INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"] {
+                self.start(rows, "table", relation.schema, relation.name);
+                set!(rows,
+                    grantor: &owner, grantee: &owner, privilege_type: privilege, is_grantable: "YES",
+                    with_hierarchy: yes_or_no(privilege == "SELECT"),
+                );
+            }
+        }
+    }
+
+    fn columns(&self, rows: &mut Rows) {
+        for relation in self.tables_and_views() {
+            for attribute in self.attributes(&relation) {
+                self.start(rows, "table", relation.schema, relation.name);
+                set!(rows,
+                    column_name: &attribute.name, ordinal_position: attribute.number, is_identity: "NO",
+                    dtd_identifier: attribute.number.to_string(), identity_cycle: "NO", is_generated: "NEVER",
+                    is_updatable: yes_or_no(attribute.column.is_some()),
+                );
+                let domain = attribute.ty.as_domain();
+                if let Some((schema, name)) = domain.and_then(|_| self.user_type_name(attribute.ty.oid())) {
+                    self.name(rows, "domain", schema, name);
+                }
+                let not_null = attribute.column.is_some_and(|column| column.not_null);
+                set!(rows, is_nullable: yes_or_no(!not_null && domain.is_none_or(|domain| !domain.not_null)));
+                let ty = domain.map_or(&attribute.ty, |domain| &domain.base);
+                self.name_type(rows, "udt", ty);
+                measure_type(rows, ty);
+                attribute.column.iter().for_each(|column| self.table_column(rows, column));
+            }
+        }
+    }
+
+    fn table_column(&self, rows: &mut Rows, column: &Column) {
+        let expression = self.column_expression(column, Brackets::All);
+        match column.generated {
+            Some(_) => set!(rows, is_generated: "ALWAYS", generation_expression: expression),
+            None => set!(rows, column_default: expression),
+        }
+        if let Some(collation) = column.collation.as_ref().filter(|name| *name != "default") {
+            self.name(rows, "collation", CATALOG_SCHEMA, collation);
+        }
+        if let Some(identity) = column.identity
+            && let Some(sequence) = self.catalog.sequence(identity.sequence)
+        {
+            set!(rows,
+                is_identity: "YES", identity_generation: if identity.always { "ALWAYS" } else { "BY DEFAULT" },
+                identity_start: sequence.start.to_string(), identity_increment: sequence.increment.to_string(),
+                identity_maximum: sequence.maximum.to_string(), identity_minimum: sequence.minimum.to_string(),
+                identity_cycle: yes_or_no(sequence.cycle),
+            );
+        }
+    }
+
+    fn views(&self, rows: &mut Rows) {
+        for view in self.catalog.views() {
+            let triggers = self.catalog.triggers(view.oid).iter().filter(|trigger| trigger.for_each_row);
+            let has =
+                |event| yes_or_no(triggers.clone().any(|found| event_names(found.events).any(|name| name == event)));
+            self.start(rows, "table", view.schema, &view.name);
+            set!(rows,
+                view_definition: self.view_definition(view.oid, Brackets::All), is_updatable: "NO", is_insertable_into: "NO",
+                is_trigger_updatable: has("UPDATE"), is_trigger_deletable: has("DELETE"),
+                is_trigger_insertable_into: has("INSERT"),
+            );
+        }
+    }
+
+    fn view_usage(&self, rows: &mut Rows, of_columns: bool) {
+        for view in self.catalog.views() {
+            for used in &view.query.depends_on {
+                let (relation, column) = match self.catalog.definition(*used) {
+                    Some(Definition::Column(column)) if of_columns => (column.table, Some(column.name)),
+                    Some(Definition::Table(_) | Definition::View(_)) if !of_columns => (*used, None),
+                    _ => continue,
+                };
+                let Some(relation) = self.relation(relation) else { continue };
+                self.start(rows, "view", view.schema, &view.name);
+                self.name(rows, "table", relation.schema, relation.name);
+                rows.offer("column_name", column);
+            }
+        }
+    }
+
+    fn sequences(&self, rows: &mut Rows) {
+        let columns = self.catalog.tables().flat_map(|table| &table.columns);
+        let identities: Vec<Oid> = columns.filter_map(|column| Some(column.identity?.sequence)).collect();
+        for sequence in self.catalog.sequences().filter(|sequence| !identities.contains(&sequence.oid)) {
+            self.start(rows, "sequence", sequence.schema, &sequence.name);
+            measure_type(rows, &sequence.data_type);
+            set!(rows,
+                data_type: sequence.data_type.to_string(), start_value: sequence.start.to_string(),
+                minimum_value: sequence.minimum.to_string(), maximum_value: sequence.maximum.to_string(),
+                increment: sequence.increment.to_string(), cycle_option: yes_or_no(sequence.cycle),
+            );
+        }
+    }
+
+    fn table_constraints(&self, rows: &mut Rows) {
+        for (table, constraint) in self.constraints() {
+            self.start(rows, "constraint", table.schema, &constraint.name);
+            self.name(rows, "table", table.schema, &table.name);
+            set!(rows,
+                is_deferrable: yes_or_no(constraint.deferral != Deferral::NotDeferrable),
+                initially_deferred: yes_or_no(constraint.deferral == Deferral::InitiallyDeferred),
+            );
+            match constraint.kind {
+                ConstraintKind::PrimaryKey { .. } => set!(rows, constraint_type: "PRIMARY KEY"),
+                ConstraintKind::ForeignKey(_) => set!(rows, constraint_type: "FOREIGN KEY"),
+                ConstraintKind::Check(_) => set!(rows, constraint_type: "CHECK"),
+                ConstraintKind::Unique { index } => {
+                    let distinct = table.index(index).map(|index| yes_or_no(!index.nulls_not_distinct));
+                    set!(rows, constraint_type: "UNIQUE", nulls_distinct: distinct);
+                }
+            }
+        }
+        for (table, _, name) in self.not_null_checks() {
+            self.start(rows, "constraint", table.schema, &name);
+            self.name(rows, "table", table.schema, &table.name);
+            set!(rows, constraint_type: "CHECK", is_deferrable: "NO", initially_deferred: "NO");
+        }
+    }
+
+    fn check_constraints(&self, rows: &mut Rows) {
+        let of_tables = self.constraints().map(|(table, constraint)| (table.schema, &constraint.name, constraint.oid));
+        let of_domains =
+            self.domains().flat_map(|domain| domain.checks.iter().map(|check| (domain.schema, &check.name, check.oid)));
+        for (schema, name, oid) in of_tables.chain(of_domains) {
+            let definition = self.constraint_definition(oid, Brackets::All).unwrap_or_default();
+            if let Some(clause) = definition.strip_prefix("CHECK ") {
+                self.start(rows, "constraint", schema, name);
+                set!(rows, check_clause: clause);
+            }
+        }
+        for (table, column, name) in self.not_null_checks() {
+            self.start(rows, "constraint", table.schema, &name);
+            set!(rows, check_clause: format!("{} IS NOT NULL", column.name));
+        }
+    }
+
+    fn key_column_usage(&self, rows: &mut Rows) {
+        for (table, constraint) in
+            self.constraints().filter(|(_, found)| !matches!(found.kind, ConstraintKind::Check(_)))
+        {
+            for (place, position) in constrained_columns(table, constraint).into_iter().enumerate() {
+                let in_parent = constraint.foreign_key().and_then(|key| {
+                    let keys = &self.catalog.index(key.parent_index)?.keys;
+                    keys.iter().position(|found| found.position() == key.parent_columns.get(place).copied())
+                });
+                self.start(rows, "constraint", table.schema, &constraint.name);
+                self.name(rows, "table", table.schema, &table.name);
+                set!(rows,
+                    column_name: &table.columns[position].name, ordinal_position: place + 1,
+                    position_in_unique_constraint: in_parent.map(|place| place + 1),
+                );
+            }
+        }
+    }
+
+    /// What constraints use. For a foreign key that is its parent.
+    fn constraint_usage(&self, rows: &mut Rows, of_columns: bool) {
+        for (table, constraint) in self.constraints() {
+            let (used, mut positions) = match &constraint.kind {
+                ConstraintKind::Check(_) if !of_columns => continue,
+                ConstraintKind::ForeignKey(key) if let Some(parent) = self.catalog.table(key.parent) => {
+                    (&**parent, key.parent_columns.clone())
+                }
+                _ => (table, constrained_columns(table, constraint)),
+            };
+            positions.truncate(if of_columns { usize::MAX } else { 1 });
+            for position in positions {
+                self.start(rows, "constraint", table.schema, &constraint.name);
+                self.name(rows, "table", used.schema, &used.name);
+                rows.offer("column_name", &used.columns[position].name);
+            }
+        }
+    }
+
+    fn referential_constraints(&self, rows: &mut Rows) {
+        for (table, constraint) in self.constraints() {
+            let Some(key) = constraint.foreign_key() else { continue };
+            self.start(rows, "constraint", table.schema, &constraint.name);
+            if let Some(parent) = self.catalog.table(key.parent)
+                && let Some(unique) = parent.constraint_of(key.parent_index)
+            {
+                self.name(rows, "unique_constraint", parent.schema, &unique.name);
+            }
+            set!(rows,
+                match_option: if key.match_full { "FULL" } else { "NONE" }, update_rule: action_name(key.on_update),
+                delete_rule: action_name(key.on_delete),
+            );
+        }
+    }
+
+    fn standard_domains(&self, rows: &mut Rows) {
+        for domain in self.domains() {
+            self.start(rows, "domain", domain.schema, &domain.name);
+            self.name_type(rows, "udt", &domain.base);
+            measure_type(rows, &domain.base);
+            let default = domain.default.as_ref().map(|default| self.deparse_for_domain(&default.bound, Brackets::All));
+            set!(rows, domain_default: default, dtd_identifier: "1");
+        }
+    }
+
+    fn domain_constraints(&self, rows: &mut Rows) {
+        for domain in self.domains() {
+            for check in &domain.checks {
+                self.start(rows, "constraint", domain.schema, &check.name);
+                self.name(rows, "domain", domain.schema, &domain.name);
+                set!(rows, is_deferrable: "NO", initially_deferred: "NO");
+            }
+        }
+    }
+
+    fn start_specific(&self, rows: &mut Rows, function: &ListedRoutine) {
+        self.start(rows, "specific", function.schema, &format!("{}_{}", function.name, function.oid));
+    }
+
+    fn standard_routine(&self, rows: &mut Rows, function: &ListedRoutine) {
+        let routine = &*function.routine;
+        self.start_specific(rows, function);
+        self.name(rows, "routine", function.schema, function.name);
+        set!(rows,
+            routine_body: if routine.language == "sql" { "SQL" } else { "EXTERNAL" }, routine_definition: &routine.body,
+            external_language: routine.language.to_uppercase(), as_locator: "NO",
+            is_deterministic: yes_or_no(routine.volatility == Volatility::Immutable),
+            security_type: if routine.security_definer { "DEFINER" } else { "INVOKER" },
+        );
+        if routine.is_procedure {
+            set!(rows, routine_type: "PROCEDURE");
+        } else {
+            self.name_type(rows, "type_udt", &routine.returns);
+            let kind = (function.kind == 'f').then_some("FUNCTION");
+            set!(rows, routine_type: kind, dtd_identifier: "0", is_null_call: yes_or_no(routine.strict));
+        }
+    }
+
+    fn parameters(&self, rows: &mut Rows, function: &ListedRoutine) {
+        for (number, parameter) in (1..).zip(&function.routine.parameters) {
+            let mode = match parameter.mode {
+                ParameterMode::In | ParameterMode::Variadic => "IN",
+                ParameterMode::Out | ParameterMode::Table => "OUT",
+                ParameterMode::InOut => "INOUT",
+            };
+            self.start_specific(rows, function);
+            self.name_type(rows, "udt", &parameter.data_type);
+            set!(rows,
+                ordinal_position: number, parameter_mode: mode, parameter_name: parameter.name.as_ref(), as_locator: "NO",
+                dtd_identifier: number.to_string(), parameter_default: self.parameter_default(parameter),
+            );
+        }
+    }
+
+    fn standard_triggers(&self, rows: &mut Rows) {
+        for trigger in self.triggers() {
+            let Some(relation) = self.relation(trigger.table) else { continue };
+            for event in event_names(trigger.events).filter(|event| *event != "TRUNCATE") {
+                let fires_with = |other: &Trigger| {
+                    (other.timing, other.for_each_row) == (trigger.timing, trigger.for_each_row)
+                        && event_names(other.events).any(|name| name == event)
+                };
+                let rivals = self.catalog.triggers(trigger.table).iter().filter(|other| fires_with(other));
+                self.start(rows, "trigger", relation.schema, &trigger.name);
+                self.name(rows, "event_object", relation.schema, relation.name);
+                set!(rows,
+                    event_object_table: relation.name, event_manipulation: event,
+                    action_order: rivals.filter(|other| other.name <= trigger.name).count(),
+                    action_condition: self.trigger_condition(trigger, Brackets::All),
+                    action_statement: self.trigger_action(trigger), action_timing: timing_name(trigger.timing),
+                    action_orientation: if trigger.for_each_row { "ROW" } else { "STATEMENT" },
+                    action_reference_old_table: trigger.old_table.as_ref(),
+                    action_reference_new_table: trigger.new_table.as_ref(),
+                );
+            }
+        }
+    }
+}
+
+/// Sets the columns that give a type's length or precision.
+fn measure_type(rows: &mut Rows, ty: &Type) {
+    let mut numeric = |precision: Option<i32>, radix: i32, scale: Option<i32>| {
+        set!(rows, numeric_precision: precision, numeric_precision_radix: radix, numeric_scale: scale);
+    };
+    match ty.oid() {
+        oid::INT2 | oid::INT4 | oid::INT8 => numeric(Some(i32::from(ty.length()) * 8), 2, Some(0)),
+        oid::FLOAT4 => numeric(Some(24), 2, None),
+        oid::FLOAT8 => numeric(Some(53), 2, None),
+        oid::NUMERIC => {
+            let (precision, scale) = ty.precision_and_scale().unzip();
+            numeric(precision, 10, scale);
+        }
+        oid::TEXT | oid::VARCHAR | oid::BPCHAR => {
+            let bytes = ty.max_length().map_or(1 << 30, |characters| characters * 4);
+            set!(rows, character_maximum_length: ty.max_length(), character_octet_length: bytes);
+        }
+        oid::BIT | oid::VARBIT => set!(rows, character_maximum_length: (ty.typmod() >= 0).then_some(ty.typmod())),
+        oid::DATE => set!(rows, datetime_precision: 0),
+        oid::TIME | oid::TIMETZ | oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::INTERVAL => {
+            let name = ty.full_name().to_uppercase();
+            set!(rows, datetime_precision: ty.time_precision().unwrap_or(6), interval_type: name.strip_prefix("INTERVAL "));
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,226 @@
+//! From OIDs to names and back: `regclass` and its kin, `format_type`, and what the search path makes visible.
+//!
+//! As in PostgreSQL, a name is written with its schema only if the search path would not find the object without it.
+
+use siding_query::Host;
+use siding_syntax::ast::{self, Name};
+use siding_tables::Oid;
+use siding_tables::catalog::{Relation, TEMPORARY_SCHEMA, row_type_oid};
+use siding_values::{Error, Result, Type, bail, error, oid, quote_identifier};
+
+use super::routines::{self, ListedRoutine};
+use super::{OWNER, Reader, pg_objects};
+use crate::names::{CATALOG_SCHEMA, SYSTEM_SCHEMAS, parse_name, undefined_relation, undefined_schema};
+use crate::runner::Runner;
+
+/// Reads a name as a value of `regclass` or one of its kin.
+pub(crate) fn object_oid(runner: &Runner, ty: &Type, text: &str) -> Result<Oid> {
+    let reader = Reader::new(runner);
+    match ty.oid() {
+        oid::REGCLASS => reader.find_relation(&parse_name(text)?),
+        oid::REGTYPE => Ok(runner.data_type(&siding_syntax::parse_type_name(text)?)?.oid()),
+        oid::REGPROC => reader.find_only_routine(text),
+        oid::REGPROCEDURE => reader.find_routine(text),
+        oid::REGNAMESPACE => reader.find_schema(&bare_name(text)?),
+        oid::REGROLE => reader.find_role(&bare_name(text)?),
+        oid::REGCOLLATION => pg_objects::collation_oid(&parse_name(text)?.name)
+            .ok_or_else(|| error!(UNDEFINED_OBJECT, "collation \"{text}\" for encoding \"UTF8\" does not exist")),
+        _ => Err(Error::unsupported(format_args!("reading a name as {ty}"))),
+    }
+}
+
+/// The text of a value of `regclass` or one of its kin.
+pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<String> {
+    let reader = Reader::new(runner);
+    match ty.oid() {
+        oid::REGCLASS => reader.relation_name(object).map(|name| name.to_string()),
+        oid::REGTYPE => reader.data_type(object).map(|ty| reader.plain_type_name(&ty)),
+        oid::REGPROC => reader.routine(object).map(|routine| {
+            let is_alone = reader.visible_routines(&Name::bare(routine.name)).is_ok_and(|found| found.len() == 1);
+            reader
+                .qualified_unless(is_alone && reader.is_routine_visible(&routine), routine.schema, routine.name)
+                .to_string()
+        }),
+        oid::REGPROCEDURE => reader.routine(object).map(|routine| {
+            let types: Vec<_> =
+                routine.routine.inputs().map(|input| reader.plain_type_name(&input.data_type)).collect();
+            format!("{}({})", reader.routine_name(&routine), types.join(","))
+        }),
+        oid::REGOPER | oid::REGOPERATOR => {
+            let operator = routines::declared().find(|function| function.oid == object && function.is_operator())?;
+            let types: Vec<_> = operator.arguments.iter().map(Type::to_string).collect();
+            Some(format!("{}({})", operator.name, types.join(",")))
+        }
+        oid::REGNAMESPACE => reader.schema_name(object).map(quote_identifier),
+        oid::REGROLE => reader.role_name(object).map(|name| quote_identifier(&name)),
+        oid::REGCOLLATION => pg_objects::collation_name(object).map(quote_identifier),
+        _ => None,
+    }
+}
+
+fn bare_name(text: &str) -> Result<String> {
+    match parse_name(text)? {
+        Name { schema: None, name, .. } => Ok(name),
+        _ => bail!(INVALID_NAME, "invalid name syntax"),
+    }
+}
+
+impl Reader<'_> {
+    pub(super) fn schema_name(&self, schema: Oid) -> Option<&str> {
+        let system = SYSTEM_SCHEMAS.iter().find(|(oid, _)| *oid == schema).map(|(_, name)| *name);
+        system.or_else(|| self.catalog.schema(schema).map(|schema| schema.name.as_str()))
+    }
+
+    /// Every schema, the temporary one only while something is in it.
+    pub(super) fn schemas(&self) -> impl Iterator<Item = (Oid, &str)> {
+        let has_temporary = self.catalog.relations().any(|found| self.catalog.schema_of(found) == TEMPORARY_SCHEMA);
+        let system = SYSTEM_SCHEMAS.into_iter().filter(move |(oid, _)| *oid != TEMPORARY_SCHEMA || has_temporary);
+        system.chain(self.catalog.schemas().map(|schema| (schema.oid, schema.name.as_str())))
+    }
+
+    pub(super) fn find_schema(&self, name: &str) -> Result<Oid> {
+        self.runner.schema_oid(name).ok_or_else(|| undefined_schema(name))
+    }
+
+    pub(super) fn database_name(&self) -> &str {
+        &self.runner.engine().database_name
+    }
+
+    pub(super) fn qualified(&self, schema: Oid, name: &str) -> Name {
+        Name::qualified(self.schema_name(schema).unwrap_or_default(), name)
+    }
+
+    fn qualified_unless(&self, is_visible: bool, schema: Oid, name: &str) -> Name {
+        if is_visible { Name::bare(name) } else { self.qualified(schema, name) }
+    }
+
+    pub(super) fn find_relation(&self, name: &Name) -> Result<Oid> {
+        self.runner.check_schema_of(name)?;
+        self.runner.find_relation(name)?.map(|found| found.oid()).ok_or_else(|| undefined_relation(name))
+    }
+
+    pub(super) fn relation_name(&self, oid: Oid) -> Option<Name> {
+        let relation = self.relation(oid)?;
+        let first = self.runner.find_relation(&Name::bare(relation.name)).ok().flatten();
+        Some(self.qualified_unless(first.is_some_and(|first| first.oid() == oid), relation.schema, relation.name))
+    }
+
+    /// Any type by its OID.
+    pub(super) fn data_type(&self, oid: Oid) -> Option<Type> {
+        let row_type = |oid: Oid| siding_query::row_type(&self.catalog, oid.checked_sub(row_type_oid(0))?);
+        Type::from_oid(oid)
+            .or_else(|| self.catalog.data_type(oid))
+            .or_else(|| row_type(oid))
+            .or_else(|| row_type(oid.checked_sub(1)?)?.array().ok())
+    }
+
+    /// The schema and name of a user's type as they are now. Those inside a stored [`Type`] may be from before a rename.
+    pub(super) fn user_type_name(&self, oid: Oid) -> Option<(Oid, &str)> {
+        let relation =
+            || self.relation(oid.checked_sub(row_type_oid(0))?).filter(|found| found.row_type() == Some(oid));
+        let own = self.catalog.user_type(oid).map(|ty| (ty.schema(), ty.name()));
+        own.or_else(|| relation().map(|relation| (relation.schema, relation.name)))
+    }
+
+    pub(super) fn is_type_visible(&self, ty: &Type) -> bool {
+        let element = ty.element().filter(|_| ty.is_array());
+        let Some((own_schema, name)) = self.user_type_name(element.as_ref().unwrap_or(ty).oid()) else { return true };
+        let has_name = |schema: &Oid| match *schema {
+            CATALOG_SCHEMA => Type::from_name(name).is_some(),
+            schema => {
+                self.catalog.type_named(schema, name).is_some()
+                    || matches!(self.catalog.relation_named(schema, name), Some(Relation::Table(_) | Relation::View(_)))
+            }
+        };
+        self.runner.search_path().into_iter().find(has_name) == Some(own_schema)
+    }
+
+    /// The name of a type with its modifier, as `format_type` gives it.
+    pub(super) fn type_name(&self, ty: &Type) -> String {
+        self.name_type_by(ty, Type::full_name)
+    }
+
+    /// The name of a type where no modifier can be given, as for an argument.
+    pub(super) fn plain_type_name(&self, ty: &Type) -> String {
+        self.name_type_by(ty, Type::to_string)
+    }
+
+    fn name_type_by(&self, ty: &Type, built_in: fn(&Type) -> String) -> String {
+        if let Some(element) = ty.element().filter(|_| ty.is_array()) {
+            return format!("{}[]", self.name_type_by(&element, built_in));
+        }
+        match self.user_type_name(ty.oid()) {
+            Some((schema, name)) => self.qualified_unless(self.is_type_visible(ty), schema, name).to_string(),
+            None => built_in(ty),
+        }
+    }
+
+    pub(super) fn type_syntax(&self, ty: &Type) -> ast::TypeName {
+        let name = self.type_name(ty);
+        let unparsed = |_| ast::TypeName { name: Name::bare(&name), modifiers: Vec::new(), array: false };
+        siding_syntax::parse_type_name(&name).unwrap_or_else(unparsed)
+    }
+
+    /// The functions that a name can mean, without those that others of the same signature hide.
+    fn visible_routines(&self, name: &Name) -> Result<Vec<ListedRoutine<'_>>> {
+        let mut found: Vec<ListedRoutine> = Vec::new();
+        let schemas = self.runner.schemas_for(name)?.into_iter();
+        let schemas = schemas.filter(|schema| *schema != TEMPORARY_SCHEMA || name.schema.is_some());
+        for routine in schemas.flat_map(|schema| self.routines_named(schema, &name.name)) {
+            if found.iter().all(|earlier| earlier.input_types() != routine.input_types()) {
+                found.push(routine);
+            }
+        }
+        Ok(found)
+    }
+
+    pub(super) fn is_routine_visible(&self, routine: &ListedRoutine) -> bool {
+        let found = self.visible_routines(&Name::bare(routine.name));
+        found.is_ok_and(|found| found.iter().any(|other| other.oid == routine.oid))
+    }
+
+    pub(super) fn routine_name(&self, routine: &ListedRoutine) -> Name {
+        self.qualified_unless(self.is_routine_visible(routine), routine.schema, routine.name)
+    }
+
+    fn find_only_routine(&self, text: &str) -> Result<Oid> {
+        match &self.visible_routines(&parse_name(text)?)?[..] {
+            [] => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
+            [only] => Ok(only.oid),
+            _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
+        }
+    }
+
+    /// Finds a function that is written with the types of its arguments.
+    fn find_routine(&self, text: &str) -> Result<Oid> {
+        let Some(bracket) = text.find('(') else { bail!(INVALID_TEXT_REPRESENTATION, "expected a left parenthesis") };
+        let (name, arguments) = text.split_at(bracket);
+        let statement = siding_syntax::parse_statement(&format!("COMMENT ON FUNCTION f{arguments}\nIS NULL"));
+        let Ok(ast::Statement::Definition(definition)) = statement else {
+            bail!(INVALID_TEXT_REPRESENTATION, "improper type name in \"{text}\"");
+        };
+        let ast::Definition::Comment { object: ast::Object::Function(signature), .. } = *definition else {
+            bail!(INVALID_TEXT_REPRESENTATION, "improper type name in \"{text}\"");
+        };
+        let types = signature.arguments.iter().flatten().map(|name| Ok(self.runner.data_type(name)?.oid()));
+        let types = types.collect::<Result<Vec<_>>>()?;
+        let found = self.visible_routines(&parse_name(name)?)?.into_iter().find(|found| found.input_types() == types);
+        found.map(|routine| routine.oid).ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
+    }
+
+    pub(super) fn find_role(&self, name: &str) -> Result<Oid> {
+        let found = self.runner.roles().remove(name);
+        found.map(|role| role.oid).ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
+    }
+
+    pub(super) fn role_name(&self, oid: Oid) -> Option<String> {
+        if oid == pg_objects::DATABASE_OWNER {
+            return Some("pg_database_owner".into());
+        }
+        self.runner.roles().into_values().find(|role| role.oid == oid).map(|role| role.name)
+    }
+
+    pub(super) fn owner_name(&self) -> String {
+        self.role_name(OWNER).unwrap_or_default()
+    }
+}

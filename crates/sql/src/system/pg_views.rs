@@ -1,0 +1,206 @@
+//! The views of `pg_catalog`: summaries of the schema, and the state of the node and of the session.
+
+use siding_syntax::Brackets;
+use siding_tables::{Oid, Table};
+use siding_values::{Context, Interval, Result, Type, Value, timestamp_from_unix_micros};
+
+use super::declaration::{Rows, row, set};
+use super::pg_objects::DATABASE_OWNER;
+use super::relations::Listed;
+use super::{DATABASE, Reader};
+use crate::settings::{DEFINITIONS, Kind};
+use crate::{Format, TransactionStatus};
+
+impl Reader<'_> {
+    /// Adds a row that starts with the name of a schema.
+    fn start_in(&self, rows: &mut Rows, schema: Oid) {
+        row!(rows, schemaname: self.schema_name(schema));
+    }
+
+    fn relations_of_kind(&self, kind: char) -> impl Iterator<Item = Listed<'_>> {
+        self.relations().filter(move |relation| relation.kind == kind)
+    }
+
+    pub(super) fn row_count(&self, table: &Table) -> i64 {
+        self.runner.transaction.snapshot().committed_rows(table) as i64
+    }
+
+    pub(super) fn pg_tables(&self, rows: &mut Rows) {
+        let owner = self.owner_name();
+        for relation in self.relations_of_kind('r') {
+            self.start_in(rows, relation.schema);
+            set!(rows,
+                tablename: relation.name, tableowner: &owner, hasrules: false, rowsecurity: false,
+                hasindexes: relation.table().is_some_and(|table| !table.indexes.is_empty()),
+                hastriggers: self.has_triggers(&relation),
+            );
+        }
+    }
+
+    pub(super) fn pg_views(&self, rows: &mut Rows) {
+        let owner = self.owner_name();
+        for relation in self.relations_of_kind('v') {
+            let definition = self.view_definition(relation.oid, Brackets::All);
+            self.start_in(rows, relation.schema);
+            set!(rows, viewname: relation.name, viewowner: &owner, definition: definition);
+        }
+    }
+
+    pub(super) fn pg_matviews(&self, rows: &mut Rows) {
+        for table in self.catalog.tables() {
+            let Some(materialized) = &table.materialized else { continue };
+            self.start_in(rows, table.schema);
+            set!(rows,
+                matviewname: &table.name, matviewowner: self.owner_name(), hasindexes: !table.indexes.is_empty(),
+                ispopulated: materialized.populated, definition: self.view_definition(table.oid, Brackets::All),
+            );
+        }
+    }
+
+    pub(super) fn pg_indexes(&self, rows: &mut Rows) {
+        for table in self.catalog.tables() {
+            for index in &table.indexes {
+                self.start_in(rows, table.schema);
+                set!(rows, tablename: &table.name, indexname: &index.name, indexdef: self.index_definition(index, Brackets::All));
+            }
+        }
+    }
+
+    pub(super) fn pg_sequences(&self, rows: &mut Rows) -> Result<()> {
+        let owner = self.owner_name();
+        for sequence in self.catalog.sequences() {
+            let (last_value, is_called) = self.runner.transaction.sequence_position(sequence.oid)?;
+            self.start_in(rows, sequence.schema);
+            set!(rows,
+                sequencename: &sequence.name, sequenceowner: &owner, data_type: sequence.data_type.oid(),
+                start_value: sequence.start, min_value: sequence.minimum, max_value: sequence.maximum,
+                increment_by: sequence.increment, cycle: sequence.cycle, cache_size: sequence.cache,
+                last_value: is_called.then_some(last_value),
+            );
+        }
+        Ok(())
+    }
+
+    /// Scans and writes are not counted, so those columns are NULL.
+    pub(super) fn pg_stat_user_tables(&self, rows: &mut Rows) {
+        for table in self.catalog.tables() {
+            self.start_in(rows, table.schema);
+            set!(rows, relid: table.oid, relname: &table.name, n_live_tup: self.row_count(table));
+        }
+    }
+
+    pub(super) fn pg_stat_user_indexes(&self, rows: &mut Rows) {
+        for table in self.catalog.tables() {
+            for index in &table.indexes {
+                self.start_in(rows, table.schema);
+                set!(rows, relid: table.oid, relname: &table.name, indexrelid: index.oid, indexrelname: &index.name);
+            }
+        }
+    }
+
+    /// Fills `pg_roles` or `pg_authid`. Neither shows a password's verifier.
+    pub(super) fn pg_roles(&self, rows: &mut Rows) {
+        let mut add = |oid: Oid, name: &str, superuser: bool, login: bool| {
+            row!(rows,
+                oid: oid, rolname: name, rolsuper: superuser, rolinherit: true, rolcreaterole: superuser,
+                rolcreatedb: superuser, rolcanlogin: login, rolreplication: superuser, rolbypassrls: superuser,
+                rolconnlimit: -1, rolpassword: "********",
+            );
+        };
+        add(DATABASE_OWNER, "pg_database_owner", false, false);
+        self.runner.roles().values().for_each(|role| add(role.oid, &role.name, role.superuser, role.can_login));
+    }
+
+    /// Fills `pg_user` or `pg_shadow`.
+    pub(super) fn pg_user(&self, rows: &mut Rows) {
+        for role in self.runner.roles().values().filter(|role| role.can_login) {
+            row!(rows,
+                usename: &role.name, usesysid: role.oid, usecreatedb: role.superuser, usesuper: role.superuser,
+                userepl: role.superuser, usebypassrls: role.superuser, passwd: "********",
+            );
+        }
+    }
+
+    pub(super) fn pg_settings(&self, rows: &mut Rows) {
+        for setting in DEFINITIONS {
+            let shown = self.runner.show(setting.name).unwrap_or_default();
+            let reset = self.runner.session.initial_values.get(setting.name).unwrap_or(setting.default);
+            let in_units =
+                |text: &str| setting.quantity(text).map_or_else(|| text.to_owned(), |amount| amount.to_string());
+            row!(rows,
+                name: setting.name, setting: in_units(&shown), boot_val: in_units(setting.default),
+                reset_val: in_units(reset), source: if shown == setting.default { "default" } else { "session" },
+                context: if matches!(setting.kind, Kind::Fixed) { "internal" } else { "user" }, pending_restart: false,
+            );
+            match setting.kind {
+                Kind::Boolean => set!(rows, vartype: "bool"),
+                Kind::Integer(least, most) => {
+                    set!(rows, vartype: "integer", min_val: least.to_string(), max_val: most.to_string())
+                }
+                Kind::Quantity(units) => set!(rows, vartype: "integer", unit: units.last().map(|(unit, _)| *unit)),
+                Kind::Real => set!(rows, vartype: "real"),
+                Kind::Choice(choices) => set!(rows, vartype: "enum", enumvals: Value::array(choices.iter().copied())),
+                Kind::Text | Kind::DefaultOnly | Kind::Fixed => set!(rows, vartype: "string"),
+            }
+        }
+    }
+
+    pub(super) fn pg_stat_activity(&self, rows: &mut Rows) {
+        let (roles, user) = (self.runner.roles(), self.runner.current_user());
+        for activity in self.runner.engine().activities() {
+            let progress = activity.progress.lock().clone();
+            row!(rows,
+                datid: DATABASE, datname: self.database_name(), pid: activity.process_id, usename: &activity.user,
+                usesysid: roles.get(&activity.user).map(|role| role.oid),
+                application_name: &progress.application_name, query: "<insufficient privilege>",
+            );
+            if !self.runner.is_superuser() && activity.user != user {
+                continue;
+            }
+            let address = activity.address.map(|address| address.ip().to_string());
+            let state = match progress.idle {
+                None => "active",
+                Some(TransactionStatus::Idle) => "idle",
+                Some(TransactionStatus::InBlock) => "idle in transaction",
+                Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
+            };
+            set!(rows,
+                client_addr: address.and_then(|address| Value::from_text(&address, &Type::INET, self.runner).ok()),
+                client_port: activity.address.map(|address| i32::from(address.port())),
+                backend_start: Value::TimestampTz(activity.connected_at), state: state, query: &*progress.query,
+                query_start: progress.query_started_at.map(Value::TimestampTz), backend_type: "client backend",
+            );
+        }
+    }
+
+    pub(super) fn pg_cursors(&self, rows: &mut Rows) {
+        for (name, portal) in self.runner.cursors() {
+            row!(rows,
+                name: name, statement: &*portal.text, is_holdable: portal.hold,
+                is_binary: portal.formats == [Format::Binary], is_scrollable: portal.scroll == Some(true),
+                creation_time: Value::TimestampTz(portal.opened_at),
+            );
+        }
+    }
+
+    pub(super) fn pg_prepared_statements(&self, rows: &mut Rows) {
+        for (name, statement) in self.runner.prepared_statements() {
+            row!(rows,
+                name: name, statement: &*statement.text, prepare_time: Value::TimestampTz(statement.prepared_at),
+                parameter_types: Value::array(statement.parameter_types.iter().map(Type::oid)),
+                from_sql: statement.from_sql,
+            );
+        }
+    }
+
+    pub(super) fn pg_timezone_names(&self, rows: &mut Rows) {
+        let since_1970 = self.runner.transaction_time() - timestamp_from_unix_micros(0);
+        let now = jiff::Timestamp::from_microsecond(since_1970).unwrap_or_default();
+        for name in jiff::tz::db().available() {
+            let Ok(zone) = jiff::tz::TimeZone::get(name.as_str()) else { continue };
+            let info = zone.to_offset_info(now);
+            let offset = Interval { months: 0, days: 0, micros: i64::from(info.offset().seconds()) * 1_000_000 };
+            row!(rows, name: name.as_str(), abbrev: info.abbreviation(), utc_offset: offset, is_dst: info.dst().is_dst());
+        }
+    }
+}

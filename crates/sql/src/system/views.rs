@@ -1,0 +1,197 @@
+//! The text of a view, as `pg_get_viewdef` gives it.
+//!
+//! A view is stored as it was written. To mean the same under any search path, and after columns have been added to
+//! its tables, the text has its names qualified, its stars expanded and each of its result columns named.
+
+use siding_syntax::ast::{
+    Alias, Expr, FromItem, JoinCondition, Name, Position, Query, QueryBody, Select, Target, TypeName,
+};
+use siding_syntax::ast::{DataStatement, Statement};
+use siding_syntax::visit::{self, Visitor};
+use siding_syntax::{Brackets, parse_statement};
+use siding_tables::Oid;
+use siding_tables::catalog::ViewQuery;
+
+use super::Reader;
+use super::relations::Listed;
+use crate::runner::Runner;
+
+/// The query of a view or of a materialized view, as it must be written in this session.
+pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
+    let reader = &Reader::new(runner);
+    let view = reader.catalog.query(oid)?;
+    let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else { return None };
+    Qualifier { reader, view, common_tables: Vec::new(), scope: None }.query(&mut query);
+    name_results(&mut query, view, reader.relation(oid)?.name);
+    Some(query)
+}
+
+impl Reader<'_> {
+    pub(super) fn view_definition(&self, view: Oid, brackets: Brackets) -> Option<String> {
+        Some(view_query(self.runner, view)?.to_sql(brackets) + ";")
+    }
+}
+
+/// The entries of one FROM clause: what each is called, and its columns.
+type Scope = Vec<(String, Vec<String>)>;
+
+struct Qualifier<'a> {
+    reader: &'a Reader<'a>,
+    view: &'a ViewQuery,
+    /// The names that WITH clauses have defined around the present place.
+    common_tables: Vec<String>,
+    /// That of the SELECT being visited. `None` unless it reads only tables and views, and merges no columns.
+    scope: Option<Scope>,
+}
+
+impl<'a> Qualifier<'a> {
+    fn relation(&self, name: &Name) -> Option<Listed<'a>> {
+        if name.schema.is_none() && self.common_tables.contains(&name.name) {
+            return None;
+        }
+        let is_meant = |found: &Listed| {
+            found.name == name.name
+                && name.schema.as_deref().is_none_or(|own| Some(own) == self.reader.schema_name(found.schema))
+        };
+        self.view.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
+    }
+
+    fn add_to_scope(&self, source: &FromItem, scope: &mut Scope) -> Option<()> {
+        match source {
+            FromItem::Table { name, alias } if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
+                let columns = self.reader.attributes(&self.relation(name)?).into_iter();
+                let is_used = |oid| self.view.depends_on.contains(&oid);
+                let columns = columns.filter(|attribute| attribute.column.is_none_or(|column| is_used(column.oid)));
+                let label = alias.as_ref().map_or(&name.name, |Alias { name, .. }| name);
+                scope.push((label.clone(), columns.map(|attribute| attribute.name).collect()));
+                Some(())
+            }
+            FromItem::Join(join) if join.alias.is_none() => {
+                matches!(join.condition, JoinCondition::On(_) | JoinCondition::Cross).then_some(())?;
+                self.add_to_scope(&join.left, scope)?;
+                self.add_to_scope(&join.right, scope)
+            }
+            _ => None,
+        }
+    }
+
+    fn expand(&self, target: Target) -> Vec<Target> {
+        let (Expr::Star(qualifiers, _), Some(scope)) = (&target.expr, &self.scope) else { return vec![target] };
+        let sources = scope.iter().filter(|(label, _)| qualifiers.last().is_none_or(|wanted| wanted == label));
+        let columns =
+            sources.flat_map(|(label, columns)| columns.iter().map(|column| vec![label.clone(), column.clone()]));
+        let expanded = columns.map(|parts| Target { expr: Expr::Column(parts, Position::default()), alias: None });
+        Some(expanded.collect::<Vec<_>>()).filter(|expanded| !expanded.is_empty()).unwrap_or_else(|| vec![target])
+    }
+}
+
+impl Visitor for Qualifier<'_> {
+    fn query(&mut self, query: &mut Query) {
+        let (outer_tables, outer_scope) = (self.common_tables.len(), self.scope.take());
+        let mut with = query.with.take();
+        if let Some(with) = &mut with {
+            self.common_tables.extend(with.tables.iter().filter(|_| with.recursive).map(|table| table.name.clone()));
+            for table in &mut with.tables {
+                if let DataStatement::Query(query) = &mut table.statement {
+                    self.query(query);
+                }
+                self.common_tables.push(table.name.clone());
+            }
+        }
+        visit::walk_query(self, query);
+        query.with = with;
+        self.common_tables.truncate(outer_tables);
+        self.scope = outer_scope;
+    }
+
+    fn select(&mut self, select: &mut Select) {
+        let mut scope = Scope::new();
+        let is_known = select.from.iter().all(|source| self.add_to_scope(source, &mut scope).is_some());
+        self.scope = is_known.then_some(scope);
+        select.targets =
+            std::mem::take(&mut select.targets).into_iter().flat_map(|target| self.expand(target)).collect();
+        // In DISTINCT ON and ORDER BY a bare name is first that of a result column, so those stay as they are.
+        let mut distinct = std::mem::take(&mut select.distinct);
+        visit::walk_select(self, select);
+        self.scope = None;
+        if let siding_syntax::ast::Distinct::On(keys) = &mut distinct {
+            keys.iter_mut().for_each(|key| self.expression(key));
+        }
+        select.distinct = distinct;
+    }
+
+    fn source(&mut self, source: &mut FromItem) {
+        if let FromItem::Table { name, .. } = source
+            && let Some(shown) = self.relation(name).and_then(|relation| self.reader.relation_name(relation.oid))
+            && (shown.schema.is_some() || !self.common_tables.contains(&shown.name))
+        {
+            *name = shown;
+        }
+        visit::walk_source(self, source);
+    }
+
+    fn expression(&mut self, expr: &mut Expr) {
+        match expr {
+            Expr::Column(parts, _) if parts.len() == 1 => {
+                let mut owners = self.scope.iter().flatten().filter(|(_, columns)| columns.contains(&parts[0]));
+                if let (Some((label, _)), None) = (owners.next(), owners.next()) {
+                    parts.insert(0, label.clone());
+                }
+            }
+            Expr::Call(call) if call.name.schema.is_none() => {
+                let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
+                let function = used.find(|function| function.name == call.name.name);
+                if let Some(routine) = function.and_then(|function| self.reader.routine(function.oid)) {
+                    call.name = self.reader.routine_name(&routine);
+                }
+            }
+            _ => {}
+        }
+        visit::walk_expression(self, expr);
+    }
+
+    fn type_name(&mut self, name: &mut TypeName) {
+        let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.user_type(*oid));
+        let ty = used.find(|ty| name.name.schema.is_none() && ty.name() == name.name.name);
+        if let Some(ty) = ty.and_then(|ty| self.reader.data_type(ty.oid())) {
+            name.name = self.reader.type_syntax(&ty).name;
+        }
+    }
+}
+
+/// Gives the result columns the view's names for them.
+fn name_results(query: &mut Query, view: &ViewQuery, label: &str) {
+    let names = || view.columns.iter().map(|(name, _)| name);
+    let is_sorted = !query.order_by.is_empty();
+    if let Some(select) = first_select(query)
+        && !select.targets.iter().any(|target| matches!(target.expr, Expr::Star(..) | Expr::AllFields(_)))
+    {
+        let own_name =
+            |target: &Target| target.alias.clone().unwrap_or_else(|| siding_query::column_name(&target.expr));
+        // Other clauses may refer to a result by the name that it had.
+        let is_renamed = !select.targets.iter().map(own_name).eq(names().cloned());
+        if !is_renamed || !(is_sorted || !select.group_by.is_empty() || select.distinct != Default::default()) {
+            for (target, name) in select.targets.iter_mut().zip(names()) {
+                let is_itself = matches!(&target.expr, Expr::Column(parts, _) if parts.last() == Some(name));
+                target.alias = (!is_itself).then(|| name.clone());
+            }
+            return;
+        }
+    }
+    let alias = Some(Alias { name: label.to_owned(), columns: names().cloned().collect() });
+    let column = |name: &String| Expr::Column(vec![label.to_owned(), name.clone()], Position::default());
+    let targets = names().map(|name| Target { expr: column(name), alias: None }).collect();
+    let from = vec![FromItem::Subquery { query: Box::new(query.clone()), lateral: false, alias }];
+    *query = QueryBody::Select(Box::new(Select { targets, from, ..Select::default() })).into();
+}
+
+/// The SELECT that names a query's results.
+fn first_select(query: &mut Query) -> Option<&mut Select> {
+    match &mut query.body {
+        QueryBody::Select(select) => Some(select),
+        QueryBody::Values(_) => None,
+        QueryBody::SetOperation { operands, .. } => {
+            operands.first_mut().filter(|first| first.order_by.is_empty()).and_then(first_select)
+        }
+    }
+}
