@@ -13,7 +13,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use siding_store::{NodeId, Store};
 
@@ -145,7 +145,12 @@ impl Node {
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
         if !state.has_first_copy && connections.iter().any(|it| !it.peer_joining && it.status().caught_up) {
-            state.has_first_copy = self.membership.roster().member(self.id)?.is_some();
+            let has_copy = self.membership.roster().member(self.id)?.is_some();
+            if has_copy && self.store.needs_salvage() {
+                // Logins are turned away meanwhile, and should not have to wait to be told.
+                MutexGuard::unlocked(&mut state, || self.store.salvage())?;
+            }
+            state.has_first_copy = has_copy;
         }
         let progress = state.follow_sources(&connections);
         if state.saved.behind != was_behind {
@@ -153,6 +158,10 @@ impl Node {
         }
         if state.waiting.is_some() {
             state.waiting = match progress {
+                _ if self.store.needs_salvage() => Some(format!(
+                    "its database was damaged; if no peer can supply a new copy, stop it and run `siding salvage`: {}",
+                    self.describe_join()
+                )),
                 _ if !state.has_first_copy => Some(format!("it is joining the fleet: {}", self.describe_join())),
                 Some(progress) => Some(format!("its folder is older than what it once had: {progress}")),
                 None => self.unanswered(),

@@ -92,6 +92,15 @@ impl Network {
         self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
     }
 
+    /// Whether some connected peer holds every scope that this node does, and so could supply a new copy.
+    pub fn has_full_peer(&self) -> bool {
+        let own = self.node.store.snapshot().holdings().clone();
+        let connections = self.node.connections();
+        let peers = connections.iter().filter(|connection| !connection.peer_joining);
+        let mut members = peers.filter_map(|connection| self.node.authority.member(connection.peer));
+        members.any(|member| member.holdings.intersection(&own) == own)
+    }
+
     /// The rows of `siding.peers`.
     pub fn peers(&self) -> Vec<PeerReport> {
         self.node.reports()

@@ -67,8 +67,9 @@ pub(crate) struct Node {
 impl Node {
     pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
         let membership = Membership::new(store.clone());
-        enrol(&membership, store.node(), &config)?;
-        let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
+        enrol(&membership, &store, &config)?;
+        let catch_up =
+            CatchUp::start(&store, membership.roster().member(store.node())?.is_some() && !store.needs_salvage())?;
         let mut peers = Peers::new(store.node());
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
@@ -140,10 +141,10 @@ impl Node {
 }
 
 /// Founds a fleet, or starts to join one, if the store is in none.
-fn enrol(membership: &Membership, node: NodeId, config: &Config) -> Result<()> {
+fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> {
     let roster = membership.roster();
     let invite = || config.join.as_deref().map(str::parse::<Invite>).transpose();
-    if roster.member(node)?.is_some() {
+    if roster.member(store.node())?.is_some() {
         let is_shut_out = roster.local()?.is_some_and(|own| own.shut_out.is_some());
         if is_shut_out && let Some(invite) = invite()? {
             membership.join(&invite, &config.name)?;
@@ -152,6 +153,13 @@ fn enrol(membership: &Membership, node: NodeId, config: &Config) -> Result<()> {
     }
     let refuse = |message: &str| Err(Error::Options(message.to_owned()));
     match (invite()?, roster.local()?) {
+        _ if store.needs_salvage() && config.peers.is_empty() && config.listen.is_none() => refuse(
+            "this folder's database is damaged; give a --peer to fetch a new copy from, put a backup in its place, \
+             or run `siding salvage` to keep what can be read",
+        ),
+        (None, None) if store.needs_salvage() => {
+            refuse("this folder's database is damaged, and its enrolment with it; give --join a new invite")
+        }
         (None, None) if config.peers.is_empty() => Ok(membership.found(&config.name)?),
         (None, None) => refuse(
             "this folder is in no fleet yet; give --join an invite from siding.create_invite(), \

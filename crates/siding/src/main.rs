@@ -1,5 +1,6 @@
 //! The `siding` binary: reads the command line, and wires the other crates together.
 
+mod damage;
 mod fleet;
 mod logging;
 mod lose_rows;
@@ -26,6 +27,8 @@ enum Command {
     Fleet(fleet::Options),
     /// Cut, heal or change a link of a running `siding fleet`.
     Link(fleet::control::Request),
+    /// Keep what can be read of a stopped node's damaged database, when no peer or backup has a sound copy.
+    Salvage(damage::Options),
     /// Damage a stopped node's folder on purpose, to see repair at work. Never use it on data that matters.
     #[command(hide = true)]
     LoseRows(lose_rows::Options),
@@ -48,6 +51,7 @@ fn run() -> Result<()> {
         Command::Serve(settings) => serve::run(&settings),
         Command::Fleet(options) => fleet::run(&options),
         Command::Link(request) => request.send(),
+        Command::Salvage(options) => damage::salvage(&options),
         Command::LoseRows(options) => lose_rows::run(&options),
     }
 }

@@ -4,6 +4,7 @@
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::settings::{Settings, TlsMode, host_name};
-use crate::{logging, status};
+use crate::{damage, logging, status};
 
 pub fn run(settings: &Settings) -> Result<()> {
     logging::start(settings);
@@ -38,6 +39,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let _ = failure.send(reason);
         stop_waiting.close();
     });
+    let is_condemned = damage::watch(&store, &network, signals.handle());
     let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
     set_first_login(&engine, &settings.user)?;
 
@@ -59,6 +61,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     database.close();
     if let Ok(reason) = failed_join.try_recv() {
         bail!("could not join the fleet: {reason}");
+    }
+    if is_condemned.load(Ordering::SeqCst) {
+        return Err(damage::restart());
     }
     tracing::info!("stopped");
     Ok(())

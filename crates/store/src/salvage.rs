@@ -81,7 +81,10 @@ impl Store {
     /// Commits, as one transaction, all that can be read of the damaged database and that this one does not cover.
     /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
     pub fn salvage(&self) -> Result<Salvaged> {
-        let damaged = self.folder().join(DAMAGED);
+        let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
+        if !self.needs_salvage() {
+            return Ok(Salvaged::default());
+        }
         let (wreck, snapshot) = (Wreck::open(&damaged)?, self.snapshot());
         let (mut coverage, mut draft) =
             (Coverage { snapshot: &snapshot, known: HashMap::new() }, self.draft(&snapshot));
@@ -123,6 +126,7 @@ impl Store {
         let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
         fs::rename(damaged, kept.expect("some number is free"))?;
         self.shared.engine.folder.sync()?;
+        tracing::warn!(outcome.rows, outcome.unreadable, "salvaged the rows that only the damaged database had");
         Ok(outcome)
     }
 }

@@ -145,6 +145,7 @@ pub struct Store {
     clock: Mutex<Clock>,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
+    pub(crate) salvage_turn: Mutex<()>,
 }
 
 impl Store {
@@ -183,8 +184,16 @@ impl Store {
             recent: Mutex::new(recent),
             listeners: RwLock::default(),
         });
-        let (queue, clock, gate) = Default::default();
-        Ok(Self { shared, key, queue, clock, row_ids: Mutex::new(RowIds::new(epoch, random.random())), gate })
+        let (queue, clock, gate, salvage_turn) = Default::default();
+        Ok(Self {
+            shared,
+            key,
+            queue,
+            clock,
+            row_ids: Mutex::new(RowIds::new(epoch, random.random())),
+            gate,
+            salvage_turn,
+        })
     }
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.

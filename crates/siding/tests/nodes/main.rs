@@ -1,6 +1,7 @@
 //! Tests of running nodes, through real clients and real links. Each module has one subject.
 
 mod benchmarks;
+mod damage;
 mod durability;
 mod local_fleet;
 mod logins;
