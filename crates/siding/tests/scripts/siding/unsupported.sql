@@ -1,0 +1,25 @@
+-- What is missing fails with 0A000, and is never ignored.
+CREATE TABLE t (a point);
+> ERROR 0A000
+CREATE TABLE t (a text COLLATE "en_US");
+> ERROR 0A000
+CREATE TABLE t (a int) PARTITION BY RANGE (a);
+> ERROR 0A000
+CREATE EXTENSION postgis;
+> ERROR 0A000
+CREATE FUNCTION f() RETURNS int LANGUAGE c AS 'library';
+> ERROR 0A000
+DO $$ BEGIN COMMIT; END $$;
+> ERROR 0A000
+SET client_encoding = 'LATIN1';
+> ERROR 0A000
+SET datestyle = 'German';
+> ERROR 0A000
+SET standard_conforming_strings = off;
+> ERROR 0A000
+SET session_replication_role = replica;
+> ERROR 0A000
+CREATE ROLE temporary_worker VALID UNTIL '2030-01-01';
+> ERROR 0A000
+EXPLAIN (FORMAT yaml) SELECT 1;
+> ERROR 0A000
