@@ -10,11 +10,18 @@ use siding_store::{
 use siding_values::cell::View;
 
 use super::numbers::{NONSENSE, NumberReader};
-use super::strings::{StringReader, decompress};
-use super::{Age, COLUMN_SLOTS, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES, REFERENCE_COLUMNS, step};
+use super::strings::{StringColumn, StringReader};
+use super::{
+    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES, REFERENCE_COLUMNS, step,
+    text,
+};
 use crate::codec::{Reader, unzigzag};
 use crate::error::{Error, Result};
 use crate::manifest::Lane;
+
+/// A slot has a form, at most three numbers for its value and four for its version. Strings that are taken apart have one
+/// for at most every other byte.
+const MAX_NUMBERS: usize = 8 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 
 /// Hands each item to `accept`, in the order in which they were pushed.
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
@@ -24,10 +31,10 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         reader.list(|reader| Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?))))?;
     let authors = reader.list(|reader| reader.u64().map(WriterId))?;
     let seals = Reader::new(reader.bytes()?);
-    let (binary, text) = (decompress(&mut reader, MAX_VALUE_BYTES)?, decompress(&mut reader, MAX_VALUE_BYTES)?);
-    let mut strings = StringReader([Reader::new(&binary), Reader::new(&text)]);
-    // A slot has a form, at most three numbers for its value and four for its version.
-    let mut numbers = NumberReader::new(&mut reader, 8 * (MAX_SLOTS + MAX_ITEMS))?;
+    let spelt = [text::decode(&mut reader)?, text::decode(&mut reader)?];
+    let [binary, text] = spelt.each_ref().map(|strings| strings.slices());
+    let mut strings = StringReader([&binary, &text]);
+    let mut numbers = NumberReader::new(&mut reader, MAX_NUMBERS)?;
     reader.finish()?;
 
     let count = lanes.iter().try_fold(0usize, |sum, (_, count)| sum.checked_add(*count));
@@ -44,7 +51,7 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     let read_group = |size| Group::read(&mut numbers, &mut strings, size, &mut slots);
     let mut groups = sizes.into_iter().map(read_group).collect::<Result<Vec<_>>>()?;
 
-    let mut shared = Shared { series, authors, seals, buffer: Vec::new(), value_bytes: 0 };
+    let mut shared = Shared { series, authors, seals, buffer: Vec::new(), string: Vec::new(), value_bytes: 0 };
     let mut time = Time::default();
     for ((scope, writer), count) in lanes {
         let mut place = Place::new(writer, 0);
@@ -84,7 +91,9 @@ struct Shared<'a> {
     series: Vec<u128>,
     authors: Vec<WriterId>,
     seals: Reader<'a>,
+    /// Scratch space for a cell, and for the string in it.
     buffer: Vec<u8>,
+    string: Vec<u8>,
     value_bytes: usize,
 }
 
@@ -181,7 +190,7 @@ impl<'a> Group<'a> {
             let column = Column {
                 id: ColumnId(id.try_into().or(Err(NONSENSE))?),
                 integers: numbers.get_related(count(Layout::Integer), &references)?.into_iter(),
-                strings: strings.get_column(numbers, count(Layout::String))?.into_iter(),
+                strings: strings.get_column(numbers, count(Layout::String), &references)?,
                 parent_tables: numbers.get_column(children)?.into_iter(),
                 parents: RowIds::read(numbers, children)?,
                 forms: forms.into_iter(),
@@ -218,7 +227,7 @@ struct Column<'a> {
     id: ColumnId,
     forms: IntoIter<i64>,
     integers: IntoIter<i64>,
-    strings: IntoIter<&'a [u8]>,
+    strings: StringColumn<'a>,
     parent_tables: IntoIter<i64>,
     parents: RowIds,
 }
@@ -234,7 +243,7 @@ impl Column<'_> {
             Layout::Empty => View::Empty,
             Layout::Tag => View::Tag(form.tag),
             Layout::Integer => View::Integer(form.tag, next(&mut self.integers)?),
-            Layout::String => View::Bytes(form.tag, next(&mut self.strings)?),
+            Layout::String => View::Bytes(form.tag, self.strings.next(&mut shared.string)?),
         };
         shared.buffer.clear();
         view.write(&mut shared.buffer);

@@ -8,13 +8,10 @@ use siding_values::cell::View;
 
 use super::numbers::NumberWriter;
 use super::strings::{StringWriter, Strings};
-use super::{Age, COLUMN_SLOTS, Form, Layout, MAX_ITEMS, MAX_SLOTS, REFERENCE_COLUMNS, step};
+use super::{Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, REFERENCE_COLUMNS, step, text};
 use crate::codec::{Put, zigzag};
 use crate::error::Result;
 use crate::manifest::Lane;
-
-/// Enough values for zstd to learn from, and few enough to hold several chunks in memory.
-const FULL_VALUE_BYTES: usize = 4 << 20;
 
 /// Collects items in the order of their places.
 #[derive(Default)]
@@ -120,7 +117,8 @@ impl Builder {
             numbers.put(table.0.into());
             group.write(&mut numbers, &mut strings);
         }
-        strings.finish(&mut bytes)?;
+        text::encode(&strings.0[0], false, &mut bytes)?;
+        text::encode(&strings.0[1], true, &mut bytes)?;
         numbers.finish(&mut bytes);
         Ok(bytes)
     }
@@ -259,7 +257,7 @@ impl Group {
             next_id = u64::from(column.id) + 1;
             numbers.put_column(&column.forms);
             numbers.put_related(&column.integers, &references);
-            strings.put_column(numbers, &column.strings);
+            strings.put_column(numbers, &column.strings, &references);
             numbers.put_column(&column.parent_tables);
             numbers.put_column(&column.parents.series);
             numbers.put_column(&column.parents.counters);

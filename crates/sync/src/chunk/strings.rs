@@ -1,33 +1,46 @@
-//! Columns of byte strings. A string that its column has had before is sent as a number; the rest go to zstd.
+//! Columns of byte strings. A string that its column has had before is sent as a number; the rest go to `text.rs`.
 //!
-//! Text from all columns shares one zstd frame, since notes in different tables use the same words. Columns that are not
-//! text, such as uuids, go to a second one, where they do not spoil the statistics of the first.
+//! Codes, addresses and small JSON documents are mostly one pattern with different numbers in it. Where a sample shows
+//! that, the numbers are taken out into columns of their own, and the patterns that are left recur:
+//!
+//! ```text
+//! {"lat": 53.07, "lon": -1.5}   ->   {"lat": 0.0, "lon": -0.0}   153  107  11  15
+//! ```
+//!
+//! Each number has a 1 put before it, which keeps its leading zeros.
 
-use std::borrow::Cow;
-use std::io::Read;
+use std::vec::IntoIter;
 
 use super::numbers::{NONSENSE, NumberReader, NumberWriter, count_firsts, index, look_up};
-use crate::codec::{Put, Reader};
-use crate::error::{Error, Result};
+use crate::error::Result;
 
-const ZSTD_LEVEL: i32 = 3;
-/// Fewer bytes than this do not shrink by more than zstd's own header.
-const MIN_COMPRESSED_BYTES: usize = 128;
+const SAMPLE: usize = 64;
+const MAX_PATTERN_BYTES: usize = 512;
+/// With the 1 before them, this many fit in a number.
+const MAX_DIGITS: usize = 18;
+/// A string's later numbers share the last column.
+const NUMBER_COLUMNS: usize = 16;
+const HOLE: u8 = b'0';
 
-/// The strings of one column, end to end.
+/// Strings, end to end.
 #[derive(Default)]
 pub(super) struct Strings {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     ends: Vec<usize>,
 }
 
 impl Strings {
     pub fn push(&mut self, string: &[u8]) {
         self.bytes.extend_from_slice(string);
+        self.end_string();
+    }
+
+    /// Makes a string of the bytes since the last one.
+    pub fn end_string(&mut self) {
         self.ends.push(self.bytes.len());
     }
 
-    fn slices(&self) -> Vec<&[u8]> {
+    pub fn slices(&self) -> Vec<&[u8]> {
         let starts = [&0].into_iter().chain(&self.ends);
         starts.zip(&self.ends).map(|(start, end)| &self.bytes[*start..*end]).collect()
     }
@@ -38,63 +51,116 @@ impl Strings {
     }
 }
 
-/// The bytes of all string columns: those of binary columns, then those of text.
+/// The strings that are new to their columns, column by column: first binary ones such as uuids, then text. They are apart
+/// so that the one does not spoil the statistics of the other.
 #[derive(Default)]
-pub(super) struct StringWriter([Vec<u8>; 2]);
+pub(super) struct StringWriter(pub [Vec<Strings>; 2]);
 
 impl StringWriter {
-    pub fn put_column(&mut self, numbers: &mut NumberWriter, column: &Strings) {
+    pub fn put_column(&mut self, numbers: &mut NumberWriter, column: &Strings, references: &[&[i64]]) {
         if column.ends.is_empty() {
             return;
         }
-        let (indexes, firsts) = index(&column.slices());
-        let is_text = column.is_text();
-        numbers.put(is_text.into());
+        let (strings, is_text) = (column.slices(), column.is_text());
+        let (patterns, holes) = (is_text && has_patterns(&strings)).then(|| take_numbers_out(&strings)).unzip();
+        let (indexes, firsts) = index(&patterns.as_ref().map_or(strings, Strings::slices));
+        numbers.put(u64::from(is_text) + u64::from(holes.is_some()));
         numbers.put_symbols(&indexes[1..]);
-        numbers.put_column(&Vec::from_iter(firsts.iter().map(|string| string.len() as i64)));
-        firsts.iter().for_each(|string| self.0[usize::from(is_text)].extend_from_slice(string));
+        holes.iter().flatten().for_each(|column| numbers.put_related(column, references));
+        let mut new = Strings::default();
+        firsts.into_iter().for_each(|string| new.push(string));
+        self.0[usize::from(is_text)].push(new);
     }
+}
 
-    /// Twice: `| length when decompressed, or 0 if it is not compressed | bytes: sized |`
-    pub fn finish(self, bytes: &mut Vec<u8>) -> Result<()> {
-        for plain in self.0 {
-            let compress = || zstd::bulk::compress(&plain, ZSTD_LEVEL);
-            let compressed = (plain.len() >= MIN_COMPRESSED_BYTES).then(compress).transpose()?;
-            let compressed = compressed.filter(|compressed| compressed.len() < plain.len());
-            bytes.put_varint(if compressed.is_some() { plain.len() as u64 } else { 0 });
-            bytes.put_bytes(compressed.as_ref().unwrap_or(&plain));
+fn has_patterns(strings: &[&[u8]]) -> bool {
+    let sample = &strings[..strings.len().min(SAMPLE)];
+    strings.iter().all(|string| string.len() <= MAX_PATTERN_BYTES)
+        && 3 * index(&take_numbers_out(sample).0.slices()).1.len() <= index(sample).1.len()
+}
+
+fn take_numbers_out(strings: &[&[u8]]) -> (Strings, [Vec<i64>; NUMBER_COLUMNS]) {
+    let (mut patterns, mut columns) = (Strings::default(), <[Vec<i64>; NUMBER_COLUMNS]>::default());
+    for string in strings {
+        let mut holes = 0;
+        for run in string.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()) {
+            if !run[0].is_ascii_digit() {
+                patterns.bytes.extend_from_slice(run);
+                continue;
+            }
+            for digits in run.chunks(MAX_DIGITS) {
+                let number = digits.iter().fold(1, |number, digit| number * 10 + i64::from(digit - b'0'));
+                columns[holes.min(NUMBER_COLUMNS - 1)].push(number);
+                patterns.bytes.push(HOLE);
+                holes += 1;
+            }
         }
-        Ok(())
+        patterns.end_string();
     }
+    (patterns, columns)
 }
 
-/// Undoes [`StringWriter::finish`] for one of the two streams.
-pub(super) fn decompress<'a>(reader: &mut Reader<'a>, limit: usize) -> Result<Cow<'a, [u8]>> {
-    const BAD: Error = Error::Malformed("it is badly compressed");
-    let (length, bytes) = (reader.narrow::<usize>()?, reader.bytes()?);
-    if length == 0 {
-        return Ok(bytes.into());
-    }
-    if length > limit {
-        return Err(Error::Malformed("it is too large when decompressed"));
-    }
-    let mut plain = Vec::with_capacity(length);
-    let decoder = zstd::Decoder::with_buffer(bytes)?;
-    decoder.take(length as u64 + 1).read_to_end(&mut plain).or(Err(BAD))?;
-    if plain.len() == length { Ok(plain.into()) } else { Err(BAD) }
-}
+/// The strings that [`StringWriter`] gathered, in the same two lists.
+pub(super) struct StringReader<'a>(pub [&'a [&'a [u8]]; 2]);
 
-pub(super) struct StringReader<'a>(pub [Reader<'a>; 2]);
+pub(super) struct StringColumn<'a> {
+    strings: IntoIter<&'a [u8]>,
+    /// Empty unless the strings are patterns.
+    holes: Vec<IntoIter<i64>>,
+}
 
 impl<'a> StringReader<'a> {
-    pub fn get_column(&mut self, numbers: &mut NumberReader, length: usize) -> Result<Vec<&'a [u8]>> {
+    pub fn get_column(
+        &mut self,
+        numbers: &mut NumberReader,
+        length: usize,
+        references: &[&[i64]],
+    ) -> Result<StringColumn<'a>> {
+        let mut column = StringColumn { strings: IntoIter::default(), holes: Vec::new() };
         if length == 0 {
-            return Ok(Vec::new());
+            return Ok(column);
         }
-        let stream = &mut self.0[numbers.get_up_to(1)?];
+        let kind = numbers.get_up_to(2)?;
         let indexes = [vec![0], numbers.get_symbols(length - 1)?].concat();
-        let lengths = numbers.get_column(count_firsts(&indexes))?;
-        let take = |length: i64| stream.take(length.try_into().or(Err(NONSENSE))?);
-        look_up(&indexes, &lengths.into_iter().map(take).collect::<Result<Vec<_>>>()?)
+        let firsts = self.0[kind.min(1)].split_off(..count_firsts(&indexes)).ok_or(NONSENSE)?;
+        column.strings = look_up(&indexes, firsts)?.into_iter();
+        if kind == 2 {
+            if firsts.iter().any(|pattern| pattern.len() > MAX_PATTERN_BYTES) {
+                return Err(NONSENSE);
+            }
+            let holes =
+                Vec::from_iter(firsts.iter().map(|pattern| pattern.iter().filter(|byte| **byte == HOLE).count()));
+            let mut lengths = [0; NUMBER_COLUMNS];
+            for count in look_up(&indexes, &holes)? {
+                lengths.iter_mut().take(count).for_each(|length| *length += 1);
+                lengths[NUMBER_COLUMNS - 1] += count.saturating_sub(NUMBER_COLUMNS);
+            }
+            for length in lengths {
+                column.holes.push(numbers.get_related(length, references)?.into_iter());
+            }
+        }
+        Ok(column)
+    }
+}
+
+impl<'a> StringColumn<'a> {
+    /// The next string, which is put together in `buffer` if it has to be.
+    pub fn next<'b>(&mut self, buffer: &'b mut Vec<u8>) -> Result<&'b [u8]>
+    where
+        'a: 'b,
+    {
+        let string = self.strings.next().ok_or(NONSENSE)?;
+        if self.holes.is_empty() {
+            return Ok(string);
+        }
+        buffer.clear();
+        for (index, between) in string.split(|byte| *byte == HOLE).enumerate() {
+            if index > 0 {
+                let number = self.holes[(index - 1).min(NUMBER_COLUMNS - 1)].next().ok_or(NONSENSE)?;
+                buffer.extend_from_slice(&itoa::Buffer::new().format(number).as_bytes()[1..]);
+            }
+            buffer.extend_from_slice(between);
+        }
+        Ok(buffer)
     }
 }

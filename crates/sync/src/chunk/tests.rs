@@ -103,6 +103,36 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn codes_documents_and_notes_come_back_exactly(
+        strings in prop_oneof![
+            vec("AS-[0-9]{1,40}", 1..100),
+            vec("([0-9]{2},){15,19}", 1..100),
+            vec(r#"\{"lat": -?5[0-9]\.[0-9]{3}\}"#, 1..100),
+            vec("(rail |worn |at | |joint |[a-z]{3} ){0,12}(é)?", 1..200),
+        ],
+        damage: (prop::sample::Index, u8),
+    ) {
+        let items = Vec::from_iter(strings.iter().zip(1..).map(|(string, position)| {
+            single_cell(position, ColumnId::FIRST_USER, &[&[3], string.as_bytes()].concat())
+        }));
+        let mut bytes = encode(&items);
+        prop_assert_eq!(decode_all(&bytes).unwrap(), items);
+        *damage.0.get_mut(&mut bytes) = damage.1;
+        _ = decode_all(&bytes);
+    }
+}
+
+fn single_cell(position: Position, column: ColumnId, value: &[u8]) -> Item {
+    let (scope, place) = (ScopeId::GLOBAL, Place::new(WriterId(1), position));
+    let version = Version { time: Time::default(), author: place.writer };
+    let cell = Cell { scope, column, version, place, erased: false, value: value.into(), seal: None };
+    Item { key: RowKey::new(TableId::FIRST_USER, RowId(position.into())), scope, place, cells: vec![cell] }
+}
+
 #[test]
 fn each_pattern_costs_about_what_it_has_to() {
     let noise = |index: i64| i64::from_le_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes().first_chunk().unwrap());
@@ -119,19 +149,8 @@ fn each_pattern_costs_about_what_it_has_to() {
 #[test]
 fn a_builder_is_full_before_the_decoder_would_refuse() {
     let (mut builder, mut pushed) = (Builder::default(), 0);
-    let version = Version { time: Time::default(), author: WriterId(1) };
     loop {
-        let (scope, place) = (ScopeId::GLOBAL, Place::new(WriterId(1), pushed + 1));
-        let cell = Cell {
-            scope,
-            column: ColumnId(16 + pushed as u32),
-            version,
-            place,
-            erased: false,
-            value: [0].into_iter().collect(),
-            seal: None,
-        };
-        let item = Item { key: RowKey::new(TableId(64), RowId(1)), scope, place, cells: vec![cell] };
+        let item = single_cell(pushed + 1, ColumnId(16 + pushed as u32), &[0]);
         if !builder.has_room_for(&item) {
             break;
         }
