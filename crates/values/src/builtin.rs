@@ -3,12 +3,41 @@
 
 mod aggregate;
 mod arithmetic;
+mod array;
+mod bits;
+mod bytes;
 mod comparison;
+mod format;
+mod general;
+mod json;
+mod maths;
+mod network;
+mod pattern;
+mod statistics;
+mod string;
+mod template;
+mod time;
 
-use crate::Library;
+use crate::{Call, Library, Result, Value};
+
+/// The body of a scalar function.
+type Scalar = fn(&Call) -> Result<Value>;
 
 pub(crate) fn declare(library: &mut Library) {
-    comparison::declare(library);
-    arithmetic::declare(library);
     aggregate::declare(library);
+    arithmetic::declare(library);
+    array::declare(library);
+    bits::declare(library);
+    bytes::declare(library);
+    comparison::declare(library);
+    format::declare(library);
+    general::declare(library);
+    json::declare(library);
+    maths::declare(library);
+    network::declare(library);
+    pattern::declare(library);
+    statistics::declare(library);
+    string::declare(library);
+    template::declare(library);
+    time::declare(library);
 }

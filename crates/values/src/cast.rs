@@ -4,7 +4,7 @@ mod convert;
 
 use std::sync::LazyLock;
 
-pub(crate) use convert::{byte_of, constrain, convert, fit_float, fit_integer, integer_out_of_range, single_byte};
+pub(crate) use convert::{byte_of, constrain, convert, fit_float, fit_integer, single_byte};
 
 use crate::{BUILTIN_TYPES, Category, Context, Error, Result, Type, Value, Volatility, bail, error, oid};
 

@@ -8,7 +8,7 @@ mod order;
 
 use std::sync::Arc;
 
-pub(crate) use order::{compare_floats, order_by_cmp};
+pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
 use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Result, TimeTz, Type, bail};

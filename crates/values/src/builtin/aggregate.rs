@@ -12,6 +12,7 @@ const ORDERED: &str = "int2 int4 int8 float4 float8 numeric text bpchar oid date
 pub(super) fn declare(library: &mut Library) {
     library.aggregate("count() -> int8", || Box::new(Count(0)));
     library.aggregate("count(any) -> int8", || Box::new(Count(0)));
+    library.aggregate("regr_count(float8, float8) -> int8", || Box::new(Count(0)));
     library.aggregate("sum(T) -> int8 for int2 int4", || Box::new(IntegerSum::default()));
     library.aggregate("sum(int8) -> numeric", || Box::new(IntegerSum::default()));
     library.aggregate("avg(T) -> numeric for int2 int4 int8", || {
@@ -25,9 +26,7 @@ pub(super) fn declare(library: &mut Library) {
         .aggregate(&format!("min(T) -> T for {ORDERED}"), || Fold::start(|least, next, _| Ok(next.min(least).clone())));
     library
         .aggregate(&format!("max(T) -> T for {ORDERED}"), || Fold::start(|most, next, _| Ok(most.max(next).clone())));
-    for name in ["bool_and", "every"] {
-        library.aggregate(&format!("{name}(bool) -> bool"), || Fold::start(|all, next, _| Ok(all.min(next).clone())));
-    }
+    library.aggregate("bool_and every(bool) -> bool", || Fold::start(|all, next, _| Ok(all.min(next).clone())));
     library.aggregate("bool_or(bool) -> bool", || Fold::start(|any, next, _| Ok(any.max(next).clone())));
     library
         .aggregate("bit_and(T) -> T for int2 int4 int8", || Fold::start(|all, next, _| bits(all, next, |a, b| a & b)));
@@ -45,15 +44,11 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate("jsonb_object_agg(any, any) -> jsonb", || Collection::start(json_object)).stable().accepts_null();
 
     let mut window = |signature: &str| drop(library.declare(signature, Body::Window).accepts_null());
-    ["row_number", "rank", "dense_rank"].iter().for_each(|name| window(&format!("{name}() -> int8")));
-    ["percent_rank", "cume_dist"].iter().for_each(|name| window(&format!("{name}() -> float8")));
-    ["first_value", "last_value", "lag", "lead"]
-        .iter()
-        .for_each(|name| window(&format!("{name}(anyelement) -> anyelement")));
-    ["nth_value", "lag", "lead"].iter().for_each(|name| window(&format!("{name}(anyelement, int4) -> anyelement")));
-    ["lag", "lead"]
-        .iter()
-        .for_each(|name| window(&format!("{name}(anycompatible, int4, anycompatible) -> anycompatible")));
+    window("row_number rank dense_rank() -> int8");
+    window("percent_rank cume_dist() -> float8");
+    window("first_value last_value lag lead(anyelement) -> anyelement");
+    window("nth_value lag lead(anyelement, int4) -> anyelement");
+    window("lag lead(anycompatible, int4, anycompatible) -> anycompatible");
     window("ntile(int4) -> int4");
 }
 

@@ -1,9 +1,8 @@
 //! The operators on integers, floats and numerics.
 
+use super::Scalar;
 use crate::cast::{fit_float, fit_integer};
 use crate::{Call, Error, Library, Result, Value};
-
-type Body = fn(&Call) -> Result<Value>;
 
 pub(super) fn declare(library: &mut Library) {
     integers(library);
@@ -12,7 +11,7 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 /// Declares an operator for each pair of the types, which are in order of width. The result has the wider type.
-fn mixed(library: &mut Library, symbol: &str, types: &[&str], body: Body) {
+fn mixed(library: &mut Library, symbol: &str, types: &[&str], body: Scalar) {
     for (left_rank, left) in types.iter().enumerate() {
         for (right_rank, right) in types.iter().enumerate() {
             library.scalar(&format!("{symbol}({left}, {right}) -> {}", types[left_rank.max(right_rank)]), body);
@@ -41,13 +40,9 @@ fn integers(library: &mut Library) {
     mixed(library, "*", &types, |call| fit_integer(call.int(0).checked_mul(call.int(1)), call.result));
     mixed(library, "/", &types, |call| fit_integer(call.int(0).checked_div(divisor(call)?), call.result));
     let mut declare =
-        |signature: &str, body: Body| drop(library.scalar(&format!("{signature} -> T for int2 int4 int8"), body));
-    for name in ["%", "mod"] {
-        declare(&format!("{name}(T, T)"), |call| Ok(call.int(0).wrapping_rem(divisor(call)?).into()));
-    }
-    for name in ["@", "abs"] {
-        declare(&format!("{name}(T)"), |call| fit_integer(call.int(0).checked_abs(), call.result));
-    }
+        |signature: &str, body: Scalar| drop(library.scalar(&format!("{signature} -> T for int2 int4 int8"), body));
+    declare("% mod(T, T)", |call| Ok(call.int(0).wrapping_rem(divisor(call)?).into()));
+    declare("@ abs(T)", |call| fit_integer(call.int(0).checked_abs(), call.result));
     declare("-(T)", |call| fit_integer(call.int(0).checked_neg(), call.result));
     declare("&(T, T)", |call| Ok((call.int(0) & call.int(1)).into()));
     declare("|(T, T)", |call| Ok((call.int(0) | call.int(1)).into()));
@@ -77,24 +72,17 @@ fn floats(library: &mut Library) {
         (left, right) => fit_float(left / right, left.is_infinite(), left == 0.0 || right.is_infinite(), call.result),
     });
     library.scalar("-(T) -> T for float4 float8", |call| fit_float(-call.float(0), true, true, call.result));
-    for name in ["@", "abs"] {
-        let signature = format!("{name}(T) -> T for float4 float8");
-        library.scalar(&signature, |call| fit_float(call.float(0).abs(), true, true, call.result));
-    }
+    library.scalar("@ abs(T) -> T for float4 float8", |call| fit_float(call.float(0).abs(), true, true, call.result));
 }
 
 fn numerics(library: &mut Library) {
     let mut declare =
-        |name: &str, body: Body| drop(library.scalar(&format!("{name}(numeric, numeric) -> numeric"), body));
+        |name: &str, body: Scalar| drop(library.scalar(&format!("{name}(numeric, numeric) -> numeric"), body));
     declare("+", |call| call.numeric(0).add(call.numeric(1)).map(Value::from));
     declare("-", |call| call.numeric(0).subtract(call.numeric(1)).map(Value::from));
     declare("*", |call| call.numeric(0).multiply(call.numeric(1)).map(Value::from));
     declare("/", |call| call.numeric(0).divide(call.numeric(1)).map(Value::from));
-    for name in ["%", "mod"] {
-        declare(name, |call| call.numeric(0).remainder(call.numeric(1)).map(Value::from));
-    }
+    declare("% mod", |call| call.numeric(0).remainder(call.numeric(1)).map(Value::from));
     library.scalar("-(numeric) -> numeric", |call| Ok(call.numeric(0).negated().into()));
-    for name in ["@", "abs"] {
-        library.scalar(&format!("{name}(numeric) -> numeric"), |call| Ok(call.numeric(0).abs().into()));
-    }
+    library.scalar("@ abs(numeric) -> numeric", |call| Ok(call.numeric(0).abs().into()));
 }

@@ -158,7 +158,7 @@ pub(crate) fn byte_of(text: &str) -> u8 {
     text.chars().next().map_or(0, |character| character as u8)
 }
 
-pub(crate) fn integer_out_of_range(ty: &Type) -> Error {
+fn integer_out_of_range(ty: &Type) -> Error {
     error!(NUMERIC_VALUE_OUT_OF_RANGE, "{ty} out of range")
 }
 

@@ -6,11 +6,11 @@
 //! library.scalar("concat(variadic any) -> text", |call| ...).stable().accepts_null();
 //! library.scalar("||(text, text) -> text", |call| ...);
 //! library.set("json_each(json) -> (key text, value json)", |call| ...);
-//! library.scalar("abs(T) -> T for int2 int4 int8", |call| ...);
+//! library.scalar("abs @(T) -> T for int2 int4 int8", |call| ...);
 //! ```
 //!
-//! Types go by their `pg_type` names, with `[]` for arrays. `for` declares one function for each type that `T`
-//! stands for. A function is in `pg_catalog`, immutable and strict unless it says otherwise.
+//! Types go by their `pg_type` names, with `[]` for arrays. One function is declared for each name before the
+//! bracket, and for each type that `T` stands for. A function is in `pg_catalog`, immutable and strict unless it says otherwise.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -24,8 +24,11 @@ pub struct Library {
     next_oid: u32,
 }
 
-/// The functions that were just declared, for changing their properties.
-pub struct Declaration<'a>(&'a mut [Arc<Function>]);
+/// Functions whose properties can still be changed. They enter the library when this is dropped.
+pub struct Declaration<'a> {
+    library: &'a mut Library,
+    declared: Vec<Function>,
+}
 
 /// The built-in functions, operators and aggregates. Their OIDs are from 6300 to 9999.
 pub fn builtins() -> &'static Library {
@@ -74,24 +77,29 @@ impl Library {
     /// Panics if the signature is malformed or already taken, since signatures are written in the source.
     pub fn declare(&mut self, signature: &str, body: Body) -> Declaration<'_> {
         let (template, types) = signature.split_once(" for ").unwrap_or((signature, "T"));
-        let mut name = String::new();
-        for ty in types.split(' ') {
-            let function = parse(&template.replace('T', ty), self.next_oid, body)
-                .unwrap_or_else(|| panic!("malformed signature: {signature}"));
-            assert!(self.find(&function).is_none(), "declared twice: {function:?}");
+        let (names, rest) = template.split_at(template.find('(').unwrap_or(0));
+        let mut declared = Vec::new();
+        for (name, ty) in names.split(' ').flat_map(|name| types.split(' ').map(move |ty| (name, ty))) {
+            let function = parse(&format!("{name}{}", rest.replace('T', ty)), self.next_oid, body);
+            declared.push(function.unwrap_or_else(|| panic!("malformed signature: {signature}")));
             self.next_oid += 1;
-            name.clone_from(&function.name);
-            self.by_name.entry(name.clone()).or_default().push(Arc::new(function));
         }
-        let overloads = self.by_name.entry(name).or_default();
-        let first = overloads.len() - types.split(' ').count();
-        Declaration(&mut overloads[first..])
+        Declaration { library: self, declared }
+    }
+}
+
+impl Drop for Declaration<'_> {
+    fn drop(&mut self) {
+        for function in self.declared.drain(..) {
+            assert!(self.library.find(&function).is_none(), "declared twice: {function:?}");
+            self.library.by_name.entry(function.name.clone()).or_default().push(Arc::new(function));
+        }
     }
 }
 
 impl Declaration<'_> {
-    fn change(self, change: fn(&mut Function)) -> Self {
-        self.0.iter_mut().map(Arc::make_mut).for_each(change);
+    fn change(mut self, change: fn(&mut Function)) -> Self {
+        self.declared.iter_mut().for_each(change);
         self
     }
 

@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use crate::Value;
 
 /// Orders floats as PostgreSQL does: the zeros are equal, and NaN is above everything else.
-pub(crate) fn compare_floats(left: f64, right: f64) -> Ordering {
+fn compare_floats(left: f64, right: f64) -> Ordering {
     left.partial_cmp(&right).unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
 }
 
