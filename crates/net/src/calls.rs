@@ -342,7 +342,7 @@ impl Node {
             _ => None,
         });
         if let Some(reason) = reasons.collect::<Option<Vec<_>>>().and_then(|mut reasons| reasons.pop()) {
-            self.failed_join.send_replace(Some(format!("could not join the fleet: {reason}")));
+            self.failed_join.send_replace(Some(reason));
         }
     }
 }

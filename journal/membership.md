@@ -1,0 +1,41 @@
+# Membership without agreement
+
+**Problem.** Tablets enrol, roam and are revoked while the fleet is partitioned, so no decision about a member can wait for a quorum.
+The options here were reasoned about, and only the chosen ones built.
+
+## Invites that carry their own proof
+
+| | what goes wrong |
+| --- | --- |
+| An invite is a random secret, listed in a replicated table | It fails at any peer that has not heard of it, such as the depot that the tablet reaches a second later. |
+| The peer that takes the invite signs the newcomer's certificate | A regional depot or a mate cannot enrol anyone, unless it is trusted to invite. |
+| **The issuer signs the terms for a one-time key, which then signs the newcomer's key** | The text is 222 characters rather than 30. |
+
+With the last, joining is no separate protocol: a newcomer, a roaming tablet and the first peer of an empty node are all "a key that my
+roster does not know, with a certificate". Two holes turned up on paper. The holder of an invite could have certified *another* node's
+key, and so changed its scopes: the node now signs too. And a roaming tablet's invite may have expired since it was used: the first peer
+gives it a signed note that it came in time.
+
+"Good for one node" cannot be kept across a partition, only restored afterwards. The earlier claim wins. Last-writer-wins would have
+thrown out the rightful node in favour of whoever copied its invite.
+
+## Verdicts never change from yes to no
+
+The obvious rule, that a revoked node's signatures stop counting, stops sync: a depot's schema change is accepted by one node before it
+hears of the revocation and refused by another after, and those two can then never finish a batch. Cutting off by time is no better,
+since the signer chooses the time. So a signature counts if its signer *ever* had the right, and revocation acts at the door. The price
+is in docs/security.md: a stolen depot is not fully contained. It also forced the layout: every statement has a column of its own, so no
+later write can hide what a node was once allowed.
+
+## Slots
+
+A 32-bit `serial` must not collide among 3,040 nodes, so each needs a unique number below 4,096. A hash of the key collides within about
+75 nodes. Striping by issuer needs unique issuer numbers, which is the same problem again. So an issuer owns a range, and cuts a new
+issuer's range (96, or half of what is left) from its own. When a range runs out its owner borrows at random, and a collision is then
+possible but only costs `unique` conflicts.
+
+## Cost
+
+No roster is cached: a member is two point look-ups. With 3,041 members in an unoptimised build, a look-up took 75 µs, making 3,040
+invites in one call 0.9 s and one more 22 ms, and a first copy of the membership was 2.6 MB and 2.5 s. Most of those bytes are
+signatures, five for each member. That is what would hurt first at 30,000 tablets, after the slots.

@@ -1,0 +1,26 @@
+# Strict mode
+
+**Problem.** A refused write must never be visible, even if a peer already has it, and an acknowledged one must outlive its writer.
+The first two options were only reasoned about.
+
+| | what goes wrong |
+| --- | --- |
+| Commit, sync, and wait for the peers | One round trip, but nothing can be refused: the write is already visible. |
+| Peers stage a whole batch, and publish it on the writer's word | The transaction needs its position before it is decided. A refusal then leaves a hole that heads must not pass, and concurrent commits queue behind each other. It is also a second way to publish. |
+| **Peers keep an inert copy; the commit then travels by ordinary sync** | The rows cross the link twice. |
+
+With the last, all that makes sync safe applies unchanged, and there is nothing to undo after any crash: a copy is just dropped once the
+peer has synced with the writer after the decision. It does not even need to learn what the decision was.
+
+**What precedes a transaction.** A copy is of use only on a node that has all that the transaction read. Having the writer wait for that
+before sending would add up to a round trip whenever commits overlap. Instead the request names the heads that the peer may lack, and the
+peer answers when it has them; they are already on their way.
+
+**Measured** below SQL, in an unoptimised build, on a 20 ms link: one client 19 commits a second (53 ms each), 32 clients 586 (55 ms each).
+
+## Knowing that a folder is old
+
+Sync can tell when a peer has this node's own writes that the folder lacks. That misses a folder that lost only *other* nodes' writes,
+such as a depot that acknowledged strict commits and was then restored. Having peers remember each node's heads would cost a write for
+each batch. But a copy is taken from a stopped node, so any later state needs a later start: peers remember just a count of starts, at
+one write for each connection.
