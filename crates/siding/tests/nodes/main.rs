@@ -12,5 +12,6 @@ mod publishing;
 mod raw_client;
 mod scopes;
 mod starting;
+mod strict;
 mod support;
 mod transfers;

@@ -47,7 +47,8 @@ fn every_answer_holds_through_faults_under_load() {
     let link = link_to(&depot);
     let mut writer = strict_writer(&fleet, &depot, &link, "1500");
     let (attempts, answers, stop) = (AtomicUsize::new(0), Answers::default(), AtomicBool::new(false));
-    let count = |wanted: &[&str]| answers.lock().unwrap().values().filter(|code| wanted.contains(&code.as_str())).count();
+    let count =
+        |wanted: &[&str]| answers.lock().unwrap().values().filter(|code| wanted.contains(&code.as_str())).count();
     let await_more = |wanted: &[&str], more: usize| {
         let enough = count(wanted) + more;
         wait_until("more commits are answered", PATIENCE, || Ok(count(wanted) >= enough))
@@ -98,7 +99,10 @@ fn every_answer_holds_through_faults_under_load() {
         for (attempt, code) in &answers {
             assert!(["00000", "58000", "08007", ""].contains(&code.as_str()), "{code}");
             let is_present = present.contains(&attempt.to_string());
-            assert!(if is_present { code != "58000" } else { !committed.contains(&code.as_str()) }, "{attempt}: {code}");
+            assert!(
+                if is_present { code != "58000" } else { !committed.contains(&code.as_str()) },
+                "{attempt}: {code}"
+            );
         }
     };
     // With the writer gone, successes are on the depot. Once it is back, so are the unconfirmed.
