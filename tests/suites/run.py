@@ -17,6 +17,7 @@ import tempfile
 import time
 import xml.etree.ElementTree
 
+HERE = pathlib.Path(__file__).resolve().parent
 WORK = pathlib.Path("target/suites").resolve()
 BINARY = os.environ.get("SIDING_BINARY", "target/release/siding")
 SQLSMITH_SECONDS = int(os.environ.get("SQLSMITH_SECONDS", 600))
@@ -45,12 +46,12 @@ def node():
 
 
 @contextlib.contextmanager
-def postgresql():
+def postgresql(name="suite"):
     """A new database on the server that pg_virtualenv started."""
     server = {name: os.environ[name] for name in ("PGHOST", "PGPORT", "PGUSER", "PGPASSWORD")}
-    run(server, "createdb", "suite", check=True)
-    yield server | {"PGDATABASE": "suite"}
-    run(server, "dropdb", "--force", "suite", check=True)
+    run(server, "createdb", name, check=True)
+    yield server | {"PGDATABASE": name}
+    run(server, "dropdb", "--force", name, check=True)
 
 
 def run(server, *command, **options):
@@ -94,6 +95,19 @@ def asyncpg(server, log):
     return pytest(server, log, source("asyncpg"), "--import-mode=importlib", *unrelated, "tests")
 
 
+def django(server, log):
+    modules = os.environ.get("DJANGO_TESTS", "basic queries aggregation expressions transactions introspection schema").split()
+    # Some tests want a second database, and a node has only one.
+    with (node() if server["PGPORT"] != os.environ["PGPORT"] else postgresql("other")) as other, log.open("w") as output:
+        variables = {"OTHER_PORT": other["PGPORT"], "OTHER_DATABASE": other["PGDATABASE"], "PYTHONPATH": HERE}
+        options = ["--settings=django_settings", "--keepdb", "--parallel=1", "--noinput"]
+        command = [sys.executable, "tests/runtests.py", *options, *modules]
+        report = log.with_suffix(".passed")
+        report.write_text("")
+        run(server | variables | {"REPORT": report}, *command, cwd=source("django"), stdout=output, stderr=output)
+    return set(report.read_text().split())
+
+
 def compare(suite, target):
     """Prints a suite's score, and says whether it reaches the target."""
     with postgresql() as server:
@@ -123,6 +137,7 @@ def sqlsmith():
 SUITES = {
     "sqlalchemy": lambda: compare(sqlalchemy, 0.95),
     "asyncpg": lambda: compare(asyncpg, 0.90),
+    "django": lambda: compare(django, 0.95),
     "sqlsmith": sqlsmith,
 }
 
