@@ -122,7 +122,7 @@ impl Runner {
     pub fn explicit_search_path(&self) -> Vec<Oid> {
         let catalog = self.catalog();
         let find = |name: &String| match name.as_str() {
-            "$user" => catalog.schema_named(self.current_user()).map(|schema| schema.oid),
+            "$user" => catalog.schema_named(&self.values().current_user).map(|schema| schema.oid),
             name => schema_named(&catalog, name),
         };
         self.values().search_path.iter().filter_map(find).collect()

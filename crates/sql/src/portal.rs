@@ -40,6 +40,8 @@ pub struct Cursor {
     /// Rows count from 1, with a place before the first and one after the last.
     position: usize,
     exhausted: bool,
+    /// A statement that has failed cannot go on, even after a rollback to a savepoint.
+    failed: bool,
     /// All rows, once they are kept.
     kept: Option<Vec<Vec<Value>>>,
 }
@@ -64,13 +66,13 @@ impl Portal {
             statement.check_columns(&results)?;
             *cursor = Some(Cursor::new(results));
         }
-        RefMut::filter_map(cursor, Option::as_mut).map_err(|_| busy())
+        RefMut::filter_map(cursor, |cursor| cursor.as_mut().filter(|cursor| !cursor.failed)).map_err(|_| busy())
     }
 }
 
 impl Cursor {
     fn new(results: Results) -> Self {
-        Self { results, origin: None, position: 0, exhausted: false, kept: None }
+        Self { results, origin: None, position: 0, exhausted: false, failed: false, kept: None }
     }
 
     /// Moves forwards by one row.
@@ -83,7 +85,7 @@ impl Cursor {
             return Ok(None);
         }
         self.position += 1;
-        let row = self.results.next_with_columns(runner)?;
+        let row = self.results.next_with_columns(runner).inspect_err(|_| self.failed = true)?;
         self.exhausted = row.is_none();
         Ok(row)
     }
@@ -100,7 +102,7 @@ impl Cursor {
                 _ => rows.resize(self.position - usize::from(self.exhausted), Vec::new()),
             }
             if !self.exhausted {
-                rows.append(&mut self.results.rest(runner)?);
+                rows.append(&mut self.results.rest(runner).inspect_err(|_| self.failed = true)?);
             }
             let columns = self.results.columns().unwrap_or_default().to_vec();
             (self.results, self.kept) = (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
@@ -216,7 +218,9 @@ impl Runner {
     pub fn hold_cursors(&self) -> Result<()> {
         self.session.portals.borrow_mut().retain(|_, portal| portal.hold);
         for (_, portal) in self.cursors() {
-            portal.cursor(self)?.keep(self, portal.scroll != Some(false))?;
+            if let Ok(mut cursor) = portal.cursor(self) {
+                cursor.keep(self, portal.scroll != Some(false))?;
+            }
         }
         Ok(())
     }

@@ -22,22 +22,21 @@ impl Runner {
         changed(&self.engine().logins.roles(), self.role_changes())
     }
 
-    pub fn session_user(&self) -> &str {
-        self.values().get("session_authorization").unwrap_or_default()
+    pub fn session_user(&self) -> String {
+        self.values().get("session_authorization").unwrap_or_default().to_owned()
     }
 
-    pub fn current_user(&self) -> &str {
-        &self.values().current_user
+    pub fn current_user(&self) -> String {
+        self.values().current_user.to_string()
     }
 
     pub fn role_name(&self, role: &ast::Role) -> String {
         match role {
-            ast::Role::Named(name) => name,
+            ast::Role::Named(name) => name.clone(),
             ast::Role::Current => self.current_user(),
             ast::Role::Session => self.session_user(),
-            ast::Role::Public => "public",
+            ast::Role::Public => "public".to_owned(),
         }
-        .to_owned()
     }
 
     /// Rights are looked up each time, so that taking them away reaches sessions that are open.
@@ -46,11 +45,11 @@ impl Runner {
     }
 
     pub fn is_superuser(&self) -> bool {
-        self.role_has(self.current_user(), |_| false)
+        self.role_has(&self.values().current_user, |_| false)
     }
 
     pub fn may_write(&self) -> bool {
-        self.role_has(self.current_user(), |role| role.writes)
+        self.role_has(&self.values().current_user, |role| role.writes)
     }
 
     pub fn check_superuser(&self, action: &str) -> Result<()> {
@@ -63,7 +62,7 @@ impl Runner {
         }
         let user = self.current_user();
         Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for {command}: role \"{user}\" may only read")
-            .with_hint(format!("A superuser can GRANT {WRITER} TO {}.", siding_values::quote_identifier(user))))
+            .with_hint(format!("A superuser can GRANT {WRITER} TO {}.", siding_values::quote_identifier(&user))))
     }
 
     /// For SET ROLE and SET SESSION AUTHORIZATION.
@@ -119,7 +118,7 @@ impl Runner {
 
     pub fn drop_role(&self, name: &str, if_exists: bool) -> Result<()> {
         self.check_superuser("drop roles")?;
-        if [self.current_user(), &self.session.activity.user].contains(&name) {
+        if name == self.current_user() || name == self.session.activity.user {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
         } else if let Err(error) = self.role(name) {
             return self.fail_or_skip(error, if_exists);

@@ -14,7 +14,7 @@ use elsa::FrozenVec;
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast::{self, OnCommit, TransactionModes};
 use siding_tables::{Catalog, Oid, Snapshot, Transaction};
-use siding_values::{Call, Context, Error, Function, Result, Type, Value, bail, error};
+use siding_values::{Call, Context, Error, Function, Result, Settings, Type, Value, bail, error};
 
 use crate::logins::Role;
 use crate::settings::{Modes, Values};
@@ -46,9 +46,10 @@ pub struct Runner {
     stack_base: usize,
     id: OnceCell<i64>,
     modes: Cell<Modes>,
-    /// Every version of the settings that has been in force, the current one last. [`Context::settings`] lends them
-    /// out while `set_config` may run, so none is dropped before the transaction is.
-    values: FrozenVec<Box<Rc<Values>>>,
+    values: RefCell<Rc<Values>>,
+    /// Each version of the settings for values that has been in force, the current one last. [`Context::settings`]
+    /// lends them out while `set_config` may run, so none is dropped before the transaction is.
+    formats: FrozenVec<Rc<Settings>>,
     lasting_values: RefCell<Rc<Values>>,
     effects: RefCell<Vec<Effect>>,
     first_portal: u64,
@@ -62,6 +63,12 @@ pub enum Effect {
     Unlisten(Option<String>),
     /// Defines the role with this name, or drops it.
     Role(String, Option<Role>),
+    /// A sequence was restarted. That has happened already, and a rollback puts back this position.
+    Restarted {
+        sequence: Oid,
+        last_value: i64,
+        is_called: bool,
+    },
 }
 
 /// A point in a transaction to roll back to.
@@ -95,7 +102,8 @@ impl Runner {
             stack_base: stack_position(),
             id: OnceCell::new(),
             modes: Cell::new(values.default_modes),
-            values: vec![Box::new(Rc::clone(&values))].into(),
+            formats: vec![Rc::clone(&values.formats)].into(),
+            values: RefCell::new(Rc::clone(&values)),
             lasting_values: RefCell::new(values),
             effects: RefCell::default(),
             first_portal: session.portals_opened.get(),
@@ -124,18 +132,25 @@ impl Runner {
         *self.id.get_or_init(|| self.engine().new_transaction_id())
     }
 
-    pub fn values(&self) -> &Rc<Values> {
-        self.values.last().expect("a transaction begins with settings")
+    pub fn values(&self) -> Rc<Values> {
+        Rc::clone(&self.values.borrow())
+    }
+
+    fn put_in_force(&self, values: Rc<Values>) {
+        if !std::ptr::eq(self.settings(), &*values.formats) {
+            self.formats.push(Rc::clone(&values.formats));
+        }
+        self.values.replace(values);
     }
 
     /// Changes the settings, until the transaction ends if `local`.
     pub fn change_values(&self, local: bool, change: impl Fn(&mut Values) -> Result<()>) -> Result<()> {
-        let mut values = Values::clone(self.values());
+        let mut values = Values::clone(&self.values());
         change(&mut values)?;
         if !local {
             change(Rc::make_mut(&mut self.lasting_values.borrow_mut()))?;
         }
-        self.values.push(Box::new(Rc::new(values)));
+        self.put_in_force(Rc::new(values));
         Ok(())
     }
 
@@ -235,7 +250,7 @@ impl Runner {
     pub fn mark(&self) -> Mark {
         Mark {
             savepoint: self.transaction.savepoint(),
-            values: Rc::clone(self.values()),
+            values: self.values(),
             lasting_values: Rc::clone(&self.lasting_values.borrow()),
             modes: self.modes(),
             effects: self.effects.borrow().len(),
@@ -245,13 +260,30 @@ impl Runner {
 
     pub fn roll_back_to(&self, mark: &Mark) {
         self.close_portals_since(mark.first_portal);
+        self.undo_effects_since(mark.effects);
         self.transaction.roll_back_to(&mark.savepoint);
-        if !Rc::ptr_eq(self.values(), &mark.values) {
-            self.values.push(Box::new(Rc::clone(&mark.values)));
-        }
+        self.put_in_force(Rc::clone(&mark.values));
         self.lasting_values.replace(Rc::clone(&mark.lasting_values));
         self.modes.set(mark.modes);
-        self.effects.borrow_mut().truncate(mark.effects);
+    }
+
+    /// RESTART, which unlike `setval` is undone by a rollback.
+    pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
+        let (last_value, is_called) = self.transaction.sequence_position(sequence)?;
+        self.transaction.set_value(sequence, value, false)?;
+        self.defer(Effect::Restarted { sequence, last_value, is_called });
+        Ok(())
+    }
+
+    fn undo_effects_since(&self, first: usize) {
+        for effect in self.effects.borrow_mut().drain(first..).rev() {
+            if let Effect::Restarted { sequence, last_value, is_called } = effect
+                && self.catalog().sequence(sequence).is_some()
+                && let Err(error) = self.transaction.set_value(sequence, last_value, is_called)
+            {
+                self.warn(error.with_hint("The sequence stays restarted. Use setval to put it back."));
+            }
+        }
     }
 
     fn close_portals_since(&self, first: u64) {
@@ -260,6 +292,9 @@ impl Runner {
 
     /// Returns once the transaction is durable.
     pub fn commit(mut self) -> Result<()> {
+        // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
+        self.session.connection.interrupt().reset(None, self.values().lock_timeout);
+        self.session.activity.check_alive()?;
         self.relay_warnings();
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
@@ -290,7 +325,7 @@ impl Runner {
                 Effect::Listen(channel) => _ = channels.lock().insert(channel),
                 Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(&channel),
                 Effect::Unlisten(None) => channels.lock().clear(),
-                Effect::Notify(_) | Effect::Role(..) => {}
+                Effect::Notify(_) | Effect::Role(..) | Effect::Restarted { .. } => {}
             }
         }
         if !notifications.is_empty() {
@@ -303,12 +338,13 @@ impl Runner {
 impl Drop for Runner {
     fn drop(&mut self) {
         self.close_portals_since(self.first_portal);
+        self.undo_effects_since(0);
     }
 }
 
 impl Context for Runner {
-    fn settings(&self) -> &siding_values::Settings {
-        &self.values().formats
+    fn settings(&self) -> &Settings {
+        self.formats.last().expect("a transaction begins with settings")
     }
 
     fn transaction_time(&self) -> i64 {

@@ -178,7 +178,7 @@ impl Session {
     }
 
     fn values(&self) -> Rc<Values> {
-        self.runner.as_ref().map_or_else(|| Rc::clone(&self.state.values.borrow()), |runner| Rc::clone(runner.values()))
+        self.runner.as_ref().map_or_else(|| Rc::clone(&self.state.values.borrow()), Runner::values)
     }
 
     /// Sends what must precede ReadyForQuery (changed settings, all of them the first time, and notifications).

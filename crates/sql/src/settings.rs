@@ -23,9 +23,9 @@ use crate::runner::Runner;
 pub struct Values {
     /// Those that have been set, by the name that the table gives them.
     texts: BTreeMap<String, String>,
-    pub formats: siding_values::Settings,
+    pub formats: Rc<siding_values::Settings>,
     pub search_path: Rc<[String]>,
-    pub current_user: String,
+    pub current_user: Rc<str>,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -83,7 +83,7 @@ impl Values {
             texts: texts.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
             formats: Default::default(),
             search_path: ["$user", "public"].map(str::to_owned).into(),
-            current_user: user.to_owned(),
+            current_user: user.into(),
             statement_timeout: None,
             lock_timeout: None,
             idle_timeout: None,
@@ -114,7 +114,7 @@ impl Values {
     fn interpret(&mut self, setting: &Definition, text: String) -> Result<String> {
         let limit = setting.quantity(&text).filter(|&amount| amount > 0).map(|ms| Duration::from_millis(ms as u64));
         match setting.name {
-            "bytea_output" => self.formats.escape_bytea = text == "escape",
+            "bytea_output" => Rc::make_mut(&mut self.formats).escape_bytea = text == "escape",
             "client_encoding" if is_utf8(&text) => return Ok("UTF8".to_owned()),
             // This asks for no conversion, which is what there is.
             "client_encoding" if text.eq_ignore_ascii_case("sql_ascii") => return Ok("SQL_ASCII".to_owned()),
@@ -125,11 +125,11 @@ impl Values {
                 self.default_modes.isolation = isolation_named(&text).ok_or_else(|| setting.invalid(&text))?;
             }
             "default_transaction_read_only" => self.default_modes.read_only = text == "on",
-            "extra_float_digits" => self.formats.extra_float_digits = text.parse().unwrap_or(1),
+            "extra_float_digits" => Rc::make_mut(&mut self.formats).extra_float_digits = text.parse().unwrap_or(1),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit,
             "idle_session_timeout" => self.idle_timeout = limit,
             "IntervalStyle" => {
-                self.formats.interval_style = match text.as_str() {
+                Rc::make_mut(&mut self.formats).interval_style = match text.as_str() {
                     "postgres_verbose" => IntervalStyle::PostgresVerbose,
                     "sql_standard" => IntervalStyle::SqlStandard,
                     "iso_8601" => IntervalStyle::Iso8601,
@@ -140,7 +140,7 @@ impl Values {
             "role" if text == "none" => {
                 self.current_user = self.get("session_authorization").unwrap_or_default().into()
             }
-            "role" | "session_authorization" => self.current_user.clone_from(&text),
+            "role" | "session_authorization" => self.current_user = text.as_str().into(),
             "search_path" => {
                 self.search_path =
                     crate::names::split_identifiers(&text, ',').ok_or_else(|| setting.invalid(&text))?.into();
@@ -148,7 +148,7 @@ impl Values {
             "statement_timeout" => self.statement_timeout = limit,
             "TimeZone" => {
                 let (zone, name) = parse_time_zone(&text)?;
-                self.formats.time_zone = zone;
+                Rc::make_mut(&mut self.formats).time_zone = zone;
                 return Ok(name);
             }
             _ => {}
@@ -158,7 +158,7 @@ impl Values {
 
     fn set_date_style(&mut self, setting: &Definition, text: &str) -> Result<String> {
         for word in text.to_ascii_lowercase().split(',') {
-            self.formats.date_order = match word.trim() {
+            Rc::make_mut(&mut self.formats).date_order = match word.trim() {
                 "iso" => continue,
                 "mdy" | "us" | "noneuropean" | "default" => DateOrder::MonthDayYear,
                 "dmy" | "euro" | "european" => DateOrder::DayMonthYear,

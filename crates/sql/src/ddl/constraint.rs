@@ -194,7 +194,10 @@ impl Runner {
             bail!(WRONG_OBJECT_TYPE, "\"{existing}\" is not a unique index of whole columns and all rows");
         }
         if name != existing {
-            self.notice(error!(SUCCESSFUL_COMPLETION, "ALTER TABLE / ADD CONSTRAINT USING INDEX will rename index \"{existing}\" to \"{name}\""));
+            self.notice(error!(
+                SUCCESSFUL_COMPLETION,
+                "ALTER TABLE / ADD CONSTRAINT USING INDEX will rename index \"{existing}\" to \"{name}\""
+            ));
         }
         let index = Index { name: name.to_owned(), ..Index::clone(index) };
         self.store(Definition::Index(index.clone()))?;

@@ -135,6 +135,6 @@ impl Runner {
             bail!(INVALID_PARAMETER_VALUE, "RESTART value ({value}) is outside MINVALUE and MAXVALUE");
         }
         self.store(Definition::Sequence(sequence))?;
-        restart.map_or(Ok(()), |value| self.transaction.set_value(oid, value, false))
+        restart.map_or(Ok(()), |value| self.restart_sequence(oid, value))
     }
 }

@@ -176,7 +176,7 @@ impl Runner {
             let owned =
                 |sequence: &&Arc<Sequence>| table.columns.iter().any(|column| sequence.owner == Some(column.oid));
             for sequence in self.catalog().sequences().filter(owned).filter(|_| restart_identity) {
-                self.transaction.set_value(sequence.oid, sequence.start, false)?;
+                self.restart_sequence(sequence.oid, sequence.start)?;
             }
         }
         tables.iter().try_for_each(|table| self.fire_truncate_triggers(table, Timing::After))

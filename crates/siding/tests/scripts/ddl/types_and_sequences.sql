@@ -120,3 +120,26 @@ DROP TABLE d;
 > DROP TABLE
 SELECT nextval('up');
 > ERROR 42P01
+
+-- RESTART, unlike setval, is rolled back: otherwise the rows that come back would be given their keys again.
+CREATE TABLE counted (id serial PRIMARY KEY);
+> CREATE TABLE
+INSERT INTO counted VALUES (DEFAULT), (DEFAULT);
+> INSERT 0 2
+BEGIN; TRUNCATE counted RESTART IDENTITY; INSERT INTO counted DEFAULT VALUES RETURNING id; ROLLBACK;
+> BEGIN
+> TRUNCATE TABLE
+> id int4
+> 1
+> INSERT 0 1
+> ROLLBACK
+BEGIN; SAVEPOINT s; ALTER SEQUENCE counted_id_seq RESTART 50; ROLLBACK TO s; COMMIT;
+> BEGIN
+> SAVEPOINT
+> ALTER SEQUENCE
+> ROLLBACK
+> COMMIT
+INSERT INTO counted DEFAULT VALUES RETURNING id;
+> id int4
+> 3
+> INSERT 0 1
