@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use postgres::Client;
 use siding_fleet::{Direction, Profile, wait_until};
 
-use super::site::{self, Site};
+use super::site::Site;
 use super::{Options, PATIENCE, Report, arrival};
 use crate::harrowgate::{Crew, Lane, Record, UNSCOPED};
 use crate::parallel;
@@ -30,11 +30,11 @@ pub fn idle(options: &Options) -> Result<Report> {
     report.count("tablet rows", site.dataset.size(&[tablet.region]));
     report.count("past writers", writers);
 
-    disconnect(&site)?;
+    site.go_offline()?;
     let in_sync = "SELECT count(*) FROM siding.peers WHERE connected AND in_sync";
     reconnect(&site, &mut tablet.node.connect()?, in_sync, "agreeing (by siding.peers)", &mut report)?;
 
-    disconnect(&site)?;
+    site.go_offline()?;
     let mut crew = Crew::new(&site.dataset, 0, tablet.region, Lane::ONLY);
     crew.plan_insert();
     crew.commit(&mut tablet.node.connect()?)?;
@@ -69,11 +69,6 @@ fn make_history(site: &Site, writers: u64) -> Result<Record> {
         Ok(crew.into_record())
     })?;
     Ok(records.into_iter().collect())
-}
-
-fn disconnect(site: &Site) -> Result<()> {
-    site.tablets[0].link.cut();
-    [&site.tablets[0].node, &site.depot].into_iter().try_for_each(site::wait_until_disconnected)
 }
 
 /// Round trips are counted from the first packet that gets through, and so leave out the wait for the next dial.

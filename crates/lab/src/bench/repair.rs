@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use siding_fleet::{Node, Profile, wait_until};
 
-use super::site::{self, Site};
+use super::site::Site;
 use super::{Options, PATIENCE, Report};
 use crate::harrowgate::Record;
 
@@ -15,9 +15,9 @@ const LOST_ROWS: u64 = 1000;
 /// Runs `repair`.
 pub fn repair(options: &Options) -> Result<Report> {
     let mut site = Site::start(options, 1, Profile::POOR)?;
+    site.go_offline()?;
     let (tablet, lost) = (&mut site.tablets[0], options.scaled(LOST_ROWS));
     let whole = fingerprint(&tablet.node)?;
-    tablet.link.cut();
     tablet.node.stop()?;
     let mut damage = Command::new(&options.binary);
     damage.args(["lose-rows", "--rows", &lost.to_string(), "--seed", &options.seed.to_string(), "--data"]);
@@ -25,7 +25,6 @@ pub fn repair(options: &Options) -> Result<Report> {
     tablet.node.restart()?;
     let damaged = site.dataset.verify(&Record::default(), &tablet.node.url(), &[tablet.region]);
     ensure!(damaged.is_err(), "the tablet has lost nothing");
-    site::wait_until_disconnected(&site.depot)?;
 
     tablet.link.reset_traffic();
     tablet.link.heal();

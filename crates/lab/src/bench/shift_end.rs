@@ -38,9 +38,8 @@ pub fn week_end(options: &Options, group: &GroupOptions) -> Result<Report> {
 fn run(name: &str, options: &Options, group: &GroupOptions, rows_each: u64) -> Result<Report> {
     let site = Site::start(options, group.tablets.into(), group.link)?;
     let (dataset, depot, tablets) = (&site.dataset, &site.depot, &site.tablets);
-    tablets.iter().for_each(|tablet| tablet.link.cut());
+    site.go_offline()?;
     let mut record = work_offline(&site, rows_each)?;
-    site::wait_until_disconnected(depot)?;
     parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
 
     let mut report = Report::new(format!("{name} on {}, seed {}", group.link.name, options.seed));

@@ -76,6 +76,18 @@ impl Site {
         pinned(&self.options, tablet_settings(&self.fleet, number), own)
     }
 
+    /// Cuts every link, and waits until all nodes have noticed, as they would have after a week.
+    pub(super) fn go_offline(&self) -> Result<()> {
+        self.tablets.iter().for_each(|tablet| tablet.link.cut());
+        for node in self.tablets.iter().map(|tablet| &tablet.node).chain([&self.depot]) {
+            let mut client = node.connect()?;
+            wait_until("the node notices that it is offline", PATIENCE, || {
+                Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
+            })?;
+        }
+        Ok(())
+    }
+
     /// Checks every row of every node, and that merging has broken no constraint.
     pub(super) fn verify(&self, record: &Record) -> Result<()> {
         let tablets = self.tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]));
@@ -105,14 +117,6 @@ pub(super) fn work(dataset: &Dataset, node: &Node, turn: u64, region: Region, ro
         Ok(crew.into_record())
     })?;
     Ok(records.into_iter().collect())
-}
-
-/// Waits until a node has noticed that its link is cut, as one that has been offline for a week has.
-pub(super) fn wait_until_disconnected(node: &Node) -> Result<()> {
-    let mut client = node.connect()?;
-    wait_until("the node notices that it is offline", PATIENCE, || {
-        Ok(client.query_one("SELECT count(*) FROM siding.peers WHERE connected", &[])?.try_get::<_, i64>(0)? == 0)
-    })
 }
 
 /// Waits until a node has finished its background work, so that none of it is charged to what comes next.

@@ -62,12 +62,12 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let site = Site::start(options, 1, variant.link)?;
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
-    tablet.link.cut();
+    site.go_offline()?;
     let [owed_rows, brought_rows] = turns(options);
     let owed = site::work(dataset, depot, 0, region, owed_rows)?;
     let brought = site::work(dataset, &tablet.node, 1, region, brought_rows)?;
     let mut record: Record = [owed.clone(), brought.clone()].into_iter().collect();
-    nodes.iter().try_for_each(|node| site::wait_until_disconnected(node).and_then(|()| site::settle(node)))?;
+    nodes.iter().try_for_each(|node| site::settle(node))?;
 
     let mut report = Report::new(format!("return on {}, seed {}", variant.link.name, options.seed));
     report.count("depot rows", dataset.size(&dataset.regions()));

@@ -35,7 +35,9 @@ fn a_portal_is_suspended_and_goes_on_after_a_flush() {
     let mut client = RawClient::log_in(&node);
     client.execute("SELECT * FROM generate_series(1, 3)", 2);
     client.send(b'H', b"");
-    assert_eq!([(); 5].map(|()| client.receive_summary()), ["1", "2", "D:1", "D:2", "s"]);
+    for expected in ["1", "2", "D:1", "D:2", "s"] {
+        assert_eq!(client.receive_summary(), expected);
+    }
     client.send(b'E', &[0; 5]);
     client.send(b'S', b"");
     assert_eq!(client.answers(), "D:3 C Z:I");
