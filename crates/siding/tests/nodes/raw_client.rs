@@ -18,6 +18,7 @@ impl RawClient {
     pub fn connect(node: &Node) -> Self {
         let stream = TcpStream::connect(node.sql_address()).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_nodelay(true).unwrap();
         Self { stream, cancel_key: Vec::new() }
     }
 

@@ -63,6 +63,9 @@ fn a_transfer_resumes_after_a_dropped_link_and_takes_later_writes_with_it() {
 #[test]
 fn a_transfer_resumes_after_a_crash_of_the_receiver() {
     let (mut depot, tablet, link) = most_of_a_transfer();
+    // What is still in the receiver's socket buffers cannot survive its crash.
+    wait_until("what has arrived is staged", PATIENCE, || Ok(size(&depot.data().join("staging")) >= NOISE / 2))
+        .unwrap();
     depot.restart().unwrap();
     assert_resumes(&depot, &tablet, &link);
 }
