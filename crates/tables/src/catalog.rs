@@ -80,6 +80,8 @@ pub struct Table {
     pub indexes: Vec<Arc<Index>>,
     /// In the order of their names.
     pub constraints: Vec<Arc<Constraint>>,
+    /// The foreign key of [`ScopeRule::Parent`]. It still decides the scopes after the constraint is dropped.
+    pub scope_key: Option<Arc<Constraint>>,
     pub(crate) layout: Layout,
 }
 

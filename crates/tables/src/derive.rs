@@ -14,10 +14,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_store::{Derived, Document, RowKey, TableId};
-use siding_values::{Expr, Value};
+use siding_values::Value;
 
+use crate::catalog::identity::stable_hash;
 use crate::catalog::stored::{self, DEFINITIONS};
-use crate::catalog::{Catalog, Column, ConstraintKind, Oid, ScopeRule, Table};
+use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::conflicts::note::Note;
 use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
@@ -94,29 +95,27 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
     let is_harmless = |(column, missing): (&Column, &Value)| {
         old.position_of(column.oid).is_some() || !column.storage.retyped && (!column.not_null || !missing.is_null())
     };
+    let scope_rule = |table: &Table| {
+        let columns = scopes::deciding_columns(table).iter().map(|position| table.columns[*position].oid);
+        (Vec::from_iter(columns), table.scope_key.is_some())
+    };
     indexes(old) != indexes(new)
         || !old.columns.iter().all(is_kept)
         || !new.columns.iter().zip(&new.layout.missing).all(is_harmless)
         || rules(now, new) != rules(earlier, old)
-        || (old.scope == ScopeRule::Global) != (new.scope == ScopeRule::Global)
+        || scope_rule(old) != scope_rule(new)
 }
 
-/// Stands for each of the table's validated CHECK constraints and foreign keys.
-fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<(Oid, u128)> {
-    let rules = table.constraints.iter().filter(|constraint| constraint.validated).filter_map(|constraint| {
-        let signature = match &constraint.kind {
-            ConstraintKind::Check(condition) => signature(&condition.bound, &table.columns),
-            ConstraintKind::ForeignKey(key) => {
-                let parent = catalog.table(key.parent)?;
-                let column = |position: &usize| Expr::column(*position, table.columns[*position].data_type.clone());
-                let own = key.columns.iter().map(|position| signature(&column(position), &table.columns));
-                own.fold(parent.index_signature(key.parent_index)?, |sum, part| sum.rotate_left(1) ^ part)
-            }
-            ConstraintKind::PrimaryKey { .. } | ConstraintKind::Unique { .. } => return None,
-        };
-        Some((constraint.oid, signature))
+/// Stands for each of the table's checks and validated foreign keys.
+fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<u128> {
+    let checks = table.layout.checks.iter().map(|check| signature(&check.condition, &table.columns));
+    let links = table.constraints.iter().filter(|constraint| constraint.validated).filter_map(|it| catalog.link(it));
+    let links = links.map(|link| {
+        let own =
+            Vec::from_iter(link.key.columns.iter().map(|position| table.columns[*position].signature(&table.columns)));
+        stable_hash(&(link.constraint.oid, own, link.parent.index_signature(link.index.oid)))
     });
-    rules.collect()
+    checks.chain(links).collect()
 }
 
 impl Table {

@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use siding_store::{ColumnId, Document};
-use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
+use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell};
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Constraint, ConstraintKind, Index, KeySource, Storage, Table};
+use crate::catalog::{Column, Index, KeySource, Storage, Table};
 
 /// What is worked out once for each version of a table.
 #[derive(Clone, Debug)]
@@ -23,8 +23,29 @@ pub(crate) struct Layout {
     pub missing: Vec<Value>,
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
-    /// The CHECK constraints that merges look at: their place among the constraints, and the columns that they read.
-    pub checks: Vec<(usize, Vec<usize>)>,
+    pub checks: Vec<RowCheck>,
+}
+
+/// A condition that merged rows are held to.
+#[derive(Clone, Debug)]
+pub(crate) struct RowCheck {
+    /// As `siding.conflicts` lists a row that breaks it.
+    pub kind: &'static str,
+    pub name: String,
+    pub condition: Expr,
+    pub inputs: Vec<usize>,
+}
+
+impl RowCheck {
+    /// `None` for a condition that nodes might not agree about.
+    pub fn new(kind: &'static str, name: &str, condition: Expr) -> Option<Self> {
+        depends_on_row_alone(&condition).then(|| Self {
+            kind,
+            name: name.to_owned(),
+            inputs: condition.columns(),
+            condition,
+        })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -39,7 +60,7 @@ impl Layout {
     pub fn new<'a>(
         columns: &[Column],
         indexes: &[Arc<Index>],
-        constraints: &[Arc<Constraint>],
+        checks: Vec<RowCheck>,
         cells_ever: impl Iterator<Item = (ColumnId, &'a str)>,
     ) -> Self {
         let stored = columns.iter().enumerate().filter(|(_, column)| column.generated.is_none());
@@ -48,18 +69,12 @@ impl Layout {
         let retired = cells_ever.filter(|(cell, _)| cells.binary_search_by_key(cell, |(cell, _)| *cell).is_err());
         let mut retired: Vec<_> = retired.map(|(cell, name)| (cell, name.to_owned())).collect();
         retired.sort_unstable();
-        let checks = constraints.iter().enumerate().filter_map(|(place, constraint)| match &constraint.kind {
-            ConstraintKind::Check(condition) if constraint.validated && depends_on_row_alone(&condition.bound) => {
-                Some((place, condition.bound.columns()))
-            }
-            _ => None,
-        });
         Self {
             cells,
             retired,
             missing: columns.iter().map(|column| column.read(&column.storage.missing)).collect(),
             indexes: indexes.iter().map(|index| IndexLayout::new(index, columns)).collect(),
-            checks: checks.collect(),
+            checks,
         }
     }
 
@@ -121,8 +136,8 @@ impl Column {
     /// The value of a cell, or an error if it does not fit the column.
     #[inline]
     pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
-        let value = cell::decode(bytes, &self.data_type)?;
         let base = self.data_type.base();
+        let value = cell::decode(bytes, &self.data_type).or_else(|error| parse_text(bytes, base).ok_or(error))?;
         if !self.storage.retyped || base.typmod() < 0 {
             return Ok(value);
         }
@@ -133,6 +148,19 @@ impl Column {
     pub(crate) fn read(&self, bytes: &[u8]) -> Value {
         if bytes.is_empty() { Value::Null } else { self.try_read(bytes).unwrap_or_default() }
     }
+}
+
+/// What `USING column::type` makes of a cell that holds text, which no assignment would convert.
+#[cold]
+fn parse_text(bytes: &[u8], data_type: &Type) -> Option<Value> {
+    let (value, _) = cell::decode_untyped(bytes).ok()?;
+    // Such words as `today` would read differently from one day to the next.
+    let is_relative =
+        |text: &str| ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.to_lowercase().contains(word));
+    let text = value
+        .as_str()
+        .filter(|text| data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !is_relative(text))?;
+    Value::from_text(text, data_type, &NoSession).ok()
 }
 
 /// Something that holds a row's cells.

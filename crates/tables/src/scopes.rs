@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use siding_store::{ColumnId, Document, Location, ScopeId};
 use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
 
-use crate::catalog::{Catalog, Constraint, ScopeRule, Table};
+use crate::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::errors::vanished;
 use crate::keys::Reference;
 use crate::layout::{Decoder, LazyRow};
@@ -19,10 +19,14 @@ pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
     match &table.scope {
         ScopeRule::Global => &[],
         ScopeRule::Column(position) => std::slice::from_ref(position),
-        ScopeRule::Parent(key) => {
-            table.constraint(*key).and_then(|it| it.foreign_key()).map_or(&[], |key| &key.columns)
+        ScopeRule::Parent(_) => {
+            table.scope_key.as_ref().and_then(|it| it.foreign_key()).map_or(&[], |key| &key.columns)
         }
     }
+}
+
+fn parent_table(table: &Table) -> Option<Oid> {
+    Some(table.scope_key.as_ref()?.foreign_key()?.parent)
 }
 
 pub(crate) fn scope_of(value: &Value, data_type: &Type) -> ScopeId {
@@ -77,10 +81,7 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
             let value = &row.with(&[position])[position];
             !value.is_null() && location != Location::of(scope_of(value, &table.columns[position].data_type))
         }
-        ScopeRule::Parent(key) => {
-            let parent = table.constraint(key).and_then(|it| it.foreign_key()).map(|key| key.parent);
-            location.parent.map(|parent| parent.table.0) != parent
-        }
+        ScopeRule::Parent(_) => location.parent.map(|parent| parent.table.0) != parent_table(table),
     }
 }
 
@@ -99,10 +100,7 @@ pub(crate) fn validate(catalog: &Catalog, table: &Table, has_rows: bool) -> Resu
             "Set scopes before loading rows. Or create a new table, set its scope, copy the rows into it and drop the old one.",
         ));
     }
-    let parent = |table: &&Table| match table.scope {
-        ScopeRule::Parent(key) => Some(&**catalog.table(table.constraint(key)?.foreign_key()?.parent)?),
-        ScopeRule::Global | ScopeRule::Column(_) => None,
-    };
+    let parent = |table: &&Table| Some(&**catalog.table(parent_table(table)?)?);
     let mut ancestors = std::iter::successors(Some(table), parent).skip(1).take(catalog.tables().count());
     if ancestors.any(|ancestor| ancestor.oid == table.oid) {
         let error = error!(INVALID_TABLE_DEFINITION, "table \"{name}\" cannot take its scope from itself");
@@ -151,8 +149,7 @@ impl<'a> Locator<'a> {
 
     /// `None` if the table's rule names no parent.
     pub fn under_parent(&mut self, table: &Arc<Table>, version: &RowVersion) -> Result<Option<Location>> {
-        let ScopeRule::Parent(oid) = table.scope else { return Ok(None) };
-        let Some(link) = self.catalog.link_by_oid(oid) else { return Ok(None) };
+        let Some(link) = table.scope_key.as_ref().and_then(|key| self.catalog.link(key)) else { return Ok(None) };
         let (row, mut key) = (Decoder::new(link.child, &link.key.columns).row(version)?, Vec::new());
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
         if let Some(location) = self.known.get(&key) {
@@ -160,7 +157,7 @@ impl<'a> Locator<'a> {
         }
         let parent = if has_key && self.depth < DEPTH_MAX { self.snapshot.parent(&link, &key)? } else { None };
         let parent = parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?;
-        let parent_version = self.snapshot.version(link.parent, parent)?.ok_or_else(|| vanished(oid))?;
+        let parent_version = self.snapshot.version(link.parent, parent)?.ok_or_else(|| vanished(link.parent.oid))?;
         self.depth += 1;
         let above = self.locate(link.parent, &parent_version, &parent_version.seen()?);
         self.depth -= 1;
@@ -168,10 +165,4 @@ impl<'a> Locator<'a> {
         self.known.insert(key, location);
         Ok(Some(location))
     }
-}
-
-/// A foreign key that gives a table its scopes may go only with one of its two tables.
-pub(crate) fn warning_if_deciding(catalog: &Catalog, constraint: &Constraint) -> Option<String> {
-    let table = catalog.table(constraint.table).filter(|table| table.scope == ScopeRule::Parent(constraint.oid))?;
-    Some(format!("table \"{}\" took its scopes from constraint \"{}\"", table.name, constraint.name))
 }

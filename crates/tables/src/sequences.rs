@@ -261,10 +261,11 @@ impl Running {
             marks.extend(read::<Saved>(&snapshot, mark_key(oid, running.slot, scope))?);
         }
         // A mark of the same run as the local record is only further ahead, and one of a later run shows a lost future.
+        marks.retain(|mark| mark.counter.anchor.is_none_or(|anchor| anchor.is_plausible()));
         marks.retain(|mark| local.as_ref().is_none_or(|local| mark.run > local.run));
         if let Some(saved) = marks.into_iter().max_by_key(|mark| (mark.run, mark.taken)).or(local) {
-            (running.counter, running.run) = (saved.counter, saved.run + 1);
-            for _ in 0..saved.ahead {
+            (running.counter, running.run) = (saved.counter, saved.run.saturating_add(1));
+            for _ in 0..saved.ahead.min(*SAVED_AHEAD.end()) {
                 // If the values run out, the client hears of it at its own call.
                 running.next(subject).ok();
             }
@@ -286,7 +287,8 @@ impl Running {
         }
         let snapshot = subject.store.snapshot();
         if self.last_merge != Some(snapshot.last_merge()) {
-            let anchor: Option<Anchor> = read(&snapshot, anchor_key(subject.sequence.oid))?;
+            let anchor: Option<Anchor> =
+                read(&snapshot, anchor_key(subject.sequence.oid))?.filter(Anchor::is_plausible);
             // A node that stopped just after a commit does not know that its news has been told.
             self.counter.has_news &= self.counter.anchor != anchor;
             if let Some(anchor) = anchor.filter(|_| !self.counter.has_news && self.counter.anchor != anchor) {

@@ -1,11 +1,13 @@
 //! Tests of running nodes, through real clients and real links. Each module has one subject.
 
 mod benchmarks;
+mod copied_folders;
 mod damage;
 mod durability;
 mod local_fleet;
 mod logins;
 mod merging;
+mod model;
 mod moving_rows;
 mod protocol;
 mod publishing;
@@ -14,4 +16,5 @@ mod scopes;
 mod starting;
 mod strict;
 mod support;
+mod transcript;
 mod transfers;

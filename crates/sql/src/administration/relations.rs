@@ -131,8 +131,8 @@ fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
         let (column, constraint) = match table.scope {
             ScopeRule::Global => return None,
             ScopeRule::Column(position) => (position, None),
-            ScopeRule::Parent(oid) => {
-                let constraint = table.constraint(oid)?;
+            ScopeRule::Parent(_) => {
+                let constraint = table.scope_key.as_ref()?;
                 (*constraint.foreign_key()?.columns.first()?, Some(&constraint.name))
             }
         };

@@ -6,12 +6,13 @@
 //! - An expression casts a column whose type has changed back to the type that it was written for.
 
 use siding_store::ColumnId;
-use siding_values::{Expr, ExprKind};
+use siding_values::{Expr, ExprKind, Test};
 
 use super::identity::cell_id;
 use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
+use crate::layout::RowCheck;
 
 impl Catalog {
     /// The parts of a table or view that are not dropped, as they were created.
@@ -59,13 +60,55 @@ impl Catalog {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition { scope: ScopeRule::Global, ..stored.clone() },
         };
-        if let ScopeRule::Parent(key) = definition.scope
-            && !constraints.iter().any(|constraint| constraint.oid == key && constraint.foreign_key().is_some())
-        {
-            definition.scope = ScopeRule::Global;
+        let mut scope_key = None;
+        if let ScopeRule::Parent(key) = definition.scope {
+            scope_key = self.resolve_scope_key(key, &own).map(Arc::new);
+            definition.scope = if scope_key.is_some() { definition.scope } else { ScopeRule::Global };
         }
-        let layout = Layout::new(&columns, &indexes, &constraints, self.cells_ever(stored.oid));
-        Table { definition, columns, indexes, constraints, layout }
+        let checks = self.row_checks(&columns, &constraints);
+        let layout = Layout::new(&columns, &indexes, checks, self.cells_ever(stored.oid));
+        Table { definition, columns, indexes, constraints, scope_key, layout }
+    }
+
+    /// Migrations drop foreign keys and indexes only to make them again. That must not send new rows to every node, so
+    /// the rule lasts for as long as its columns do and the parent has a unique index on them.
+    fn resolve_scope_key(&self, oid: Oid, own: &[&Column]) -> Option<Constraint> {
+        let Definition::Constraint(constraint) = self.positioned(self.objects.any(oid)?, own)? else { return None };
+        let key = constraint.foreign_key()?;
+        let is_unique = |part: &&Definition| matches!(part, Definition::Index(index) if index.unique);
+        let indexes = self.live_parts(key.parent).filter(is_unique);
+        let mut keys = indexes.map(|index| ForeignKey { parent_index: index.oid(), ..key.clone() });
+        Some(Constraint {
+            kind: ConstraintKind::ForeignKey(keys.find(|key| self.has_parent_index(key))?),
+            ..constraint
+        })
+    }
+
+    /// The conditions that a merged row is held to: those of the table and those of its columns' domains.
+    fn row_checks(&self, columns: &[Column], constraints: &[Arc<Constraint>]) -> Vec<RowCheck> {
+        let mut checks = Vec::new();
+        for constraint in constraints.iter().filter(|constraint| constraint.validated) {
+            if let ConstraintKind::Check(condition) = &constraint.kind {
+                checks.extend(RowCheck::new("check", &constraint.name, condition.bound.clone()));
+            }
+        }
+        for (position, column) in columns.iter().enumerate() {
+            let types = std::iter::successors(Some(&column.data_type), |ty| Some(&ty.as_domain()?.base));
+            for user_type in types.filter_map(|data_type| self.user_type(data_type.oid())) {
+                let UserType::Domain(domain) = user_type else { continue };
+                for check in domain.checks.iter().filter(|check| check.validated) {
+                    let mut condition = check.condition.bound.clone();
+                    condition.map_columns(|_| position);
+                    checks.extend(RowCheck::new("check", &check.name, condition));
+                }
+                let operand = Box::new(Expr::column(position, column.data_type.clone()));
+                let has_value = Expr::new(ExprKind::Is { operand, test: Test::NotNull }, Type::BOOL);
+                if domain.not_null && !column.not_null {
+                    checks.extend(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value));
+                }
+            }
+        }
+        checks
     }
 
     /// Each cell of the table's columns that were dropped or changed, with the column's name.

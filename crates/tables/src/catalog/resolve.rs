@@ -163,6 +163,12 @@ impl Catalog {
                         Some((table, triggers)) => (Arc::clone(table), triggers.to_vec()),
                         None => (Arc::new(self.resolve_table(stored)), self.resolve_triggers(oid)),
                     };
+                    // Its parent's changes matter even when no constraint ties the two.
+                    if let ScopeRule::Parent(key) = stored.scope
+                        && table.constraint(key).is_none()
+                    {
+                        self.adjusted.insert(oid);
+                    }
                     if table.name != name {
                         Arc::make_mut(&mut table).definition.name = name;
                         self.adjusted.insert(oid);

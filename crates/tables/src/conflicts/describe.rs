@@ -11,7 +11,7 @@ use siding_values::{Json, NoSession, Result, Type, Value, cell};
 use super::flaws::{self, Flaw, Loss};
 use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
-use crate::catalog::{Catalog, ConstraintKind, Definition, Oid, PUBLIC_SCHEMA, Table};
+use crate::catalog::{Catalog, Definition, Oid, PUBLIC_SCHEMA, Table};
 use crate::errors::{from_members, from_store};
 use crate::layout::{Decoder, LazyRow, RowBuffers};
 use crate::snapshot::Snapshot;
@@ -66,9 +66,8 @@ impl<'a> Describer<'a> {
                     ("not_null", format!("{}_{}_not_null", table.name, table.columns[position].name), vec![position])
                 }
                 Flaw::Check(place) => {
-                    let constraint = &table.constraints[place];
-                    let ConstraintKind::Check(condition) = &constraint.kind else { continue };
-                    ("check", constraint.name.clone(), condition.bound.columns())
+                    let check = &table.layout.checks[place];
+                    (check.kind, check.name.clone(), check.inputs.clone())
                 }
                 Flaw::Unfit(_) | Flaw::Retired(_) => continue,
             };

@@ -5,7 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
-use crate::catalog::{Catalog, ConstraintKind, Oid};
+use crate::catalog::{Catalog, Oid};
 use crate::layout::LazyRow;
 
 /// What is wrong with a row that queries return.
@@ -13,7 +13,7 @@ use crate::layout::LazyRow;
 pub(crate) enum Flaw {
     /// In the NOT NULL column at this position.
     Null(usize),
-    /// The CHECK constraint at this place is false, or cannot be evaluated.
+    /// The check at this place in the table's layout is false, or cannot be evaluated.
     Check(usize),
     /// The cell has a value that its column's present type cannot hold.
     Unfit(ColumnId),
@@ -52,11 +52,9 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
             flaws.push(Flaw::Null(position));
         }
     }
-    for (place, columns) in &table.layout.checks {
-        if let ConstraintKind::Check(condition) = &table.constraints[*place].kind
-            && matches!(condition.bound.eval(row.with(columns), &NoSession), Ok(Value::Bool(false)) | Err(_))
-        {
-            flaws.push(Flaw::Check(*place));
+    for (place, check) in table.layout.checks.iter().enumerate() {
+        if matches!(check.condition.eval(row.with(&check.inputs), &NoSession), Ok(Value::Bool(false)) | Err(_)) {
+            flaws.push(Flaw::Check(place));
         }
     }
     let is_late =

@@ -21,6 +21,13 @@ pub(super) struct Anchor {
     pub floor: Place,
 }
 
+impl Anchor {
+    /// A peer may have written anything, and arithmetic on places must not overflow.
+    pub fn is_plausible(&self) -> bool {
+        [self.limit, self.floor].iter().all(|place| (0..1 << 66).contains(place))
+    }
+}
+
 /// The node, as a counter needs to know it.
 #[derive(Clone, Copy)]
 pub(super) struct Node<'a> {

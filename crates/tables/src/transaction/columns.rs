@@ -115,7 +115,9 @@ impl Transaction {
             let version = before.version(old, row)?.expect("the same snapshot has just shown the row");
             decoder.decode(&version, &mut new_row)?;
             let mut changes = Vec::new();
-            if !value.is_identical(&new_row[position]) {
+            // A late value that did not fit the old type read as NULL. It is kept, and may fit the new one.
+            let stays_null = value.is_null() && old_row[position].is_null();
+            if !stays_null && !value.is_identical(&new_row[position]) {
                 push_change(&mut changes, new.columns[position].storage.cell, |out| cell::encode(&value, out));
                 new_row[position] = value;
             }

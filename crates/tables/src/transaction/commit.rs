@@ -183,9 +183,7 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, &write.version, &seen)?;
         self.scope = self.scope.max(Some(location.scope));
-        let is_written = |(cell, value): &(ColumnId, &[u8])| {
-            cell.is_user() && !erased.contains(cell) && seen.value(*cell) != Some(value)
-        };
+        let is_written = |(cell, _): &(ColumnId, &[u8])| cell.is_user() && !erased.contains(cell);
         self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)
     }
 }

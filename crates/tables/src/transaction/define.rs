@@ -142,7 +142,6 @@ impl Transaction {
             Definition::Table(_) => self.truncate(oid)?,
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
-                self.state.lock().warnings.extend(crate::scopes::warning_if_deciding(&catalog, constraint));
                 constraint.index().into_iter().for_each(|index| self.stage(index, cells.clone()));
             }
             // `public` may have no document yet.

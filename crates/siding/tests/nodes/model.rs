@@ -1,0 +1,189 @@
+//! Random statements, schema changes and partial syncs on three nodes, compared with the model in `model/rules.rs`.
+//!
+//! After every statement the node must agree with the model on whether it failed, and after every sync on all rows,
+//! on the look-ups of every index, and on all conflicts. `SIDING_MODEL_SEEDS=100..200` runs other seeds.
+
+mod rules;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use self::rules::{Event, Knowledge, Rule, State, Table};
+use crate::support::*;
+use crate::transcript::Yard;
+
+const NODES: [&str; 3] = ["depot", "depot2", "depot3"];
+const STEPS: usize = 300;
+
+const SCHEMA: &str = "
+    CREATE TABLE parents (tag int, id int CONSTRAINT parents_id PRIMARY KEY, a int, b int, CONSTRAINT ordered CHECK (a <= b));
+    CREATE TABLE children (tag int, id int CONSTRAINT children_id PRIMARY KEY, a int CONSTRAINT parent REFERENCES parents ON DELETE CASCADE, b int);
+    CREATE INDEX ON parents (a DESC, b);
+    CREATE INDEX ON children (b)";
+
+struct Run {
+    random: StdRng,
+    yard: Yard,
+    sessions: Vec<Session>,
+    /// In the order in which they happened.
+    events: Vec<Event>,
+    known: [Knowledge; 3],
+    row_ids: BTreeMap<String, usize>,
+    last_writer: usize,
+    history: Vec<String>,
+}
+
+impl Run {
+    fn state(&self, node: usize) -> State<'_> {
+        State::new(&self.events, &self.known[node])
+    }
+
+    fn value(&mut self) -> Option<i32> {
+        self.random.random_ratio(5, 6).then(|| self.random.random_range(0..9))
+    }
+
+    /// A statement and its effect, if the node's state allows one of the kind that was drawn.
+    fn statement(&mut self, node: usize) -> Option<(String, Vec<Event>)> {
+        let table = *[Table::Parents, Table::Children].choose(&mut self.random)?;
+        let (values, tag) = ([(); 8].map(|()| self.value()), self.events.len());
+        let (state, random) = (State::new(&self.events, &self.known[node]), &mut self.random);
+        let (columns, row) = (state.columns(table), state.rows(table).choose(random));
+        let literal = |value: Option<i32>| value.map_or("NULL".to_owned(), |value| value.to_string());
+        Some(match random.random_range(0..100) {
+            0..35 => {
+                let cells = Vec::from_iter(columns.iter().copied().zip(values));
+                let literals = Vec::from_iter(cells.iter().map(|(_, value)| literal(*value)));
+                let sql = format!(
+                    "INSERT INTO {table} (tag, {}) VALUES ({tag}, {}) RETURNING _row_id",
+                    columns.join(", "),
+                    literals.join(", ")
+                );
+                let writes = cells.into_iter().map(|(column, value)| Event::Write { tag, column, value });
+                (sql, [Event::Insert { table }].into_iter().chain(writes).collect())
+            }
+            35..75 => {
+                let (tag, cells) =
+                    (row?, Vec::from_iter(columns.choose_multiple(random, 1 + tag % 2).copied().zip(values)));
+                let settings =
+                    Vec::from_iter(cells.iter().map(|(column, value)| format!("{column} = {}", literal(*value))));
+                let changed = cells.into_iter().filter(|(column, value)| state.value(tag, column) != *value);
+                let writes = changed.map(|(column, value)| Event::Write { tag, column, value });
+                (format!("UPDATE {table} SET {} WHERE tag = {tag}", settings.join(", ")), writes.collect())
+            }
+            75..85 => (format!("DELETE FROM {table} WHERE tag = {}", row?), state.delete(row?)),
+            85 => ("TRUNCATE children".into(), state.rows(Table::Children).flat_map(|tag| state.delete(tag)).collect()),
+            86..91 => {
+                let tag = state.conflicts().into_iter().map(|conflict| conflict.tag).choose(random)?;
+                let (id, _) = self.row_ids.iter().find(|(_, known)| **known == tag)?;
+                (format!("SELECT siding.dismiss('{id}')"), state.dismiss(tag))
+            }
+            _ => state.toggle(*Rule::ALL.choose(random)?)?,
+        })
+    }
+
+    fn write(&mut self, node: usize) {
+        let Some((sql, effect)) = self.statement(node) else { return };
+        // Between nodes, "later" is by the clock, in milliseconds.
+        if std::mem::replace(&mut self.last_writer, node) != node {
+            std::thread::sleep(Duration::from_millis(3));
+        }
+        let (before, first) = (self.state(node).violations(), self.events.len());
+        self.events.extend(effect);
+        self.known[node].extend(first..self.events.len());
+        let should_succeed = self.state(node).violations().is_subset(&before);
+        self.history.push(format!("{}: {sql}{}", NODES[node], if should_succeed { "" } else { " -- fails" }));
+        if should_succeed {
+            let answer = self.sessions[node].rows(&sql);
+            self.row_ids.extend(sql.starts_with("INSERT").then(|| (answer.concat(), first)));
+        } else {
+            let error = self.sessions[node].send(&sql).err().unwrap_or_else(|| panic!("{sql} should have failed"));
+            assert!(error.code().is_some_and(|code| code.code().starts_with("23")), "{sql}: {error:?}");
+            self.events.truncate(first);
+            self.known[node].retain(|event| *event < first);
+        }
+    }
+
+    fn sync(&mut self, nodes: &[usize]) {
+        self.history.push(format!("sync {nodes:?}"));
+        self.yard.sync(&Vec::from_iter(nodes.iter().map(|node| NODES[*node])));
+        let all: Knowledge = nodes.iter().chain([&0]).flat_map(|node| self.known[*node].clone()).collect();
+        for &node in nodes.iter().chain([&0]) {
+            self.known[node] = all.clone();
+            self.compare(node);
+        }
+    }
+
+    fn compare(&self, node: usize) {
+        let (state, session) = (self.state(node), &self.sessions[node]);
+        let show = |value: Option<i32>| value.map_or(String::new(), |value| value.to_string());
+        for table in [Table::Parents, Table::Children] {
+            let columns = state.columns(table);
+            let rows = state.rows(table).map(|tag| {
+                columns.iter().fold(tag.to_string(), |row, column| row + "|" + &show(state.value(tag, column)))
+            });
+            assert_eq!(
+                session.rows(&format!("SELECT tag, {} FROM {table} ORDER BY tag", columns.join(", "))),
+                Vec::from_iter(rows)
+            );
+            for (column, value) in ["id", "a", "b"].into_iter().zip([self.events.len() as i32 % 9; 3]) {
+                let found =
+                    state.rows(table).filter(|tag| state.value(*tag, column) == Some(value)).map(|tag| tag.to_string());
+                assert_eq!(
+                    session.rows(&format!("SELECT tag FROM {table} WHERE {column} = {value} ORDER BY tag")),
+                    Vec::from_iter(found)
+                );
+            }
+        }
+        let mut listed = session.rows("SELECT row_id, kind, constraint_name FROM siding.conflicts");
+        listed.iter_mut().for_each(|entry| {
+            *entry = entry.split_once('|').map(|(id, rest)| format!("{}|{rest}", self.row_ids[id])).unwrap()
+        });
+        listed.sort();
+        let expected: BTreeSet<_> =
+            state.conflicts().iter().map(|it| format!("{}|{}|{}", it.tag, it.kind, it.constraint)).collect();
+        assert_eq!(listed, Vec::from_iter(expected), "on {}", NODES[node]);
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.history.join("\n"));
+        }
+    }
+}
+
+fn run(seed: u64) {
+    let yard = Yard::new(NODES[1..].iter().copied());
+    yard.nodes["depot"].run(SCHEMA);
+    yard.sync_all();
+    let sessions = Vec::from_iter(NODES.iter().map(|name| session(&yard.nodes[name])));
+    let (events, known, row_ids, last_writer) = Default::default();
+    let history = vec![format!("seed {seed}")];
+    let mut run =
+        Run { random: StdRng::seed_from_u64(seed), yard, sessions, events, known, row_ids, last_writer, history };
+    for _ in 0..STEPS {
+        let node = run.random.random_range(0..NODES.len());
+        match run.random.random_range(0..20) {
+            0 if node > 0 => run.sync(&[node]),
+            1 => run.compare(node),
+            _ => run.write(node),
+        }
+    }
+    run.sync(&[1, 2]);
+    assert_identical(
+        &Vec::from_iter(run.yard.nodes.values()),
+        &["TABLE parents", "TABLE children", "TABLE pg_indexes"],
+    );
+}
+
+#[test]
+fn nodes_agree_with_a_model_of_the_merge_rule() {
+    let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    for seeds in Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).chunks(4) {
+        std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run(*seed)))));
+    }
+}

@@ -1,0 +1,204 @@
+//! The merge rule as `docs/conflicts.md` states it, with none of the node's code or data structures.
+//!
+//! There is one list of all events, in real-time order. A node is the set of events that it knows, syncing is the union
+//! of two such sets, and everything else is worked out afresh from the set.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+/// Places in the list of events. A row's tag is the place of its insert.
+pub type Knowledge = BTreeSet<usize>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Table {
+    Parents,
+    Children,
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// A part of the schema that comes and goes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A column of `parents` with the default 7.
+    Column(&'static str),
+    /// On `children.b` where it is above 4.
+    UniqueIndex,
+    /// On `children.b`. Unlike the others it can come back.
+    NotNull,
+}
+
+impl Rule {
+    pub const ALL: [Self; 5] =
+        [Self::Column("x"), Self::Column("y"), Self::Column("z"), Self::UniqueIndex, Self::NotNull];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Event {
+    Insert {
+        table: Table,
+    },
+    Write {
+        tag: usize,
+        column: &'static str,
+        value: Option<i32>,
+    },
+    Delete {
+        tag: usize,
+    },
+    /// A delete, a dropped column or a dismissal has seen the write at this place.
+    Seen {
+        write: usize,
+    },
+    Add(Rule),
+    Drop(Rule),
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Conflict {
+    pub tag: usize,
+    pub kind: &'static str,
+    pub constraint: &'static str,
+    /// The key at fault. Changing one wrong key for another is a new offence.
+    key: Option<i32>,
+}
+
+/// What one node knows, each event with its place.
+pub struct State<'a>(Vec<(usize, &'a Event)>);
+
+impl<'a> State<'a> {
+    pub fn new(events: &'a [Event], known: &Knowledge) -> Self {
+        Self(known.iter().map(|place| (*place, &events[*place])).collect())
+    }
+
+    fn last(&self, wanted: Event) -> Option<usize> {
+        self.0.iter().rfind(|(_, event)| **event == wanted).map(|(place, _)| *place)
+    }
+
+    fn has(&self, rule: Rule) -> bool {
+        let (added, dropped) = (self.last(Event::Add(rule)), self.last(Event::Drop(rule)));
+        if rule == Rule::NotNull { added > dropped } else { added.is_some() && dropped.is_none() }
+    }
+
+    pub fn columns(&self, table: Table) -> Vec<&'static str> {
+        let added = ["x", "y", "z"].into_iter().filter(|name| table == Table::Parents && self.has(Rule::Column(name)));
+        ["id", "a", "b"].into_iter().chain(added).collect()
+    }
+
+    fn inserted(&self, table: Table) -> impl Iterator<Item = usize> {
+        self.0.iter().filter(move |(_, event)| **event == Event::Insert { table }).map(|(tag, _)| *tag)
+    }
+
+    pub fn rows(&self, table: Table) -> impl Iterator<Item = usize> {
+        self.inserted(table).filter(|&tag| self.last(Event::Delete { tag }).is_none())
+    }
+
+    /// Rule 1: the place and value of the latest write.
+    fn latest(&self, row: usize, name: &str) -> Option<(usize, Option<i32>)> {
+        self.0.iter().rev().find_map(|(place, event)| match **event {
+            Event::Write { tag, column, value } if tag == row && column == name => Some((*place, value)),
+            _ => None,
+        })
+    }
+
+    pub fn value(&self, tag: usize, column: &str) -> Option<i32> {
+        self.latest(tag, column).map_or(Some(7), |(_, value)| value)
+    }
+
+    /// The latest writes to these columns that nobody who removed them has seen.
+    fn unseen(&self, tag: usize, columns: &[&str]) -> Vec<(usize, Option<i32>)> {
+        let latest = columns.iter().filter_map(|column| self.latest(tag, column));
+        latest.filter(|&(write, _)| self.last(Event::Seen { write }).is_none()).collect()
+    }
+
+    fn see(&self, tag: usize, columns: &[&str]) -> Vec<Event> {
+        self.unseen(tag, columns).into_iter().map(|(write, _)| Event::Seen { write }).collect()
+    }
+
+    fn dropped_columns(&self) -> Vec<&'static str> {
+        ["x", "y", "z"].into_iter().filter(|name| self.last(Event::Drop(Rule::Column(name))).is_some()).collect()
+    }
+
+    /// With the cascade, unless another parent has the same key.
+    pub fn delete(&self, tag: usize) -> Vec<Event> {
+        let mut events = self.see(tag, &EVERY_COLUMN);
+        events.push(Event::Delete { tag });
+        let id = self.value(tag, "id");
+        if self.rows(Table::Parents).filter(|other| self.value(*other, "id") == id).eq([tag]) {
+            let children = self.rows(Table::Children).filter(|child| self.value(*child, "a") == id);
+            events.extend(children.flat_map(|child| self.delete(child)));
+        }
+        events
+    }
+
+    pub fn dismiss(&self, tag: usize) -> Vec<Event> {
+        if self.last(Event::Delete { tag }).is_some() {
+            return self.see(tag, &EVERY_COLUMN);
+        }
+        let late = self.unseen(tag, &self.dropped_columns()).into_iter().filter(|(_, value)| value.is_some());
+        late.map(|(write, _)| Event::Seen { write }).collect()
+    }
+
+    /// The statement that adds the rule or takes it away.
+    pub fn toggle(&self, rule: Rule) -> Option<(String, Vec<Event>)> {
+        let is_gone = rule != Rule::NotNull && self.last(Event::Drop(rule)).is_some();
+        let mut events = vec![if self.has(rule) { Event::Drop(rule) } else { Event::Add(rule) }];
+        let sql = match (rule, self.has(rule)) {
+            _ if is_gone => return None,
+            (Rule::Column(name), false) => format!("ALTER TABLE parents ADD {name} int DEFAULT 7"),
+            (Rule::Column(name), true) => {
+                events.extend(self.rows(Table::Parents).flat_map(|tag| self.see(tag, &[name])));
+                format!("ALTER TABLE parents DROP {name}")
+            }
+            (Rule::UniqueIndex, false) => "CREATE UNIQUE INDEX high ON children (b) WHERE b > 4".into(),
+            (Rule::UniqueIndex, true) => "DROP INDEX high".into(),
+            (Rule::NotNull, false) => "ALTER TABLE children ALTER b SET NOT NULL".into(),
+            (Rule::NotNull, true) => "ALTER TABLE children ALTER b DROP NOT NULL".into(),
+        };
+        Some((sql, events))
+    }
+
+    /// Rule 4. By rule 5, a statement fails if it would add to these.
+    pub fn violations(&self) -> BTreeSet<Conflict> {
+        let mut found = BTreeSet::new();
+        for table in [Table::Parents, Table::Children] {
+            let rows = Vec::from_iter(
+                self.rows(table).map(|tag| (tag, ["id", "a", "b"].map(|column| self.value(tag, column)))),
+            );
+            for &(tag, [id, a, b]) in &rows {
+                let mut list_if = |is_broken: bool, kind, constraint, key| {
+                    found.extend(is_broken.then_some(Conflict { tag, kind, constraint, key }))
+                };
+                let is_shared = |place: usize, value| rows.iter().filter(|(_, row)| row[place] == value).count() > 1;
+                list_if(id.is_none(), "not_null", "id", None);
+                if table == Table::Parents {
+                    list_if(is_shared(0, id), "unique", "parents_id", id);
+                    list_if(a.zip(b).is_some_and(|(a, b)| a > b), "check", "ordered", None);
+                } else {
+                    let has_parent = self.rows(Table::Parents).any(|parent| self.value(parent, "id") == a);
+                    list_if(is_shared(0, id), "unique", "children_id", id);
+                    list_if(a.is_some() && !has_parent, "foreign_key", "parent", a);
+                    list_if(self.has(Rule::UniqueIndex) && b > Some(4) && is_shared(2, b), "unique", "high", b);
+                    list_if(self.has(Rule::NotNull) && b.is_none(), "not_null", "children_b_not_null", None);
+                }
+            }
+        }
+        found
+    }
+
+    /// With rule 3 and late writes to dropped columns.
+    pub fn conflicts(&self) -> BTreeSet<Conflict> {
+        let mut found = self.violations();
+        for tag in self.inserted(Table::Parents).chain(self.inserted(Table::Children)) {
+            let kind = if self.last(Event::Delete { tag }).is_some() { "update_delete" } else { "schema" };
+            found.extend((!self.dismiss(tag).is_empty()).then_some(Conflict { tag, kind, constraint: "", key: None }));
+        }
+        found
+    }
+}
+
+const EVERY_COLUMN: [&str; 6] = ["id", "a", "b", "x", "y", "z"];

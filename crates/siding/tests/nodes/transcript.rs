@@ -1,0 +1,135 @@
+//! Runs scripts that speak to several nodes and sessions, such as the examples in `docs/conflicts.md`.
+//!
+//! ```text
+//! -- @tablet      what follows goes to this node: depot, depot2, tablet (scope 3) or tablet4 (scope 4)
+//! -- @depot b     or to its session of this name
+//! -- @sync        all nodes sync, and are then cut off from each other again
+//! -- @restart     the current node is stopped and started; with @kill it is killed instead
+//! SELECT 1, 2;    a statement ends with the line that ends in a semicolon
+//! --> 1 | 2       each row, or `ERROR 23505`, or `nothing`; with no such line it only has to succeed
+//! ```
+
+use std::collections::BTreeMap;
+
+use postgres::{Client, SimpleQueryMessage};
+use siding_fleet::{Fleet, Link, Node};
+
+use crate::support::*;
+
+macro_rules! transcripts {
+    ($($name:ident),* $(,)?) => {$(
+        #[test]
+        fn $name() {
+            run_on_a_fleet(include_str!(concat!("transcripts/", stringify!($name), ".sql")));
+        }
+    )*};
+}
+
+transcripts!(constraints_after_merges, schema_changes, scope_rules, sequences);
+
+#[test]
+fn the_examples_of_the_guide_to_conflicts() {
+    let blocks = include_str!("../../../../docs/conflicts.md").split("```sql").skip(1);
+    run_on_a_fleet(&blocks.filter_map(|block| block.split("```").next()).collect::<String>());
+}
+
+/// Nodes that sync only when told to. Each reaches the others through `depot`.
+pub struct Yard {
+    pub nodes: BTreeMap<&'static str, Node>,
+    links: BTreeMap<&'static str, Link>,
+    _fleet: Fleet,
+}
+
+impl Yard {
+    pub fn new(others: impl IntoIterator<Item = &'static str>) -> Self {
+        let fleet = fleet();
+        let (mut nodes, mut links) = (BTreeMap::from([("depot", found(&fleet, "SELECT 1"))]), BTreeMap::new());
+        for name in others {
+            let scopes: &[&str] = match name {
+                "tablet" => &["3"],
+                "tablet4" => &["4"],
+                _ => &[],
+            };
+            let (node, link) = enrol(&fleet, name, &nodes["depot"], scopes);
+            nodes.insert(name, node);
+            links.insert(name, link);
+        }
+        let yard = Self { nodes, links, _fleet: fleet };
+        yard.sync_all();
+        yard
+    }
+
+    /// Syncs these nodes with the depot, and through it with each other.
+    pub fn sync(&self, names: &[&str]) {
+        names.iter().for_each(|name| self.links[name].heal());
+        // Once to deliver, and once to receive what the others delivered.
+        names.iter().chain(names).for_each(|name| self.nodes[name].wait_for_sync().unwrap());
+        names.iter().for_each(|name| self.links[name].cut());
+    }
+
+    pub fn sync_all(&self) {
+        self.sync(&Vec::from_iter(self.links.keys().copied()));
+    }
+}
+
+fn run_on_a_fleet(script: &str) {
+    let is_named = |name: &&str| script.lines().any(|line| line.split(' ').nth(1) == Some(&format!("@{name}")));
+    let mut yard = Yard::new(["depot2", "tablet", "tablet4"].into_iter().filter(is_named));
+    run(script, &mut yard);
+    yard.sync_all();
+    yard.nodes.values().for_each(assert_sound);
+    assert_identical(&Vec::from_iter(["depot", "depot2"].iter().filter_map(|name| yard.nodes.get(name))), &[]);
+}
+
+fn lines(client: &mut Client, sql: &str) -> Vec<String> {
+    let line = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some(Vec::from_iter((0..row.len()).map(|column| row.get(column).unwrap_or("NULL"))).join(" | "))
+        }
+        _ => None,
+    };
+    match client.simple_query(sql).map(|messages| Vec::from_iter(messages.iter().filter_map(line))) {
+        Ok(rows) if rows.is_empty() => vec!["nothing".into()],
+        Ok(rows) => rows,
+        Err(error) => {
+            let error = error.as_db_error().unwrap_or_else(|| panic!("{sql}: {error}"));
+            vec![format!("ERROR {}", error.code().code()), error.message().into()]
+        }
+    }
+}
+
+fn run(script: &str, yard: &mut Yard) {
+    let (mut clients, mut speaker) = (BTreeMap::new(), ("depot", ""));
+    let (mut script, mut sql) = (script.lines().enumerate().peekable(), String::new());
+    while let Some((number, line)) = script.next() {
+        match line.strip_prefix("-- @") {
+            Some("sync") => yard.sync_all(),
+            Some(end @ ("restart" | "kill")) => {
+                clients.retain(|(node, _), _| *node != speaker.0);
+                let node = yard.nodes.get_mut(speaker.0).unwrap();
+                if end == "kill" {
+                    node.kill()
+                } else {
+                    node.stop().unwrap()
+                }
+                node.restart().unwrap();
+            }
+            Some(name) => speaker = name.split_once(' ').unwrap_or((name, "")),
+            None if line.starts_with("--") => {}
+            None => sql = sql + line + "\n",
+        }
+        if sql.ends_with(";\n") {
+            let expected =
+                Vec::from_iter(std::iter::from_fn(|| script.next_if(|(_, line)| line.starts_with("--> "))?.1.get(4..)));
+            let result =
+                lines(clients.entry(speaker).or_insert_with(|| yard.nodes[speaker.0].connect().unwrap()), &sql);
+            let is_right = if result[0].starts_with("ERROR ") {
+                expected == result[..1]
+            } else {
+                expected.is_empty() || expected == result
+            };
+            assert!(is_right, "line {}, on {speaker:?}: {sql}expected {expected:#?}\nbut got {result:#?}", number + 1);
+            sql.clear();
+        }
+    }
+}
