@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::Parser;
 use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
+use siding_lab::compare;
 use siding_lab::harrowgate::{Dataset, Target};
 
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
@@ -44,6 +45,8 @@ enum Command {
     Fleet(Scenario<FleetOptions>),
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
+    /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
+    Compare(compare::Options),
 }
 
 #[derive(clap::Args)]
@@ -63,6 +66,11 @@ fn main() -> Result<()> {
             dataset.load(&url, if postgres { Target::Postgres } else { Target::Siding }, &dataset.regions())?;
         }
         Command::Return(Scenario { options, own }) => print!("{}", bench::tablet_return(&options, &own)?),
+        Command::Compare(options) => {
+            let tally = compare::compare(&options)?;
+            print!("{tally}");
+            anyhow::ensure!(tally.differences.is_empty(), "some answers differ from PostgreSQL's");
+        }
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
