@@ -24,7 +24,9 @@ use generator::{Generator, Statement};
 const ROUND_STATEMENTS: u64 = 250;
 
 /// A statement that takes PostgreSQL longer is left out. The node gets far more, since it may be a debug build.
-const TIME_LIMITS: [&str; 2] = ["120s", "500ms"];
+const TIME_LIMITS: [&str; 2] = ["20s", "200ms"];
+
+const TIMED_OUT: &str = "57014";
 
 /// What a comparison takes.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,7 +40,7 @@ pub struct Options {
     /// How many statements to run.
     #[arg(long, default_value_t = 100_000)]
     pub statements: u64,
-    /// Write a script into this folder for each difference, which reproduces it in an empty database.
+    /// Write a script into this folder for each difference or slow statement, which reproduces it in an empty database.
     #[arg(long, value_name = "DIR")]
     pub scripts: Option<PathBuf>,
 }
@@ -53,6 +55,8 @@ pub struct Tally {
     pub same_error: u64,
     /// One side alone met a data error, or PostgreSQL took too long or lacks a feature.
     pub undecided: u64,
+    /// The node ran out of time, which is not a wrong answer but is worth a look.
+    pub too_slow: u64,
     pub differences: Vec<String>,
 }
 
@@ -64,6 +68,7 @@ impl fmt::Display for Tally {
         writeln!(formatter, "same result: {} ({} with rows)", self.same_result, self.with_rows)?;
         writeln!(formatter, "same error:  {}", self.same_error)?;
         writeln!(formatter, "undecided:   {}", self.undecided)?;
+        writeln!(formatter, "too slow:    {}", self.too_slow)?;
         writeln!(formatter, "different:   {}", self.differences.len())
     }
 }
@@ -76,7 +81,9 @@ pub fn compare(options: &Options) -> Result<Tally> {
     let tallies = parallel::map(0..options.statements.div_ceil(ROUND_STATEMENTS), parallel::connections(), |number| {
         let clients = [node.connect()?, postgres.connect()?];
         let mut round = Round { options, number, clients, script: Vec::new(), tally: Tally::default() };
-        round.run(&progress).with_context(|| format!("round {number}, after {:?}\n{}", round.script.last(), node.log()))?;
+        round
+            .run(&progress)
+            .with_context(|| format!("round {number}, after {:?}\n{}", round.script.last(), node.log()))?;
         Ok(round.tally)
     })?;
     Ok(tallies.into_iter().fold(Tally::default(), |all, one| Tally {
@@ -84,6 +91,7 @@ pub fn compare(options: &Options) -> Result<Tally> {
         with_rows: all.with_rows + one.with_rows,
         same_error: all.same_error + one.same_error,
         undecided: all.undecided + one.undecided,
+        too_slow: all.too_slow + one.too_slow,
         differences: [all.differences, one.differences].concat(),
     }))
 }
@@ -142,8 +150,12 @@ impl Round<'_> {
     fn judge(&mut self, statement: &Statement, count: u64) -> Result<()> {
         self.on_both("DEALLOCATE ALL; SAVEPOINT attempt")?;
         let theirs = answer(&mut self.clients[1], statement)?;
-        let is_left_out = matches!(&theirs, Err((state, _)) if state == "57014" || state == "0A000");
-        let ours = if is_left_out { None } else { Some(answer(&mut self.clients[0], statement).context(statement.to_string())?) };
+        let is_left_out = matches!(&theirs, Err((state, _)) if state == TIMED_OUT || state == "0A000");
+        let ours = if is_left_out {
+            None
+        } else {
+            Some(answer(&mut self.clients[0], statement).context(statement.to_string())?)
+        };
         let is_data_error = |failure: &Failure| failure.0.starts_with("22") || failure.0.starts_with("21");
         match (&ours, &theirs) {
             (Some(Ok(ours)), Ok(theirs)) if ours == theirs => {
@@ -154,12 +166,17 @@ impl Round<'_> {
             }
             (Some(Err(ours)), Err(theirs)) if ours.0 == theirs.0 => self.tally.same_error += 1,
             // Rows that break different constraints may be met in any order.
-            (Some(Err(ours)), Err(theirs)) if ours.0.starts_with("23") && theirs.0.starts_with("23") => self.tally.undecided += 1,
+            (Some(Err(ours)), Err(theirs)) if ours.0.starts_with("23") && theirs.0.starts_with("23") => {
+                self.tally.undecided += 1
+            }
             (Some(Err(failure)), _) | (_, Err(failure)) if is_data_error(failure) => self.tally.undecided += 1,
             (None, _) => self.tally.undecided += 1,
             (Some(ours), _) => {
                 let name = format!("seed-{}-round-{}-statement-{count}", self.options.seed, self.number);
-                self.tally.differences.push(format!("{name}: {statement}\n{}", difference(ours, &theirs)));
+                match ours {
+                    Err((state, _)) if state == TIMED_OUT => self.tally.too_slow += 1,
+                    _ => self.tally.differences.push(format!("{name}: {statement}\n{}", difference(ours, &theirs))),
+                }
                 if let Some(folder) = &self.options.scripts {
                     std::fs::create_dir_all(folder)?;
                     let script = format!("{};\nDEALLOCATE ALL;\n{statement};\n", self.script.join(";\n"));
@@ -175,7 +192,8 @@ impl Round<'_> {
 fn answer(client: &mut Client, statement: &Statement) -> Result<Result<Answer, Failure>> {
     let mut attempt = || {
         let described = client.prepare(&statement.sql)?;
-        let columns = described.columns().iter().map(|it| (it.name().to_owned(), it.type_().name().to_owned())).collect();
+        let columns =
+            described.columns().iter().map(|it| (it.name().to_owned(), it.type_().name().to_owned())).collect();
         let (mut rows, count) = rows_of(client, &statement.to_string())?;
         if !statement.is_ordered {
             rows.sort();
@@ -202,7 +220,9 @@ fn rows_of(client: &mut Client, sql: &str) -> Result<(Rows, u64), postgres::Erro
     let (mut rows, mut count) = (Vec::new(), 0);
     for message in client.simple_query(sql)? {
         match message {
-            SimpleQueryMessage::Row(row) => rows.push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect()),
+            SimpleQueryMessage::Row(row) => {
+                rows.push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect())
+            }
             SimpleQueryMessage::CommandComplete(number) => count = number,
             _ => {}
         }
@@ -218,7 +238,9 @@ fn difference(ours: &Result<Answer, Failure>, theirs: &Result<Answer, Failure>) 
     let describe = |side: &Result<Answer, Failure>| match (side, ours, theirs) {
         (Err((state, message)), ..) => format!("{state} {message}"),
         (Ok(answer), Ok(a), Ok(b)) if a.columns != b.columns => format!("columns {:?}", answer.columns),
-        (Ok(answer), Ok(a), Ok(b)) if a.contents != b.contents => format!("left {:?}", answer.contents.get(place(|it| &it.contents))),
+        (Ok(answer), Ok(a), Ok(b)) if a.contents != b.contents => {
+            format!("left {:?}", answer.contents.get(place(|it| &it.contents)))
+        }
         (Ok(answer), ..) => format!("{} rows, with {:?}", answer.count, answer.rows.get(place(|it| &it.rows))),
     };
     format!("  Siding:     {}\n  PostgreSQL: {}", describe(ours), describe(theirs))

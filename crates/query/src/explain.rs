@@ -271,6 +271,9 @@ fn describe_range(scan: &Scan, range: &IndexRange, printer: &Printer) -> String 
         let equal = if bound.inclusive { "=" } else { "" };
         parts.push(format!("({} {symbol}{equal} {})", key(range.equal.len()), printer.print(&bound.value)));
     }
+    if range.not_null && parts.len() == range.equal.len() {
+        parts.push(format!("({} IS NOT NULL)", key(parts.len())));
+    }
     expression::joined(parts, " AND ")
 }
 

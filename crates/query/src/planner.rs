@@ -96,12 +96,13 @@ impl Planner<'_> {
                 let (volatile, stable): (Vec<_>, Vec<_>) = own.iter().cloned().partition(|it| self.is_volatile(it));
                 self.filter(self.plan(&node.inputs[0], [stable, conditions].concat(), goal), volatile)
             }
-            Step::Join(join)
-                if join.kind == JoinKind::Full || join.conditions.iter().any(|it| self.is_volatile(it)) =>
-            {
-                self.filter(self.join_as_written(node, join), conditions)
+            Step::Join(join) => {
+                let is_full = region::reduced(join.kind, &node.inputs, conditions.iter()).0 == JoinKind::Full;
+                match is_full || join.conditions.iter().any(|condition| self.is_volatile(condition)) {
+                    true => self.filter(self.join_as_written(node, join), conditions),
+                    false => self.region(node, conditions, goal),
+                }
             }
-            Step::Join(_) => self.region(node, conditions, goal),
             Step::Project(assignments) => self.project(node, assignments, conditions, goal),
             Step::Aggregate(aggregate) => self.aggregate(node, aggregate, conditions, goal),
             Step::Sort(sort) => self.sort(node, sort, conditions, goal),

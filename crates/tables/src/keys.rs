@@ -118,6 +118,8 @@ pub struct KeyRange {
     pub equal: Vec<Value>,
     pub lower: Bound<Value>,
     pub upper: Bound<Value>,
+    /// Leaves NULL out even if there is no bound.
+    pub not_null: bool,
 }
 
 /// Entries from `start` up to, but not including, `end`.
@@ -143,12 +145,12 @@ fn after(prefix: &[u8]) -> Vec<u8> {
 
 impl KeyRange {
     pub fn equal(equal: Vec<Value>) -> Self {
-        Self { equal, lower: Bound::Unbounded, upper: Bound::Unbounded }
+        Self { equal, lower: Bound::Unbounded, upper: Bound::Unbounded, not_null: false }
     }
 
     pub(crate) fn span(&self, index: &Index) -> Span {
         let prefix = index.prefix(&self.equal);
-        let is_bounded = !matches!((&self.lower, &self.upper), (Bound::Unbounded, Bound::Unbounded));
+        let is_bounded = self.not_null || !matches!((&self.lower, &self.upper), (Bound::Unbounded, Bound::Unbounded));
         let Some(order) = index.keys.get(self.equal.len()).filter(|_| is_bounded).map(IndexKey::order) else {
             return Span { end: after(&prefix), start: prefix };
         };

@@ -32,22 +32,62 @@ impl Kind {
     fn templates(self) -> &'static [&'static str] {
         match self {
             Self::Integer => &[
-                "({i} + {i})", "({i} - {i})", "({i} % 5 * {i})", "({i} / nullif({i}, 0))", "({i} % 3)", "(- {i})", "abs({i})",
-                "length({t})", "({b})::int", "({d} - {d})", "cardinality({a})", "({a})[{i} % 3]", "({n})::int", "strpos({t}, {t})",
+                "({i} + {i})",
+                "({i} - {i})",
+                "({i} % 5 * {i})",
+                "({i} / nullif({i}, 0))",
+                "({i} % 3)",
+                "(- {i})",
+                "abs({i})",
+                "length({t})",
+                "({b})::int",
+                "({d} - {d})",
+                "cardinality({a})",
+                "({a})[{i} % 3]",
+                "({n})::int",
+                "strpos({t}, {t})",
             ],
             Self::Big => &["({l} + {i})", "({i})::bigint", "({l} % 7)", "({i} - {l})"],
-            Self::Numeric => &["({n} + {n})", "({n} - {i})", "round({n} * {n} / 7, 2)", "({l})::numeric(14, 2)", "abs({n})"],
+            Self::Numeric => {
+                &["({n} + {n})", "({n} - {i})", "round({n} * {n} / 7, 2)", "({l})::numeric(14, 2)", "abs({n})"]
+            }
             Self::Float => &["({f} + {f})", "({f} - {i})", "({i} / 4::float8)", "abs({f})"],
             Self::Text => &[
-                "({t} || {t})", "upper({t})", "substr({t}, {i} % 3, 2)", "({i})::text", "concat({t}, {n}, {b})", "left({t}, 1)",
-                "replace({t}, 'a', {t})", "to_char({d}, 'MM-DD')", "array_to_string({a}, '-')", "ROW({i}, {t})::text", "({t})::varchar(2)",
+                "({t} || {t})",
+                "upper({t})",
+                "substr({t}, {i} % 3, 2)",
+                "({i})::text",
+                "concat({t}, {n}, {b})",
+                "left({t}, 1)",
+                "replace({t}, 'a', {t})",
+                "to_char({d}, 'MM-DD')",
+                "array_to_string({a}, '-')",
+                "ROW({i}, {t})::text",
+                "({t})::varchar(2)",
             ],
             Self::Boolean => &[
-                "({x} {compare} {x})", "({x} {compare} {x})", "({i} = {i})", "({i} {compare} {l})", "({i} {compare} {n})", "({f} {compare} {i})",
-                "({b} AND {b})", "({b} OR {b})", "(NOT {b})", "({x} IS {not}NULL)", "({b} IS {not}TRUE)", "({x} IS {not}DISTINCT FROM {x})",
-                "({x} {not}BETWEEN {x} AND {x})", "({x} {not}IN ({x}, {x}, {x}))", "({i} {compare} {any} ({a}))", "({t} {not}LIKE {pattern})",
-                "(({i}, {x}) {compare} ({i}, {x}))", "(({i}, {t}) {not}IN (({i}, {t}), ({i}, {t})))", "({a} && {a})", "({t} ~ '^[ab]+$')",
-                "(ROW({i}, {x}) IS {not}NULL)", "({d} {compare} {d} + interval '36 hours')",
+                "({x} {compare} {x})",
+                "({x} {compare} {x})",
+                "({i} = {i})",
+                "({i} {compare} {l})",
+                "({i} {compare} {n})",
+                "({f} {compare} {i})",
+                "({b} AND {b})",
+                "({b} OR {b})",
+                "(NOT {b})",
+                "({x} IS {not}NULL)",
+                "({b} IS {not}TRUE)",
+                "({x} IS {not}DISTINCT FROM {x})",
+                "({x} {not}BETWEEN {x} AND {x})",
+                "({x} {not}IN ({x}, {x}, {x}))",
+                "({i} {compare} {any} ({a}))",
+                "({t} {not}LIKE {pattern})",
+                "(({i}, {x}) {compare} ({i}, {x}))",
+                "(({i}, {t}) {not}IN (({i}, {t}), ({i}, {t})))",
+                "({a} && {a})",
+                "({t} ~ '^[ab]+$')",
+                "(ROW({i}, {x}) IS {not}NULL)",
+                "({d} {compare} {d} + interval '36 hours')",
             ],
             Self::Date => &["({d} + {i} % 40)", "date_trunc('month', {d})::date"],
             Self::Array => &["ARRAY[{i}, {i}]", "({a} || {i})", "({a})[1:2]", "array_remove({a}, {i})"],
@@ -56,9 +96,17 @@ impl Kind {
 
     fn aggregates(self) -> &'static [&'static str] {
         match self {
-            Self::Integer => &["min({i}){filter}", "max({i}){filter}", "(count(*){filter})::int", "(sum({i}){filter})::int", "bit_or({i}){filter}"],
+            Self::Integer => &[
+                "min({i}){filter}",
+                "max({i}){filter}",
+                "(count(*){filter})::int",
+                "(sum({i}){filter})::int",
+                "bit_or({i}){filter}",
+            ],
             Self::Big => &["count(*){filter}", "count({x}){filter}", "sum({i}){filter}", "max({l}){filter}"],
-            Self::Numeric => &["sum({n}){filter}", "round(avg({i}){filter}, 2)", "round(avg({n}){filter}, 2)", "min({n}){filter}"],
+            Self::Numeric => {
+                &["sum({n}){filter}", "round(avg({i}){filter}, 2)", "round(avg({n}){filter}, 2)", "min({n}){filter}"]
+            }
             Self::Float => &["sum({f}){filter}", "max({f}){filter}"],
             Self::Text => &["min({t}){filter}", "max({t}){filter}"],
             Self::Boolean => &["bool_and({b}){filter}", "bool_or({b}){filter}", "(count(*){filter} {compare} 2)"],
@@ -186,7 +234,8 @@ impl Generator {
                 "pattern" => self.pick(&["'a%'", "'ab%'", "'%b'", "'_'", "'b'", "'a_c'"]).to_owned(),
                 "direction" => self.direction().to_owned(),
                 "filter" => self.maybe(20, |it| format!(" FILTER (WHERE {})", it.condition(scope))),
-                _ => Kind::of_letter(place).map_or_else(|| format!("{{{place}}}"), |kind| self.expression(scope, kind, size)),
+                _ => Kind::of_letter(place)
+                    .map_or_else(|| format!("{{{place}}}"), |kind| self.expression(scope, kind, size)),
             };
             sql += rest;
         }

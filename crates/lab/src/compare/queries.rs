@@ -39,8 +39,17 @@ impl Generator {
         let with = self.maybe(if depth > 0 { 15 } else { 0 }, |it| it.with(outer, depth - 1));
         let body = match self.below(100) {
             0..10 if depth > 0 => {
-                let operator = self.pick(&["UNION", "UNION ALL", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]);
-                self.several(2, 3, |it| format!("({})", it.query(outer, kinds, depth - 1))).join(&format!(" {operator} "))
+                let operator = self.pick(&[
+                    "UNION",
+                    "UNION ALL",
+                    "UNION ALL",
+                    "INTERSECT",
+                    "INTERSECT ALL",
+                    "EXCEPT",
+                    "EXCEPT ALL",
+                ]);
+                self.several(2, 3, |it| format!("({})", it.query(outer, kinds, depth - 1)))
+                    .join(&format!(" {operator} "))
             }
             10..30 => self.grouped(outer, kinds, depth),
             30..35 => self.single_row(outer, kinds, depth),
@@ -74,8 +83,15 @@ impl Generator {
             let scope = Scope { columns: &[own, joined].concat(), outer, depth: 0 };
             let cast = |(number, kind): (usize, &Kind)| format!(", c{number}::{}", kind.sql());
             let first: String = (1..).zip(&kinds[1..]).map(cast).collect();
-            let next: String = kinds[1..].iter().map(|kind| format!(", ({})::{}", self.expression(scope, *kind, 1), kind.sql())).collect();
-            let (all, table, key) = (self.pick(&["", " ALL"]), self.pick(&NAMES), self.expression(Scope { columns: &scope.columns[..kinds.len()], ..scope }, Kind::Integer, 1));
+            let next: String = kinds[1..]
+                .iter()
+                .map(|kind| format!(", ({})::{}", self.expression(scope, *kind, 1), kind.sql()))
+                .collect();
+            let (all, table, key) = (
+                self.pick(&["", " ALL"]),
+                self.pick(&NAMES),
+                self.expression(Scope { columns: &scope.columns[..kinds.len()], ..scope }, Kind::Integer, 1),
+            );
             let names: Vec<String> = numbered("", &kinds).into_iter().map(|column| column.sql).collect();
             format!(
                 "WITH RECURSIVE {name} ({}) AS (SELECT 0{first} FROM ({seed}) s UNION{all} \
@@ -83,7 +99,11 @@ impl Generator {
                 names.join(", ")
             )
         } else {
-            format!("WITH {name} AS {}({}) ", self.pick(&["", "", "MATERIALIZED ", "NOT MATERIALIZED "]), self.query(outer, &kinds, depth))
+            format!(
+                "WITH {name} AS {}({}) ",
+                self.pick(&["", "", "MATERIALIZED ", "NOT MATERIALIZED "]),
+                self.query(outer, &kinds, depth)
+            )
         };
         // Listed several times, it is likely to be read, and sometimes twice.
         self.named.extend(vec![(name, numbered("", &kinds)); 4]);
@@ -92,10 +112,12 @@ impl Generator {
 
     /// `FROM .. WHERE ..`.
     fn rows(&mut self, outer: &[Column], depth: usize) -> Source {
-        let joins = self.pick(if outer.is_empty() { &[0, 0, 0, 1, 1, 1, 2, 2, 3] } else { &[0, 0, 0, 0, 0, 0, 1, 1, 2] });
+        let joins =
+            self.pick(if outer.is_empty() { &[0, 0, 0, 1, 1, 1, 2, 2, 3] } else { &[0, 0, 0, 0, 0, 0, 1, 1, 2] });
         let mut source = self.source(outer, depth, joins);
         let scope = Scope { columns: &source.columns, outer, depth };
-        let mut conditions = self.several(0, 1, |it| if it.chance(40) { it.indexable(scope) } else { it.condition(scope) });
+        let mut conditions =
+            self.several(0, 1, |it| if it.chance(40) { it.indexable(scope) } else { it.condition(scope) });
         if self.chance(60) {
             conditions.extend(self.equality(outer, &source.columns));
         }
@@ -118,13 +140,15 @@ impl Generator {
         }
         let on_right = if self.chance(25) { self.below(joins) } else { 0 };
         let left = self.source(outer, depth, joins - 1 - on_right);
-        let kind = self.pick(&["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
+        let kind =
+            self.pick(&["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
         let right = match on_right == 0 && matches!(kind, "JOIN" | "LEFT JOIN") && self.chance(35) {
             true => self.relation(&[&left.columns, outer].concat(), depth, "LATERAL "),
             false => self.source(outer, depth, on_right),
         };
         let columns = [left.columns.clone(), right.columns.clone()].concat();
-        let equality = if kind == "FULL JOIN" || self.chance(90) { self.equality(&left.columns, &right.columns) } else { None };
+        let equality =
+            if kind == "FULL JOIN" || self.chance(90) { self.equality(&left.columns, &right.columns) } else { None };
         let mut conditions = vec![equality.unwrap_or_else(|| "true".to_owned())];
         if self.chance(30) {
             conditions.push(self.condition(Scope { columns: &columns, outer, depth: depth.min(1) }));
@@ -142,9 +166,19 @@ impl Generator {
             }
             25..28 => {
                 let kinds = self.kinds();
-                let row = |it: &mut Self| kinds.iter().map(|kind| it.expression(scope, *kind, 1)).collect::<Vec<_>>().join(", ");
+                let row = |it: &mut Self| {
+                    kinds.iter().map(|kind| it.expression(scope, *kind, 1)).collect::<Vec<_>>().join(", ")
+                };
                 let names: Vec<String> = numbered("", &kinds).into_iter().map(|column| column.sql).collect();
-                Source::derived(format!("{lateral}(VALUES ({})) {alias} ({})", self.several(1, 3, row).join("), ("), names.join(", ")), &alias, &kinds)
+                Source::derived(
+                    format!(
+                        "{lateral}(VALUES ({})) {alias} ({})",
+                        self.several(1, 3, row).join("), ("),
+                        names.join(", ")
+                    ),
+                    &alias,
+                    &kinds,
+                )
             }
             28..33 => {
                 let template = self.pick(&["generate_series({i} % 3, {i} % 6)", "unnest({a})"]);
@@ -153,9 +187,17 @@ impl Generator {
             }
             choice @ 33..70 if choice < 31 + 9 * self.named.len() && !self.named.is_empty() => {
                 let (name, columns) = self.pick(&self.named.clone());
-                Source::derived(format!("{name} {alias}"), &alias, &columns.iter().map(|column| column.kind).collect::<Vec<_>>())
+                Source::derived(
+                    format!("{name} {alias}"),
+                    &alias,
+                    &columns.iter().map(|column| column.kind).collect::<Vec<_>>(),
+                )
             }
-            _ => Source { sql: format!("{} {alias}", self.pick(&NAMES)), columns: columns_of(&alias), identity: vec![format!("{alias}.id")] },
+            _ => Source {
+                sql: format!("{} {alias}", self.pick(&NAMES)),
+                columns: columns_of(&alias),
+                identity: vec![format!("{alias}.id")],
+            },
         }
     }
 
@@ -167,23 +209,43 @@ impl Generator {
             false => self.expression(scope, *kind, 2),
         };
         let targets = select_list(kinds.iter().map(target).collect());
-        format!("SELECT {}{targets} {}", self.pick(&["", "", "", "", "", "", "DISTINCT ", "DISTINCT ON (1) "]), source.sql)
+        format!(
+            "SELECT {}{targets} {}",
+            self.pick(&["", "", "", "", "", "", "DISTINCT ", "DISTINCT ON (1) "]),
+            source.sql
+        )
     }
 
     /// Aggregates without GROUP BY.
     pub fn single_row(&mut self, outer: &[Column], kinds: &[Kind], depth: usize) -> String {
         let source = self.rows(outer, depth);
-        format!("SELECT {} {}", select_list(kinds.iter().map(|kind| self.aggregate(&source.columns, *kind, "")).collect()), source.sql)
+        format!(
+            "SELECT {} {}",
+            select_list(kinds.iter().map(|kind| self.aggregate(&source.columns, *kind, "")).collect()),
+            source.sql
+        )
     }
 
     fn grouped(&mut self, outer: &[Column], kinds: &[Kind], depth: usize) -> String {
         let source = self.rows(outer, depth);
         let keys = self.several(1, 3, |it| match it.pick(&source.columns) {
-            Column { sql, kind: Kind::Integer } if it.chance(25) => Column { sql: format!("({sql} % 4)"), kind: Kind::Integer },
+            Column { sql, kind: Kind::Integer } if it.chance(25) => {
+                Column { sql: format!("({sql} % 4)"), kind: Kind::Integer }
+            }
             column => column,
         });
         let listed = keys.iter().map(|key| key.sql.as_str()).collect::<Vec<_>>().join(", ");
-        let template = self.pick(&["@", "@", "@", "@", "@", "ROLLUP (@)", "CUBE (@)", "GROUPING SETS (@, (), (@))", "DISTINCT ROLLUP (@), CUBE (@)"]);
+        let template = self.pick(&[
+            "@",
+            "@",
+            "@",
+            "@",
+            "@",
+            "ROLLUP (@)",
+            "CUBE (@)",
+            "GROUPING SETS (@, (), (@))",
+            "DISTINCT ROLLUP (@), CUBE (@)",
+        ]);
         let mut shown = [keys.clone(), keys].concat();
         shown.push(Column { sql: format!("grouping({listed})"), kind: Kind::Integer });
         for kind in kinds.iter().copied().chain([Kind::Big]) {
@@ -204,7 +266,9 @@ impl Generator {
         let functions: &[&str] = match (kind, is_total) {
             (Kind::Big, true) => &["row_number()"],
             (Kind::Big, false) => &["rank()", "dense_rank()"],
-            (Kind::Integer, true) => &["ntile(3)", "lag({k})", "lead({k}, {i} % 3, {k})", "nth_value({k}, 2)", "last_value({k})"],
+            (Kind::Integer, true) => {
+                &["ntile(3)", "lag({k})", "lead({k}, {i} % 3, {k})", "nth_value({k}, 2)", "last_value({k})"]
+            }
             (_, true) => &["lag({k}, 2)", "lead({k})", "first_value({k})", "last_value({k})", "nth_value({k}, 3)"],
             (_, false) => &[],
         };
@@ -213,7 +277,9 @@ impl Generator {
                 let template = self.pick(functions);
                 self.fill(template, scope, kind, 1) + &over
             }
-            (_, Kind::Float) if self.chance(40) => format!("floor({}(){over} * 16)", self.pick(&["percent_rank", "cume_dist"])),
+            (_, Kind::Float) if self.chance(40) => {
+                format!("floor({}(){over} * 16)", self.pick(&["percent_rank", "cume_dist"]))
+            }
             _ => self.aggregate(&source.columns, kind, &over),
         };
         targets.insert(0, call);
@@ -239,9 +305,11 @@ impl Generator {
         let bounds = ["UNBOUNDED PRECEDING", "@ PRECEDING", "CURRENT ROW", "@ FOLLOWING", "UNBOUNDED FOLLOWING"];
         let start = self.below(4);
         let end = start.max(1) + self.below(5 - start.max(1));
-        let [start, end] = [start, end].map(|bound| bounds[bound].replace('@', &unit.replace('@', &self.below(4).to_string())));
+        let [start, end] =
+            [start, end].map(|bound| bounds[bound].replace('@', &unit.replace('@', &self.below(4).to_string())));
         let exclusion = self.pick(&["", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES"]);
-        let frame = if self.chance(70) { format!(" {units} BETWEEN {start} AND {end}{exclusion}") } else { String::new() };
+        let frame =
+            if self.chance(70) { format!(" {units} BETWEEN {start} AND {end}{exclusion}") } else { String::new() };
         format!(" OVER ({partition}ORDER BY {}{frame})", order.join(", "))
     }
 
@@ -250,16 +318,28 @@ impl Generator {
         let [first, second] = [(); 2].map(|()| self.pick(&scope.columns[..scope.columns.len().min(8)]));
         let template = match first.kind {
             Kind::Text if self.chance(40) => self.pick(&["{first} LIKE {pattern}", "upper({first}) = upper({k})"]),
-            Kind::Integer if self.chance(15) => self.pick(&["{first} = ANY ({a})", "{first} {compare} {l}", "{first} {compare} {n}"]),
+            Kind::Integer if self.chance(15) => {
+                self.pick(&["{first} = ANY ({a})", "{first} {compare} {l}", "{first} {compare} {n}"])
+            }
             _ => self.pick(&[
-                "{first} = {k}", "{first} {compare} {k}", "{k} {compare} {first}", "{first} BETWEEN {k} AND {k}", "{first} IN ({k}, {k}, {k})",
-                "{first} IS {not}NULL", "({first}, {second}) {compare} ({k}, {other})", "({first} {compare} {k} OR {second} {compare} {other})",
-                "({first} {compare} {k} OR {first} IS NULL OR {first} IN ({k}, {k}))", "{first} = {k} AND {second} {compare} {other}",
+                "{first} = {k}",
+                "{first} {compare} {k}",
+                "{k} {compare} {first}",
+                "{first} BETWEEN {k} AND {k}",
+                "{first} IN ({k}, {k}, {k})",
+                "{first} IS {not}NULL",
+                "({first}, {second}) {compare} ({k}, {other})",
+                "({first} {compare} {k} OR {second} {compare} {other})",
+                "({first} {compare} {k} OR {first} IS NULL OR {first} IN ({k}, {k}))",
+                "{first} = {k} AND {second} {compare} {other}",
             ]),
         };
         let fixed = Scope { columns: scope.outer, outer: &[], depth: 0 };
         let other = if template.contains("{other}") { self.expression(fixed, second.kind, 0) } else { String::new() };
-        self.fill(template, fixed, first.kind, 0).replace("{first}", &first.sql).replace("{second}", &second.sql).replace("{other}", &other)
+        self.fill(template, fixed, first.kind, 0)
+            .replace("{first}", &first.sql)
+            .replace("{second}", &second.sql)
+            .replace("{other}", &other)
     }
 
     /// A query of the kind that an application pages through, for which an index may give the rows and their order.
@@ -267,17 +347,32 @@ impl Generator {
         let (table, columns) = (self.pick(&NAMES), columns_of("p"));
         let scope = Scope { columns: &columns, outer: &[], depth: 0 };
         let conditions = [vec!["true".to_owned()], self.several(0, 2, |it| it.indexable(scope))].concat().join(" AND ");
-        let keys = self.several(1, 2, |it| it.pick(&["p.id", "p.parent", "p.a", "p.a", "p.b", "p.l", "p.n", "p.t", "p.d", "p.a + p.b"]));
+        let keys = self.several(1, 2, |it| {
+            it.pick(&["p.id", "p.parent", "p.a", "p.a", "p.b", "p.l", "p.n", "p.t", "p.d", "p.a + p.b"])
+        });
         let order = keys.iter().map(|key| format!("{key}{}", self.direction())).collect::<Vec<_>>().join(", ");
         let (keys, limit) = (keys.join(", "), 1 + self.below(6));
         let join = format!("{} {} q ON q.id = p.parent", self.pick(&["JOIN", "LEFT JOIN"]), self.pick(&NAMES));
         match self.below(8) {
-            0 => format!("SELECT min({0}), max({0}), max(p.id) FROM {table} p WHERE {conditions}", keys.split(',').next().unwrap_or_default()),
-            1 => format!("SELECT {keys}, count(*), max(p.t) FROM {table} p WHERE {conditions} GROUP BY {keys} ORDER BY {order} LIMIT {limit}"),
-            2 => format!("SELECT p.id, p.t, count(q.id) FROM {table} p {join} WHERE {conditions} GROUP BY p.id ORDER BY p.id DESC LIMIT {limit}"),
-            3 => format!("SELECT p.id, q.a FROM {table} p {join} WHERE {conditions} ORDER BY {order}, p.id LIMIT {limit}"),
+            0 => format!(
+                "SELECT min({0}), max({0}), max(p.id) FROM {table} p WHERE {conditions}",
+                keys.split(',').next().unwrap_or_default()
+            ),
+            1 => format!(
+                "SELECT {keys}, count(*), max(p.t) FROM {table} p WHERE {conditions} GROUP BY {keys} ORDER BY {order} LIMIT {limit}"
+            ),
+            2 => format!(
+                "SELECT p.id, p.t, count(q.id) FROM {table} p {join} WHERE {conditions} GROUP BY p.id ORDER BY p.id DESC LIMIT {limit}"
+            ),
+            3 => format!(
+                "SELECT p.id, q.a FROM {table} p {join} WHERE {conditions} ORDER BY {order}, p.id LIMIT {limit}"
+            ),
             4 => format!("SELECT {keys} FROM {table} p WHERE {conditions} ORDER BY {order}{}", self.limit()),
-            _ => format!("SELECT * FROM {table} p WHERE {conditions} ORDER BY {order}, p.id{}{}", self.direction(), self.limit()),
+            _ => format!(
+                "SELECT * FROM {table} p WHERE {conditions} ORDER BY {order}, p.id{}{}",
+                self.direction(),
+                self.limit()
+            ),
         }
     }
 }

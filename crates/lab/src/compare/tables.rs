@@ -32,11 +32,16 @@ impl Generator {
         for (position, name) in NAMES.into_iter().enumerate() {
             let mut columns = vec!["id int PRIMARY KEY".to_owned(), "parent int".to_owned()];
             if position > 0 {
-                let [update, delete] = [(); 2].map(|()| self.pick(&["CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION", "RESTRICT"]));
+                let [update, delete] = [(); 2]
+                    .map(|()| self.pick(&["CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION", "RESTRICT"]));
                 columns[1] += &format!(" REFERENCES {} ON UPDATE {update} ON DELETE {delete}", NAMES[position - 1]);
             }
             for (column, kind) in COLUMNS {
-                columns.push(format!("{column} {}{}", kind.sql(), self.maybe(20, |it| format!(" DEFAULT {}", it.value(kind)))));
+                columns.push(format!(
+                    "{column} {}{}",
+                    kind.sql(),
+                    self.maybe(20, |it| format!(" DEFAULT {}", it.value(kind)))
+                ));
             }
             statements.push(format!("CREATE TABLE {name} ({})", columns.join(", ")));
             statements.extend(self.several(0, 4, |it| it.index(name)));
@@ -53,7 +58,10 @@ impl Generator {
 
     fn index(&mut self, table: &str) -> String {
         let key = |it: &mut Self| {
-            let key = it.pick(&["parent", "parent", "a", "a", "a", "b", "b", "l", "n", "f", "t", "t", "v", "d", "id", "(a + b)", "upper(t)"]);
+            let key = it.pick(&[
+                "parent", "parent", "a", "a", "a", "b", "b", "l", "n", "f", "t", "t", "v", "d", "id", "(a + b)",
+                "upper(t)",
+            ]);
             format!("{key}{}", it.direction())
         };
         let keys = self.several(1, 3, key).join(", ");
@@ -62,7 +70,8 @@ impl Generator {
     }
 
     fn row(&mut self, id: usize, parents: usize) -> String {
-        let parent = if parents == 0 || self.chance(15) { "NULL".to_owned() } else { (1 + self.below(parents)).to_string() };
+        let parent =
+            if parents == 0 || self.chance(15) { "NULL".to_owned() } else { (1 + self.below(parents)).to_string() };
         let values = COLUMNS.map(|(_, kind)| if self.chance(15) { "NULL".to_owned() } else { self.value(kind) });
         format!("({id}, {parent}, {})", values.join(", "))
     }

@@ -14,18 +14,31 @@ impl Generator {
             20..35 => {
                 let (source, _) = self.keyed_source(depth, Kind::Text);
                 let offset = self.below(60);
-                format!("INSERT INTO {table} AS w (id, t) SELECT c1 + {offset}, c2 FROM {source} WHERE c1 > -1{}", self.on_conflict(&target))
+                format!(
+                    "INSERT INTO {table} AS w (id, t) SELECT c1 + {offset}, c2 FROM {source} WHERE c1 > -1{}",
+                    self.on_conflict(&target)
+                )
             }
             35..55 => format!("UPDATE {table} w SET {} WHERE {}", self.assignments(scope), self.choice(scope)),
-            55..60 => format!("UPDATE {table} w SET id = id + {} WHERE id < 1000 AND {}", 1000 * (1 + self.below(500)), self.choice(scope)),
+            55..60 => format!(
+                "UPDATE {table} w SET id = id + {} WHERE id < 1000 AND {}",
+                1000 * (1 + self.below(500)),
+                self.choice(scope)
+            ),
             60..70 => {
                 let kind = self.kind();
                 let (source, columns) = self.keyed_source(depth, kind);
                 let scope = Scope { columns: &[target.clone(), columns].concat(), ..scope };
-                format!("UPDATE {table} w SET {} FROM {source} WHERE w.{} = s.c1", self.assignments(scope), self.pick(&["id", "a"]))
+                format!(
+                    "UPDATE {table} w SET {} FROM {source} WHERE w.{} = s.c1",
+                    self.assignments(scope),
+                    self.pick(&["id", "a"])
+                )
             }
             70..76 => format!("DELETE FROM {table} w WHERE {} AND id % 3 = {}", self.choice(scope), self.below(3)),
-            76..80 => format!("DELETE FROM {table} w USING {} s WHERE w.a = s.b AND s.id = w.b AND s.v", self.pick(&NAMES)),
+            76..80 => {
+                format!("DELETE FROM {table} w USING {} s WHERE w.a = s.b AND s.id = w.b AND s.v", self.pick(&NAMES))
+            }
             _ => return self.merge(table, scope),
         };
         let returned = self.kind();
@@ -56,10 +69,15 @@ impl Generator {
         let rows = self.several(1, 4, |it| {
             id += 1 + it.below(20);
             let parent = it.pick(&["NULL", "NULL", "DEFAULT", "1", "2"]);
-            let values = columns.iter().map(|(_, kind)| if it.chance(15) { "DEFAULT".to_owned() } else { it.value(*kind) });
+            let values =
+                columns.iter().map(|(_, kind)| if it.chance(15) { "DEFAULT".to_owned() } else { it.value(*kind) });
             format!("({id}, {parent}, {})", values.collect::<Vec<_>>().join(", "))
         });
-        format!("(id, parent, {}) VALUES {}", columns.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", "), rows.join(", "))
+        format!(
+            "(id, parent, {}) VALUES {}",
+            columns.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", "),
+            rows.join(", ")
+        )
     }
 
     fn on_conflict(&mut self, target: &[Column]) -> String {
@@ -69,7 +87,10 @@ impl Generator {
             2..4 => " ON CONFLICT DO NOTHING".to_owned(),
             _ => {
                 let assignments = self.assignments(scope);
-                format!(" ON CONFLICT (id) DO UPDATE SET {assignments}{}", self.maybe(40, |it| format!(" WHERE {}", it.condition(scope))))
+                format!(
+                    " ON CONFLICT (id) DO UPDATE SET {assignments}{}",
+                    self.maybe(40, |it| format!(" WHERE {}", it.condition(scope)))
+                )
             }
         }
     }
@@ -101,7 +122,9 @@ impl Generator {
             self.maybe(30, |it| format!(" WHEN MATCHED AND w.id % 4 = 0 AND {} THEN DELETE", it.condition(both))),
             self.maybe(20, |it| format!(" WHEN MATCHED AND {} THEN DO NOTHING", it.condition(both))),
             format!(" WHEN MATCHED THEN UPDATE SET {}", self.assignments(both)),
-            self.maybe(70, |_| " WHEN NOT MATCHED AND s.c1 > 0 THEN INSERT (id, t, a) VALUES (s.c1, left(s.c2, 3), DEFAULT)".to_owned()),
+            self.maybe(70, |_| {
+                " WHEN NOT MATCHED AND s.c1 > 0 THEN INSERT (id, t, a) VALUES (s.c1, left(s.c2, 3), DEFAULT)".to_owned()
+            }),
         ];
         format!("MERGE INTO {table} w USING {source} ON w.id = s.c1{}", clauses.concat())
     }

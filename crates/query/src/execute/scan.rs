@@ -55,7 +55,7 @@ impl<'p> TableScan<'p> {
         };
         let first = self.parts.len();
         let equal = Vec::with_capacity(range.equal.len());
-        self.parts.push(Part::Range(&range.index, KeyRange { equal, lower, upper }));
+        self.parts.push(Part::Range(&range.index, KeyRange { equal, lower, upper, not_null: range.not_null }));
         for values in &range.equal {
             let mut values = key_values(values, frame, run)?;
             if let ([Part::Range(_, only)], 1) = (&mut self.parts[first..], values.len()) {
@@ -110,7 +110,7 @@ fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
     let mut bytes = Vec::new();
     range.equal.iter().enumerate().for_each(|(part, value)| key::encode(value, order(part), &mut bytes));
     let mut after = None;
-    if range.lower != Bound::Unbounded || range.upper != Bound::Unbounded {
+    if range.not_null {
         let order = order(range.equal.len());
         let start = if order.descending { &range.upper } else { &range.lower };
         match start {

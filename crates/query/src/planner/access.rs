@@ -67,7 +67,7 @@ impl Planner<'_> {
         let rows =
             paths.iter().map(|path| path.rows).fold(size * self.selectivity(&conditions, &is_local), f64::min).max(1.0);
         let cost = |path: &Path| {
-            let tests = (conditions.len() - path.met.len()) as f64 * OPERATION * path.rows;
+            let tests = conditions.len().saturating_sub(path.met.len()) as f64 * OPERATION * path.rows;
             let estimate = path.estimate();
             goal.cost(&Estimate { rows, total: estimate.total + tests, ..estimate })
         };
@@ -161,10 +161,7 @@ impl Planner<'_> {
                 match &demand.kind {
                     DemandKind::Lower(bound) if cover.range.lower.is_none() => cover.range.lower = Some(bound.clone()),
                     DemandKind::Upper(bound) if cover.range.upper.is_none() => cover.range.upper = Some(bound.clone()),
-                    DemandKind::NotNull => {
-                        cover.range.not_null = true;
-                        continue;
-                    }
+                    DemandKind::NotNull => {}
                     _ => continue,
                 }
                 cover.range.not_null = true;

@@ -59,16 +59,21 @@ impl<'a> Region<'a> {
                 self.add_conditions(conditions, None);
                 self.gather(planner, &node.inputs[0], room);
             }
-            Step::Join(join) if room > 1 && join.kind != JoinKind::Full && is_movable(&join.conditions) => {
-                let (left, right, before) = (&node.inputs[0], &node.inputs[1], self.members.len());
-                if join.kind == JoinKind::Inner || (join.kind == JoinKind::Left && self.rejects_made_up_rows(right)) {
-                    self.add_conditions(&join.conditions, None);
-                    self.gather(planner, left, room - 1);
-                    self.gather(planner, right, room - (self.members.len() - before));
-                } else {
-                    self.gather(planner, left, room - 1);
-                    self.add_conditions(&join.conditions, Some(self.members.len()));
-                    self.add_member(right, join.kind);
+            Step::Join(join) if room > 1 && is_movable(&join.conditions) => {
+                let general = self.conditions.iter().filter(|it| it.owner.is_none()).map(|it| &it.expr);
+                let before = self.members.len();
+                match reduced(join.kind, &node.inputs, general) {
+                    (JoinKind::Full, ..) => self.add_member(node, JoinKind::Inner),
+                    (JoinKind::Inner, left, right) => {
+                        self.add_conditions(&join.conditions, None);
+                        self.gather(planner, left, room - 1);
+                        self.gather(planner, right, room - (self.members.len() - before));
+                    }
+                    (kind, left, right) => {
+                        self.gather(planner, left, room - 1);
+                        self.add_conditions(&join.conditions, Some(self.members.len()));
+                        self.add_member(right, kind);
+                    }
                 }
             }
             _ => self.add_member(node, JoinKind::Inner),
@@ -83,15 +88,28 @@ impl<'a> Region<'a> {
         self.conditions.extend(conditions.iter().map(|expr| Condition { expr: expr.clone(), reads: 0, owner }));
     }
 
-    /// Whether the conditions above a left join drop every row in which its right side is NULL.
-    fn rejects_made_up_rows(&self, right: &Node) -> bool {
-        let nullable = right.writes();
-        self.conditions.iter().any(|it| it.owner.is_none() && rejects_nulls(&it.expr, &|slot| nullable.contains(&slot)))
-    }
-
     /// The members that write any of these slots.
     pub fn writers(&self, slots: &[Slot]) -> Members {
         let writes = |member: &Member| slots.iter().any(|slot| member.writes.contains(slot));
         self.members.iter().enumerate().filter(|(_, member)| writes(member)).fold(0, |all, (index, _)| all | 1 << index)
+    }
+}
+
+/// What is left of a join, and its two sides, given that conditions above it may drop the rows that it makes up.
+pub fn reduced<'n, 'e>(
+    kind: JoinKind,
+    sides: &'n [Node],
+    above: impl Iterator<Item = &'e Expr> + Clone,
+) -> (JoinKind, &'n Node, &'n Node) {
+    let is_required = |side: &Node| {
+        let nullable = side.writes();
+        above.clone().any(|condition| rejects_nulls(condition, &|slot| nullable.contains(&slot)))
+    };
+    let (left, right) = (&sides[0], &sides[1]);
+    match kind {
+        JoinKind::Full if is_required(left) => reduced(JoinKind::Left, sides, above),
+        JoinKind::Full if is_required(right) => (JoinKind::Left, right, left),
+        JoinKind::Left if is_required(right) => (JoinKind::Inner, left, right),
+        _ => (kind, left, right),
     }
 }

@@ -11,6 +11,7 @@ mod model;
 mod moving_rows;
 mod protocol;
 mod publishing;
+mod random_sql;
 mod raw_client;
 mod scopes;
 mod starting;

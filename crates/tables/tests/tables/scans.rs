@@ -95,7 +95,8 @@ impl Run {
             return self.cursors.push((snapshot.scan(&table, &COLUMNS).unwrap(), expected));
         };
         let equal: Vec<_> = (0..self.random.random_range(0..2)).map(|_| self.value()).collect();
-        let (range, backwards) = (KeyRange { equal, lower: self.bound(), upper: self.bound() }, self.random.random());
+        let (range, backwards) =
+            (KeyRange { lower: self.bound(), upper: self.bound(), ..KeyRange::equal(equal) }, self.random.random());
         let part = |row: &[Value], place: usize| row[index.keys[place].position().unwrap()].clone();
         let bounds = (range.lower.clone(), range.upper.clone());
         expected.retain(|(_, row)| {
