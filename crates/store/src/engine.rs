@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
-use rocksdb::{DBRecoveryMode, ErrorKind, MergeOperands, SstFileWriter, WriteBatch, WriteOptions};
+use rocksdb::{DBRecoveryMode, ErrorKind, MergeOperands, SliceTransform, SstFileWriter, WriteBatch, WriteOptions};
 use tempfile::TempPath;
 
 use crate::folder::Folder;
@@ -158,6 +158,7 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(&Cache::new_hyper_clock_cache(settings.cache_bytes / 2, 0));
     blocks.set_bloom_filter(10.0, false);
+    blocks.set_whole_key_filtering(false);
     // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     blocks.set_partition_filters(true);
@@ -172,7 +173,7 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     options.set_compression_type(DBCompressionType::Snappy);
     options.set_write_buffer_size((settings.cache_bytes / 8).clamp(1 << 20, 64 << 20));
     options.set_max_write_buffer_number(3);
-    options.set_memtable_whole_key_filtering(true);
+    options.set_prefix_extractor(SliceTransform::create("siding.filtered", keys::filtered_part, None));
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_max_background_jobs(settings.threads.clamp(2, 8) as i32);
     options.set_max_file_opening_threads(settings.threads.min(4) as i32);

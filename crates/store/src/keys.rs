@@ -34,6 +34,8 @@ pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const WANDERER: u8 = b'w';
 
+pub(crate) const ROW_ID_LEN: usize = 16;
+
 pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
@@ -47,6 +49,15 @@ pub(crate) trait Sink {
 
 pub(crate) fn is_additive(key: &[u8]) -> bool {
     matches!(key.first(), Some(&(SUMMARY | TABLE_SIZE)))
+}
+
+/// The part of a key that goes into the Bloom filters. For an entry that is all but the row's id, so that looking a key up in
+/// an index skips the files that lack it, as looking a row up does.
+pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
+    match key.split_last_chunk::<ROW_ID_LEN>() {
+        Some((entry @ [ENTRY, ..], _)) => entry,
+        _ => key,
+    }
 }
 
 /// A key of `N` bytes: `space`, then `parts`.

@@ -14,7 +14,7 @@ use crate::{Document, RowKey, TableId};
 pub trait Schema: Any + Send + Sync {
     /// Says how the derived entries change when the row `key` goes from `old` to `new`. Either may be empty or invisible.
     ///
-    /// An entry's key must contain the row's id, and neither key nor value may depend on another row or on a cell's place.
+    /// An entry's key must end with the row's id, and neither key nor value may depend on another row or on a cell's place.
     /// Of two calls on `out` for one key, the later wins.
     fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>);
 

@@ -139,6 +139,21 @@ impl Snapshot {
         self.scan(keys::prefixed(keys::ENTRY, start), Bound::Excluded(end), direction, 1)
     }
 
+    /// The entries that are `key` followed by a row's id, in order. No longer key may start with `key`. This is much quicker
+    /// than [`Snapshot::entries`], and more so with a `used` cursor that this method made for the same snapshot.
+    pub fn entries_with_key(&self, key: &[u8], used: Option<Cursor>) -> Cursor {
+        let is_ours = |cursor: &Cursor| Arc::ptr_eq(&cursor.position.borrow_owner().0, &self.0);
+        let mut cursor = used.filter(is_ours).unwrap_or_else(|| {
+            let mut options = self.read_options();
+            options.set_prefix_same_as_start(true);
+            self.cursor(options, Direction::Forward, Progress::Placed, 1)
+        });
+        let first = [&[keys::ENTRY], key, &[0; keys::ROW_ID_LEN]].concat();
+        cursor.position.with_dependent_mut(|_, iterator| iterator.seek(first));
+        cursor.progress = Progress::Placed;
+        cursor
+    }
+
     /// A value in the local key space, which is not replicated.
     pub fn local(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         self.read(&keys::prefixed(keys::LOCAL, key), <[u8]>::to_vec)
@@ -182,6 +197,11 @@ impl Snapshot {
         let mut options = self.read_options();
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
+        options.set_total_order_seek(true);
+        self.cursor(options, direction, progress, hidden)
+    }
+
+    fn cursor(&self, options: ReadOptions, direction: Direction, progress: Progress, hidden: usize) -> Cursor {
         let position = Position::new(self.clone(), |this| this.engine().db.raw_iterator_opt(options));
         Cursor { position, direction, progress, hidden }
     }
@@ -244,13 +264,6 @@ impl Cursor {
         };
         self.progress = Progress::Started;
         Ok(Some((&key[self.hidden..], value)))
-    }
-
-    /// Makes a forward cursor over [entries](Snapshot::entries) go on from the first at or after `key`. That is much
-    /// cheaper than a new cursor.
-    pub fn skip_to(&mut self, key: &[u8]) {
-        self.position.with_dependent_mut(|_, iterator| iterator.seek(keys::prefixed(keys::ENTRY, key)));
-        self.progress = Progress::Placed;
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.

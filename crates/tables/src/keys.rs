@@ -127,11 +127,17 @@ pub struct KeyRange {
 pub(crate) struct Span {
     pub start: Vec<u8>,
     pub end: Vec<u8>,
+    /// Whether these are the entries with one whole key, which is `start`.
+    pub is_one_key: bool,
 }
 
 impl Span {
     pub fn prefixed(prefix: &[u8]) -> Self {
-        Self { start: prefix.to_vec(), end: after(prefix) }
+        Self { start: prefix.to_vec(), end: after(prefix), is_one_key: false }
+    }
+
+    pub fn of_key(key: &[u8]) -> Self {
+        Self { is_one_key: true, ..Self::prefixed(key) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -152,7 +158,7 @@ impl KeyRange {
         let prefix = index.prefix(&self.equal);
         let is_bounded = self.not_null || !matches!((&self.lower, &self.upper), (Bound::Unbounded, Bound::Unbounded));
         let Some(order) = index.keys.get(self.equal.len()).filter(|_| is_bounded).map(IndexKey::order) else {
-            return Span { end: after(&prefix), start: prefix };
+            return Span { end: after(&prefix), start: prefix, is_one_key: self.equal.len() == index.keys.len() };
         };
         let at = |value: &Value| {
             let mut key = prefix.clone();
@@ -173,7 +179,7 @@ impl KeyRange {
         };
         let is_null =
             |bound: &Bound<Value>| matches!(bound, Bound::Included(Value::Null) | Bound::Excluded(Value::Null));
-        if is_null(first) || is_null(last) { Span { end: start.clone(), start } } else { Span { start, end } }
+        Span { end: if is_null(first) || is_null(last) { start.clone() } else { end }, start, is_one_key: false }
     }
 }
 

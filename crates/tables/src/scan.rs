@@ -80,6 +80,16 @@ impl Scan {
     }
 }
 
+impl Drop for Scan {
+    fn drop(&mut self) {
+        if let Source::Index(scan) = &mut self.source
+            && let Entries::OfKey(cursor) = std::mem::replace(&mut scan.stored, Entries::None)
+        {
+            self.reader.spare_cursors.lock().push(cursor);
+        }
+    }
+}
+
 struct TableScan {
     stored: Option<Rows>,
     /// A stored row that was read and has yet to have its turn.
@@ -131,6 +141,7 @@ struct IndexScan {
 
 enum Entries {
     Stored(Cursor),
+    OfKey(Cursor),
     Built(Arc<SortedEntries>, Range<usize>),
     None,
 }
@@ -139,7 +150,7 @@ impl Entries {
     #[inline]
     fn next(&mut self, backwards: bool) -> Result<Option<&[u8]>> {
         Ok(match self {
-            Self::Stored(cursor) => cursor.advance().map_err(from_store)?.map(|(entry, _)| entry),
+            Self::Stored(cursor) | Self::OfKey(cursor) => cursor.advance().map_err(from_store)?.map(|(entry, _)| entry),
             Self::Built(entries, rest) => {
                 if backwards { rest.next_back() } else { rest.next() }.map(|place| &*entries[place])
             }
@@ -155,8 +166,13 @@ impl IndexScan {
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
         } else if stored_signature() == Some(layout.signature) {
-            let direction = if backwards { Direction::Backward } else { Direction::Forward };
-            Entries::Stored(snapshot.stored.entries(&span.start, Some(&span.end), direction))
+            if span.is_one_key && !backwards {
+                let spare = snapshot.reader.spare_cursors.lock().pop();
+                Entries::OfKey(snapshot.stored.entries_with_key(&span.start, spare))
+            } else {
+                let direction = if backwards { Direction::Backward } else { Direction::Forward };
+                Entries::Stored(snapshot.stored.entries(&span.start, Some(&span.end), direction))
+            }
         } else {
             let entries = snapshot.reader.built.get(snapshot, table, place)?;
             let before = |bound: &[u8]| entries.partition_point(|entry| **entry < *bound);
@@ -189,10 +205,7 @@ impl IndexScan {
             return self.fetch(id, decoder, row);
         };
         while self.waiting.is_none() {
-            let Some(entry) = self.stored.next(self.backwards)? else {
-                self.stored = Entries::None;
-                break;
-            };
+            let Some(entry) = self.stored.next(self.backwards)? else { break };
             let is_replaced = own.log.lock().get(keys::split(entry)?.1, own.tick).is_some();
             self.waiting = (!is_replaced).then(|| entry.into());
         }

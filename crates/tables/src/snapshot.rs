@@ -40,6 +40,8 @@ pub(crate) struct Reader {
     pub database: Option<Arc<Database>>,
     pub interrupt: Arc<Interrupt>,
     pub built: BuiltIndexes,
+    /// Cursors that have looked a key up and can do so again, since making one costs as much as the look-up.
+    pub spare_cursors: Mutex<Vec<siding_store::Cursor>>,
 }
 
 /// One row of `siding.check()`.
@@ -180,7 +182,7 @@ impl Snapshot {
         index: Oid,
         key: &[u8],
     ) -> Result<impl Iterator<Item = Result<RowId>> + use<>> {
-        let mut scan = self.scan_span(table, index, Span::prefixed(key), false, &[])?;
+        let mut scan = self.scan_span(table, index, Span::of_key(key), false, &[])?;
         Ok(std::iter::from_fn(move || scan.next(&mut []).transpose()))
     }
 

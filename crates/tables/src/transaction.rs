@@ -97,7 +97,7 @@ pub struct Savepoint {
 impl Transaction {
     pub(crate) fn new(connection: Connection, isolation: Isolation) -> Self {
         let (database, interrupt) = (Some(Arc::clone(&connection.0.database)), Arc::clone(connection.interrupt()));
-        let reader = Arc::new(Reader { database, interrupt, built: Default::default() });
+        let reader = Arc::new(Reader { database, interrupt, ..Reader::default() });
         let start = connection.0.state.lock().tick;
         Self { connection, reader, start, state: Mutex::new(State { isolation, ..State::default() }) }
     }

@@ -68,6 +68,25 @@ fn a_range_summary_is_the_sum_of_its_items() {
 }
 
 #[test]
+fn looking_a_key_up_finds_what_a_scan_does_wherever_its_entries_are() {
+    let node = Node::depot();
+    let keys = node.insert(Location::GLOBAL, 20_000);
+    node.set(&keys[..2000], LEFT, 2);
+    node.set(&keys[1000..4000], LEFT, 4);
+    node.set(&keys[3990..4010], LEFT, 2);
+    let (snapshot, mut used) = (node.store.snapshot(), None);
+    for (value, expected) in [(4u64, 2990), (3, 0), (2, 1020), (0, 15_990), (5, 0), (4, 2990)] {
+        let key = [&LEFT.0.to_be_bytes()[..], &value.to_be_bytes(), &TABLE.0.to_be_bytes()].concat();
+        let (mut cursor, mut found) = (snapshot.entries_with_key(&key, used.take()), 0);
+        while cursor.advance().unwrap().is_some() {
+            found += 1;
+        }
+        assert_eq!((found, index_len(&snapshot, &key)), (expected, expected));
+        used = Some(cursor);
+    }
+}
+
+#[test]
 fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
     let (node, peer) = (Node::depot(), Node::depot());
     let notes = || node.store.snapshot().notes().map(|page| page.unwrap().notes().count()).sum::<usize>();

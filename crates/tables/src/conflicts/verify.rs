@@ -78,22 +78,24 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
 
 /// Counts the entries that have a key, as far as two. Keys should come in order, since then they are near each other.
 struct EntryCounter<'a> {
-    cursor: siding_store::Cursor,
+    stored: &'a siding_store::Snapshot,
+    cursor: Option<siding_store::Cursor>,
     last: Option<(&'a [u8], usize)>,
 }
 
 impl<'a> EntryCounter<'a> {
-    fn new(stored: &siding_store::Snapshot) -> Self {
-        Self { cursor: stored.entries(&[], None, siding_store::Direction::Forward), last: None }
+    fn new(stored: &'a siding_store::Snapshot) -> Self {
+        Self { stored, cursor: None, last: None }
     }
 
     fn count(&mut self, key: &'a [u8]) -> Result<usize> {
         if let Some((_, count)) = self.last.filter(|(last, _)| *last == key) {
             return Ok(count);
         }
-        self.cursor.skip_to(key);
+        let cursor = self.stored.entries_with_key(key, self.cursor.take());
+        let cursor = self.cursor.insert(cursor);
         let mut count = 0;
-        while count < 2 && self.cursor.advance().map_err(from_store)?.is_some_and(|(entry, _)| entry.starts_with(key)) {
+        while count < 2 && cursor.advance().map_err(from_store)?.is_some() {
             count += 1;
         }
         self.last = Some((key, count));
