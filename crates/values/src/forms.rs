@@ -2,6 +2,7 @@
 
 mod binary;
 mod compound;
+mod float;
 mod input;
 mod output;
 

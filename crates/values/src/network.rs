@@ -102,10 +102,11 @@ impl Inet {
 
     /// The text, which for an `inet` that is a single host leaves out the prefix.
     pub(crate) fn to_text(self, always_prefix: bool) -> String {
-        match always_prefix || self.prefix < self.width() {
-            true => format!("{}/{}", self.address, self.prefix),
-            false => self.address.to_string(),
-        }
+        let address = match self.bits() {
+            bits @ 0x1_0000..=0xffff_ffff if self.address.is_ipv6() => format!("::{}", Ipv4Addr::from_bits(bits as u32)),
+            _ => self.address.to_string(),
+        };
+        if always_prefix || self.prefix < self.width() { format!("{address}/{}", self.prefix) } else { address }
     }
 
     pub(crate) fn sort_key(self) -> (u8, u128, u8, u128) {

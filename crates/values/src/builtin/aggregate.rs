@@ -1,5 +1,7 @@
 //! The general aggregates, and the signatures of the window functions.
 
+use std::cmp::Ordering;
+
 use super::arithmetic::add_floats;
 use crate::cast::fit_integer;
 use crate::json::{write_json, write_string};
@@ -21,11 +23,11 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate("sum(T) -> T for numeric float4 float8 interval", || Fold::start(add));
     library.aggregate("avg(T) -> T for numeric float8 interval", || Box::new(Average::default()));
     library.aggregate("avg(float4) -> float8", || Box::new(Average::default()));
-    // Of equal values the last is kept, as in PostgreSQL. It shows when they are 1.0 and 1.00.
+    
     library
-        .aggregate(&format!("min(T) -> T for {ORDERED}"), || Fold::start(|least, next, _| Ok(next.min(least).clone())));
+        .aggregate(&format!("min(T) -> T for {ORDERED}"), || Fold::start(|least, next, _| Ok(better(least, next, Ordering::Less))));
     library
-        .aggregate(&format!("max(T) -> T for {ORDERED}"), || Fold::start(|most, next, _| Ok(most.max(next).clone())));
+        .aggregate(&format!("max(T) -> T for {ORDERED}"), || Fold::start(|most, next, _| Ok(better(most, next, Ordering::Greater))));
     library.aggregate("bool_and every(bool) -> bool", || Fold::start(|all, next, _| Ok(all.min(next).clone())));
     library.aggregate("bool_or(bool) -> bool", || Fold::start(|any, next, _| Ok(any.max(next).clone())));
     library
@@ -122,6 +124,15 @@ fn add(sum: &Value, next: &Value, ty: &Type) -> Result<Value> {
         (Value::Interval(sum), Value::Interval(next)) => sum.plus(*next).map(Value::from),
         (Value::Null, Value::Numeric(_) | Value::Interval(_)) => Ok(next.clone()),
         _ => add_floats(sum.as_float().unwrap_or(0.0), next.as_float().unwrap_or(0.0), ty),
+    }
+}
+
+/// Which of two equal values is kept shows when they are 1.0 and 1.00. PostgreSQL keeps the later, but for `char`.
+fn better(best: &Value, next: &Value, wanted: Ordering) -> Value {
+    match next.cmp(best) {
+        Ordering::Equal if !matches!(next, Value::Padded(_)) => next.clone(),
+        ordering if ordering == wanted => next.clone(),
+        _ => best.clone(),
     }
 }
 

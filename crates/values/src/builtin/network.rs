@@ -21,7 +21,7 @@ pub(super) fn declare(library: &mut Library) {
         i64::try_from(left.bits().wrapping_sub(right.bits()) as i128).map(Value::from).map_err(|_| out_of_range())
     });
 
-    library.scalar("host(inet) -> text", |call| Ok(call.inet(0).address.to_string().into()));
+    library.scalar("host(inet) -> text", |call| Ok(Inet::host(call.inet(0).address).to_text(false).into()));
     library.scalar("abbrev(inet) -> text", |call| Ok(call.inet(0).to_text(false).into()));
     library.scalar("abbrev(cidr) -> text", |call| Ok(abbreviate(call.inet(0)).into()));
     library.scalar("family(inet) -> int4", |call| Ok(if call.inet(0).address.is_ipv4() { 4 } else { 6 }.into()));
@@ -81,10 +81,11 @@ fn with_prefix(call: &Call) -> Result<Inet> {
     }
 }
 
-/// An IPv4 network without the octets that follow its prefix.
+/// A network without the zeros that follow its prefix.
 fn abbreviate(network: Inet) -> String {
     if network.address.is_ipv6() {
-        return network.to_text(true);
+        let text = network.to_text(true);
+        return if text.starts_with("::") || network.prefix > 112 { text } else { text.replace("::/", "/") };
     }
     let octets = network.octets().into_iter().take(usize::from(network.prefix.div_ceil(8).max(1)));
     format!("{}/{}", octets.map(|octet| octet.to_string()).collect::<Vec<_>>().join("."), network.prefix)

@@ -152,6 +152,7 @@ pub(super) fn overlay_ends(call: &Call, new_length: usize) -> Result<(usize, usi
     if start < 0 {
         bail!(SUBSTRING_ERROR, "negative substring length not allowed");
     }
+    crate::cast::fit_integer(Some(start + 1 + length), &crate::Type::INT4)?;
     Ok((start as usize, (start + length).max(0) as usize))
 }
 

@@ -93,10 +93,8 @@ fn declare_operators(library: &mut Library) {
         Interval::between_dates(local(call, 0), local(call, 1)).map(Value::from)
     });
     for ends in ["T, T, T, T", "T, interval, T, T", "T, T, T, interval", "T, interval, T, interval"] {
-        library
-            .scalar(&format!("overlaps({ends}) -> bool for timestamp timestamptz time timetz"), overlaps)
-            .accepts_null();
-    }
+        library.scalar(&format!("overlaps({ends}) -> bool for timestamp timestamptz time"), overlaps).accepts_null(); }
+    library.scalar("overlaps(timetz, timetz, timetz, timetz) -> bool", overlaps).accepts_null();
     library.scalar("isfinite(date) -> bool", |call| Ok(is_finite_date(call.date(0)).into()));
     library.scalar("isfinite(T) -> bool for timestamp timestamptz", |call| Ok(is_finite(call.micros(0)).into()));
     library.scalar("isfinite(interval) -> bool", |_| Ok(true.into()));
@@ -118,6 +116,10 @@ fn declare_constructors(library: &mut Library) {
         })
         .stable();
     library.scalar(&format!("make_timestamptz({DATE}, {TIME}, timezone text) -> timestamptz"), |call| {
+        // An offset is read as in a literal, eastwards, and not as a POSIX zone.
+        if !call.text(6).starts_with(['+', '-']) {
+            return make_timestamp(call, &find_zone(call.text(6))?).map(Value::TimestampTz);
+        }
         let local = Value::Timestamp(make_timestamp(call, &TimeZone::UTC)?).to_text(&Type::TIMESTAMP, call.context);
         Value::parse(&format!("{local} {}", call.text(6)), call.result, call.context)
     });

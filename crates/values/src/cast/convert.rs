@@ -82,8 +82,8 @@ fn to_string(value: Value, from: &Type, to: &Type, context: &dyn Context) -> Val
     let text: crate::Text = match value {
         Value::Text(text) if !from.is(&Type::CHAR) => text,
         Value::Padded(text) => text.trim_end_matches(' ').into(),
-        Value::Bool(value) => value.to_string().into(),
-        Value::Inet(inet) => inet.to_text(true).into(),
+        Value::Bool(value) if !to.is(&Type::NAME) => value.to_string().into(),
+        Value::Inet(inet) if !to.is(&Type::NAME) => inet.to_text(true).into(),
         other => other.to_text(from, context).into(),
     };
     match to.oid() {

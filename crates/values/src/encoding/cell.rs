@@ -113,8 +113,7 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
             let label = ty.as_enum().and_then(|ty| ty.labels.iter().find(|label| i64::from(label.oid) == oid));
             label.cloned().map(Value::Enum).ok_or_else(misfit)
         }
-        View::Bytes(tag::ARRAY, mut payload) => {
-            let element = ty.element().ok_or_else(misfit)?;
+        View::Bytes(tag::ARRAY, mut payload) if let Some(element) = ty.element() => {
             let dimensions = read_dimensions(&mut payload).ok_or_else(damaged)?;
             let elements = cells(payload).map(|cell| decode(cell.ok_or_else(damaged)?, &element));
             Ok(Array::with_dimensions(&dimensions, elements.collect::<Result<_>>()?)?.into())

@@ -1,9 +1,9 @@
 //! Writing values as text.
 
-use std::fmt::{Display, LowerExp};
+use std::fmt::Display;
 use std::io::Write;
 
-use super::compound;
+use super::{compound, float};
 use crate::datetime::{Style, write_date, write_offset, write_time, write_timestamp};
 use crate::{Context, Type, Value, oid};
 
@@ -19,8 +19,8 @@ impl Value {
             Self::Null => {}
             Self::Bool(value) => out.push(if *value { b't' } else { b'f' }),
             Self::Int(number) => write_integer(*number, ty, context, out),
-            Self::Float4(number) => write_float(*number, f32::DIGITS, context, out),
-            Self::Float8(number) => write_float(*number, f64::DIGITS, context, out),
+            Self::Float4(number) => float::write(*number, context.settings().extra_float_digits, out),
+            Self::Float8(number) => float::write(*number, context.settings().extra_float_digits, out),
             Self::Numeric(number) => put(out, number),
             Self::Text(text) if ty.is(&Type::CHAR) && !text.is_ascii() => {
                 put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
@@ -70,43 +70,6 @@ fn write_integer(number: i64, ty: &Type, context: &dyn Context, out: &mut Vec<u8
             put(out, context.object_name(ty, number as u32).unwrap_or_else(|| number.to_string()))
         }
         _ => out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
-    }
-}
-
-/// `digits` is how many the type can be trusted with, and where the notation turns scientific.
-fn write_float<F: Display + LowerExp + Into<f64> + Copy>(
-    number: F,
-    digits: u32,
-    context: &dyn Context,
-    out: &mut Vec<u8>,
-) {
-    let (wide, extra) = (number.into(), context.settings().extra_float_digits);
-    if !wide.is_finite() {
-        return put(
-            out,
-            if wide.is_nan() {
-                "NaN"
-            } else if wide < 0.0 {
-                "-Infinity"
-            } else {
-                "Infinity"
-            },
-        );
-    }
-    if extra > 0 && (wide == 0.0 || (1e-3..1e5).contains(&wide.abs())) {
-        return put(out, number);
-    }
-    let digits = (digits as i32 + i32::from(extra.min(0))).max(1);
-    let scientific = if extra > 0 { format!("{number:e}") } else { format!("{number:.*e}", digits as usize - 1) };
-    let (mantissa, exponent) = scientific.split_once('e').expect("the notation is scientific");
-    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
-    let shortest = |text: &str| text.parse::<f64>().expect("a float was just written");
-    if (-4..digits).contains(&exponent) {
-        put(out, shortest(&scientific));
-    } else {
-        let mantissa =
-            if mantissa.contains('.') { mantissa.trim_end_matches('0').trim_end_matches('.') } else { mantissa };
-        put(out, format_args!("{mantissa}e{exponent:+03}"));
     }
 }
 

@@ -109,7 +109,9 @@ impl Numeric {
             let group = |digits: &[u8]| digits.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
             groups.extend(digits.as_bytes().chunks_exact(4).map(group));
         }
-        let header = [groups.len() as u16, weight as u16, sign, self.scale() as u16];
+        // By an accident of its layout, PostgreSQL gives the infinities a scale of 32.
+        let scale = if matches!(self.0, Form::Infinite { .. }) { 32 } else { self.scale() as u16 };
+        let header = [groups.len() as u16, weight as u16, sign, scale];
         out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
     }
 

@@ -109,6 +109,7 @@ fn object(call: &Call, values: &[(&Value, Type)]) -> Result<Value> {
 
 fn strip_nulls(node: Node, out: &mut String) -> Result<()> {
     match (node.open()?, node) {
+        (Shape::Scalar, Node::Text(text)) if text.starts_with('"') => out.push_str(&text.parse::<Json>()?.to_string()),
         (Shape::Scalar, Node::Text(text)) => out.push_str(text),
         (Shape::Scalar, Node::Tree(json)) => out.push_str(&json.to_string()),
         (Shape::Array(elements), _) => {

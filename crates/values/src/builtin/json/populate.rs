@@ -12,27 +12,31 @@ pub(super) fn declare(library: &mut Library, ty: &str) {
 }
 
 /// The row that supplies the fields that the object lacks, and the document.
-fn arguments<'a>(call: &Call<'a>) -> (&'a Value, &'a Value) {
-    if call.values.len() == 1 { (&Value::Null, call.value(0)) } else { (call.value(0), call.value(1)) }
+fn arguments<'a>(call: &Call<'a>) -> Result<(&'a Value, &'a Value)> {
+    let name = &call.function.name;
+    match call.values {
+        _ if !call.result.is_record() => bail!(DATATYPE_MISMATCH, "first argument of {name} must be a row type"),
+        _ if call.result.fields().is_none() => bail!(FEATURE_NOT_SUPPORTED, "could not determine row type for result of {name}"),
+        [base, document] => Ok((base, document)),
+        _ => Ok((&Value::Null, call.value(0))),
+    }
 }
 
 fn one(call: &Call) -> Result<Value> {
-    match arguments(call) {
+    match arguments(call)? {
         (base, Value::Null) => Ok(base.clone()),
         (base, document) => record(call, Node::of(document), call.result, base),
     }
 }
 
 fn many(call: &Call) -> Result<Rows> {
-    let (base, document) = arguments(call);
+    let (base, document) = arguments(call)?;
     let objects = if document.is_null() { Vec::new() } else { elements(call, Node::of(document))? };
     call.rows(objects.into_iter().map(|object| record(call, object, call.result, base)).collect::<Result<Vec<_>>>()?)
 }
 
 fn record(call: &Call, object: Node, ty: &Type, base: &Value) -> Result<Value> {
-    let Some(fields) = ty.fields() else {
-        bail!(FEATURE_NOT_SUPPORTED, "could not determine row type for result of {}", call.function.name);
-    };
+    let fields = ty.fields().unwrap_or_default();
     let members = members(call, object)?;
     let values = fields.iter().enumerate().map(|(index, field)| {
         let base = base.as_record().and_then(|base| base.values.get(index)).unwrap_or(&Value::Null);

@@ -109,8 +109,7 @@ impl<'a> Layout<'a> {
         }
     }
 
-    fn write(&self, number: &Numeric) -> String {
-        let (negative, blank) = (number.is_negative(), if self.has("FM") { "" } else { " " });
+    fn write(&self, number: &Numeric, negative: bool) -> String { let blank = if self.has("FM") { "" } else { " " };
         let (places, (before, after)) = (self.places(number), self.signs(negative));
         let (mut out, mut place, mut started) = (String::new(), 0, false);
         let last = self.items.iter().rposition(|item| matches!(item, Item::Keyword("0" | "9" | "." | "D", _)));
@@ -130,7 +129,7 @@ impl<'a> Layout<'a> {
                     }
                     place += 1;
                 }
-                Item::Keyword("." | "D", _) if number.is_nan() || (self.fraction == 0 && !blank.is_empty()) => {}
+                Item::Keyword("." | "D", _) if number.is_nan() || (self.fraction == 0 && places.first() != Some(&Some('#'))) => {}
                 Item::Keyword("." | "D", _) => {
                     start(&mut out);
                     out.push('.');
@@ -187,7 +186,10 @@ pub(super) fn to_char(call: &Call) -> Result<Value> {
     if layout.has("EEEE") {
         return layout.write_scientific(&number).map(Value::from);
     }
-    Ok(layout.write(&layout.shifted(&number, "")?.round(layout.fraction as i32, Rounding::Nearest)?).into())
+    let number = layout.shifted(&number, "")?.round(layout.fraction as i32, Rounding::Nearest)?;
+    // A float that rounds to zero keeps its sign.
+    let negative = call.value(0).as_float().map_or(number.is_negative(), f64::is_sign_negative);
+    Ok(layout.write(&number, negative).into())
 }
 
 pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {

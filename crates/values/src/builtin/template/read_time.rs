@@ -236,7 +236,7 @@ impl<'a> Fields<'a> {
         if let Some(day) = given("J") {
             return Ok(day + i64::from(FIRST_DATE));
         }
-        if let Some(day) = given("IDDD").or(given("IW").map(|week| (week - 1) * 7 + given("ID").unwrap_or(1))) {
+        if let Some(day) = given("IDDD").or(given("IW").map(|week| (week - 1) * 7 + given("ID").unwrap_or(1).min(7))) {
             return Ok(first_monday + within(day, 53 * 7)?);
         }
         if let Some(day) = given("DDD").or(given("WW").map(|week| week * 7 - 6)).filter(|_| given("DD").is_none()) {

@@ -35,7 +35,8 @@ pub(super) fn declare(library: &mut Library) {
 fn unit(call: &Call) -> Result<Unit> {
     let unknown =
         || error!(INVALID_PARAMETER_VALUE, "unit \"{}\" not recognized for type {}", call.text(0), call.ty(1));
-    Unit::find(call.text(0)).ok_or_else(unknown)
+    let only_extracted = |unit: &Unit| (Unit::DayOfWeek..=Unit::Epoch).contains(unit);
+    Unit::find(call.text(0)).filter(|unit| call.function.name != "date_trunc" || !only_extracted(unit)).ok_or_else(unknown)
 }
 
 fn unsupported(call: &Call) -> Error {
@@ -45,7 +46,8 @@ fn unsupported(call: &Call) -> Error {
 fn extract(call: &Call) -> Result<Option<Numeric>> {
     let (unit, as_timestamp) = (unit(call)?, call.function.name == "date_part");
     let field = match *call.value(1) {
-        Value::Date(date) if !is_finite_date(date) => return Ok(of_infinity(unit, date < 0)),
+        Value::Date(_) if !as_timestamp && (unit <= Unit::Hour || unit >= Unit::Zone) => None,
+ Value::Date(date) if !is_finite_date(date) => return Ok(of_infinity(unit, date < 0)),
         Value::Timestamp(micros) | Value::TimestampTz(micros) if !is_finite(micros) => {
             return Ok(of_infinity(unit, micros < 0));
         }
@@ -53,7 +55,7 @@ fn extract(call: &Call) -> Result<Option<Numeric>> {
             Some(((i64::from(date) - i64::from(UNIX_EPOCH_DATE)) * (DAY / SECOND)).into())
         }
         Value::Date(date) => {
-            of_day(unit, date.into()).map(Numeric::from).or(of_clock(unit, 0).filter(|_| as_timestamp))
+            of_day(unit, date.into()).map(Numeric::from).or(of_clock(unit, 0))
         }
         Value::Timestamp(local) => of_timestamp(unit, local, local)?,
         Value::TimestampTz(utc) => of_timestamp(unit, to_local(utc, call.time_zone()), utc)?
@@ -138,10 +140,11 @@ fn of_interval(unit: Unit, interval: Interval) -> Option<Numeric> {
 }
 
 fn truncate(call: &Call, zone: &TimeZone) -> Result<i64> {
-    let (unit, timestamp) = (unit(call)?, call.micros(1));
+    let timestamp = call.micros(1);
     if !is_finite(timestamp) {
         return Ok(timestamp);
     }
+    let unit = unit(call)?;
     let local = to_local(timestamp, zone);
     let (days, time) = split(local);
     let date = Civil::of(days);

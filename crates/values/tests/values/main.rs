@@ -1,0 +1,5 @@
+//! Checks values against a real PostgreSQL, and their encodings against their own laws.
+
+mod encodings;
+mod oracle;
+mod samples;
