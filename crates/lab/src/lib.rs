@@ -8,3 +8,4 @@ pub mod compare;
 pub mod harrowgate;
 mod parallel;
 mod progress;
+pub mod regress;

@@ -5,6 +5,7 @@ use clap::Parser;
 use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
 use siding_lab::compare;
 use siding_lab::harrowgate::{Dataset, Target};
+use siding_lab::regress;
 
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
 #[derive(Parser)]
@@ -47,6 +48,8 @@ enum Command {
     Local(Scenario<LocalOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
     Compare(compare::Options),
+    /// Run PostgreSQL's regression files on a node and on PostgreSQL, and compare.
+    Regress(regress::Options),
 }
 
 #[derive(clap::Args)]
@@ -72,6 +75,7 @@ fn main() -> Result<()> {
             anyhow::ensure!(tally.differences.is_empty(), "some answers differ from PostgreSQL's");
         }
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
+        Command::Regress(options) => print!("{}", regress::run(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
         Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),

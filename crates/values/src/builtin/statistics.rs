@@ -120,7 +120,7 @@ impl Accumulator for Moments {
     /// The method of Youngs and Cramer, which PostgreSQL uses too, so that the last digits agree.
     fn add(&mut self, call: &Call) -> Result<()> {
         let (sums, y, x) = (&mut self.sums, call.float(0), if call.has(1) { call.float(1) } else { 0.0 });
-        let unbounded = ![x, y, sums.x, sums.y].iter().all(|number| number.is_finite());
+        let [unbounded_x, unbounded_y] = [(x, sums.x), (y, sums.y)].map(|(next, sum)| !next.is_finite() || !sum.is_finite());
         sums.count += 1.0;
         sums.x += x;
         sums.y += y;
@@ -130,9 +130,8 @@ impl Accumulator for Moments {
         sums.xx += share(dx * dx);
         sums.yy += share(dy * dy);
         sums.xy += share(dx * dy);
-        [sums.x, sums.y, sums.xx, sums.yy]
-            .into_iter()
-            .try_for_each(|sum| fit_float(sum, unbounded, true, &Type::FLOAT8).map(drop))
+        let results = [(sums.x, unbounded_x), (sums.xx, unbounded_x), (sums.y, unbounded_y), (sums.yy, unbounded_y)];
+        results.into_iter().try_for_each(|(sum, unbounded)| fit_float(sum, unbounded, true, &Type::FLOAT8).map(drop))
     }
 
     fn finish(&self, _: &Call) -> Result<Value> {

@@ -118,7 +118,7 @@ fn declare_constructors(library: &mut Library) {
     library.scalar(&format!("make_timestamptz({DATE}, {TIME}, timezone text) -> timestamptz"), |call| {
         // An offset is read as in a literal, eastwards, and not as a POSIX zone.
         if !call.text(6).starts_with(['+', '-']) {
-            return make_timestamp(call, &find_zone(call.text(6))?).map(Value::TimestampTz);
+            return to_utc(make_timestamp(call, &TimeZone::UTC)?, &find_zone(call.text(6))?).map(Value::TimestampTz);
         }
         let local = Value::Timestamp(make_timestamp(call, &TimeZone::UTC)?).to_text(&Type::TIMESTAMP, call.context);
         Value::parse(&format!("{local} {}", call.text(6)), call.result, call.context)

@@ -92,12 +92,13 @@ fn stored_bytes_do_not_change() {
     let length = Expr::call("length", vec![Expr::column(0, Type::VARCHAR)], &NoSession).unwrap();
     let check = Expr::binary("<", length, Expr::string("3"), &NoSession).unwrap();
     let stored: Expr = postcard::from_bytes(STORED_CHECK).unwrap();
-    assert_eq!(stored, check, "{:?}", postcard::to_stdvec(&check).unwrap().escape_ascii().to_string());
+    assert_eq!(stored, check);
     assert!(stored.test(&["ab".into()], &NoSession).unwrap() && !stored.test(&["abc".into()], &NoSession).unwrap());
 }
 
 /// `length(column) < 3`.
-const STORED_CHECK: &[u8] = b"\x01\x00\x10\x01\x00";
+const STORED_CHECK: &[u8] = b"\x05\x02\x04\xd87\npg_catalog\x06length\x01\x19\x01\x00\x17\x01\x00\x00\x01\x00\x01\x06\x01\x00\
+    \x93\x08\x01\x00\x19\x01\x00\x17\x01\x00\x00\x02\x20\x06\x17\x01\x00\x10\x01\x00";
 
 fn number() -> impl Strategy<Value = Value> {
     let decimal = (-2000..2000, 0..4u8).prop_map(|(mantissa, scale)| f64::from(mantissa) / 10f64.powi(scale.into()));

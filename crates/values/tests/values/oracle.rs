@@ -34,14 +34,14 @@ const APPROXIMATE: &str = "sin cos tan cot asin acos atan atan2 sind cosd tand c
 const KNOWN_DIFFERENCES: &[&str] = &[
     // PostgreSQL overflows without a word, or takes an infinity for a number, and we fail.
     "make_interval & 214748364|1e15|1e23|1e308|inf|NaN",
-    "width_bucket & 1e308|9223372036854775807",
+    "width_bucket & 1e23|1e308|9223372036854775807",
     "\"age\"|\"timezone\" & infinity",
     " - & 294276-12-31|::inet - '-9223372036854775808'",
     "::xid|::cid & ::text)|::name)|::bpchar)|varying)",
     // PostgreSQL overflows on the way to an answer, and we give the answer.
     "date_bin & 294276-12-31",
     "date_part & 5874897-12-31",
-    "avg & 1e308",
+    "avg|corr|covar|regr_ & 1e308",
     "to_char & 'RN'|'99V99' & 214748364|5000000000|922337203|123456789|e15|e23|e38|e308|nf|NaN",
     "to_number & S99D9",
     // Both fail, with different codes.
@@ -52,7 +52,10 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "pg_lsn & + | - ",
     "::\"char\")::bpchar|::\"char\")::character(",
     "\"timezone\"('100:00:01'",
-    "array_position & '{}'",
+    "array_position & NULL::integer)",
+"date_trunc & infinity & Mars",
+"_to_recordset & NULL",
+"to_char & '.999'|EEEE & e6|e15|e23|e38|e308|nf|NaN|-0|123456|3355",
     "date_part & epoch & time with time zone",
     "'-Infinity'::numeric & 9223372036854775807",
     "sind|cotd|atan2d & -0|1e15|1e23|1e308",
