@@ -12,10 +12,12 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+
 use postgres::{Client, Config, NoTls, SimpleQueryMessage};
 use script::Statement;
 use siding_fleet::{Fleet, Postgres};
+
+use crate::parallel;
 
 /// The files for the types and features that Siding means to have.
 const FILES: &str = "aggregates alter_table arrays bit boolean case char comments constraints copy2 copyselect create_view date \
@@ -64,25 +66,21 @@ pub fn run(options: &Options) -> Result<String> {
         named => named.iter().map(String::as_str).collect(),
     };
     fs::create_dir_all(&options.differences)?;
-    let (postgres, waiting, scores) = (Postgres::start(&["fsync=off"])?, Mutex::new(files.iter()), Mutex::new(Vec::new()));
-    std::thread::scope(|scope| {
-        for _ in 0..options.jobs {
-            scope.spawn(|| {
-                for file in std::iter::from_fn(|| waiting.lock().next()) {
-                    eprintln!("running {file}");
-                    let score = run_file(file, &postgres, options).with_context(|| format!("running {file}"));
-                    scores.lock().push((*file, score));
-                }
-            });
-        }
-    });
-    let mut scores = scores.into_inner();
-    scores.sort_by_key(|(file, _)| *file);
-    let mut table = String::from("| file | statements | match | refused as unsupported | differ |\n| --- | --- | --- | --- | --- |\n");
+    let postgres = Postgres::start(&["fsync=off"])?;
+    let scores = parallel::map(&files, options.jobs, |file| {
+        eprintln!("running {file}");
+        run_file(file, &postgres, options).with_context(|| format!("running {file}"))
+    })?;
+    let mut table = String::from(
+        "| file | statements | match | refused as unsupported | differ |\n| --- | --- | --- | --- | --- |\n",
+    );
     let mut total = Score::default();
-    for (file, score) in scores {
-        let score = score?;
-        total = Score { same: total.same + score.same, unsupported: total.unsupported + score.unsupported, different: total.different + score.different };
+    for (file, score) in files.iter().zip(scores) {
+        total = Score {
+            same: total.same + score.same,
+            unsupported: total.unsupported + score.unsupported,
+            different: total.different + score.different,
+        };
         table += &score.line(file);
     }
     Ok(table + &total.line("**all**"))
@@ -92,7 +90,10 @@ impl Score {
     fn line(self, name: &str) -> String {
         let Self { same, unsupported, different } = self;
         let statements = same + unsupported + different;
-        format!("| {name} | {statements} | {:.1}% | {unsupported} | {different} |\n", 100.0 * same as f64 / statements as f64)
+        format!(
+            "| {name} | {statements} | {:.1}% | {unsupported} | {different} |\n",
+            100.0 * same as f64 / statements as f64
+        )
     }
 }
 
@@ -116,7 +117,13 @@ fn run_file(file: &str, postgres: &Postgres, options: &Options) -> Result<Score>
             _ => &mut score.different,
         } += 1;
         if !theirs.matches(&ours) {
-            writeln!(differences, "{}\n-- PostgreSQL: {}\n-- Siding:     {}\n", statement.text, theirs.describe(&ours), ours.describe(&theirs))?;
+            writeln!(
+                differences,
+                "{}\n-- PostgreSQL: {}\n-- Siding:     {}\n",
+                statement.text,
+                theirs.describe(&ours),
+                ours.describe(&theirs)
+            )?;
         }
     }
     fs::write(options.differences.join(format!("{file}.txt")), differences)?;
@@ -127,7 +134,9 @@ impl Outcome {
     fn matches(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Failed { state, .. }, Self::Failed { state: other, .. }) => state == other,
-            (Self::Rows { columns, rows }, Self::Rows { columns: other_columns, rows: other_rows }) => (columns, rows) == (other_columns, other_rows),
+            (Self::Rows { columns, rows }, Self::Rows { columns: other_columns, rows: other_rows }) => {
+                (columns, rows) == (other_columns, other_rows)
+            }
             _ => false,
         }
     }
@@ -139,7 +148,10 @@ impl Outcome {
             Self::Failed { state, message } => format!("{state} {message}"),
             Self::Rows { columns, rows } => {
                 let odd = rows.iter().enumerate().find(|(index, row)| others.get(*index) != Some(row));
-                let odd: Vec<_> = odd.iter().flat_map(|(_, row)| row.iter().map(|value| value.as_deref().unwrap_or("NULL"))).collect();
+                let odd: Vec<_> = odd
+                    .iter()
+                    .flat_map(|(_, row)| row.iter().map(|value| value.as_deref().unwrap_or("NULL")))
+                    .collect();
                 format!("{} rows of {}: {}", rows.len(), columns.join("|"), odd.join("|").escape_debug())
             }
         }
@@ -185,11 +197,17 @@ impl Connection {
         } else {
             for message in self.client.simple_query(&statement.text)? {
                 match message {
-                    SimpleQueryMessage::RowDescription(names) => columns.extend(names.iter().map(|column| column.name().to_owned())),
-                    SimpleQueryMessage::Row(row) => {
-                        rows.push((0..row.len()).map(|index| row.try_get(index).unwrap_or(Some("?")).map(str::to_owned)).collect())
+                    SimpleQueryMessage::RowDescription(names) => {
+                        columns.extend(names.iter().map(|column| column.name().to_owned()))
                     }
-                    SimpleQueryMessage::CommandComplete(count) if columns.is_empty() => rows.push(vec![Some(count.to_string())]),
+                    SimpleQueryMessage::Row(row) => rows.push(
+                        (0..row.len())
+                            .map(|index| row.try_get(index).unwrap_or(Some("?")).map(str::to_owned))
+                            .collect(),
+                    ),
+                    SimpleQueryMessage::CommandComplete(count) if columns.is_empty() => {
+                        rows.push(vec![Some(count.to_string())])
+                    }
                     _ => {}
                 }
             }

@@ -103,7 +103,9 @@ impl Inet {
     /// The text, which for an `inet` that is a single host leaves out the prefix.
     pub(crate) fn to_text(self, always_prefix: bool) -> String {
         let address = match self.bits() {
-            bits @ 0x1_0000..=0xffff_ffff if self.address.is_ipv6() => format!("::{}", Ipv4Addr::from_bits(bits as u32)),
+            bits @ 0x1_0000..=0xffff_ffff if self.address.is_ipv6() => {
+                format!("::{}", Ipv4Addr::from_bits(bits as u32))
+            }
             _ => self.address.to_string(),
         };
         if always_prefix || self.prefix < self.width() { format!("{address}/{}", self.prefix) } else { address }

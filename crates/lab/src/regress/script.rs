@@ -30,18 +30,25 @@ pub(super) fn read(folder: &Path, name: &str) -> Result<Vec<Statement>> {
         if rest.starts_with(['\\', '\n', ' ', '\t']) || rest.starts_with("--") {
             let skipped;
             (skipped, rest) = rest.split_at(token_length(rest));
-            file = skipped.strip_prefix("\\set filename :abs_srcdir '/").map_or(file, |path| path.trim_end_matches('\''));
+            file =
+                skipped.strip_prefix("\\set filename :abs_srcdir '/").map_or(file, |path| path.trim_end_matches('\''));
             continue;
         }
         let text;
         (text, rest) = rest.split_at(statement_length(rest));
         let mut statement = Statement { text: text.to_owned(), input: None };
         if statement.starts_with("copy") && statement.has("from :'filename'") {
-            statement = Statement { text: text.replace(":'filename'", "STDIN"), input: fs::read_to_string(folder.join(file)).ok() };
+            statement = Statement {
+                text: text.replace(":'filename'", "STDIN"),
+                input: fs::read_to_string(folder.join(file)).ok(),
+            };
         } else if statement.starts_with("copy") && statement.has("from stdin") {
             // A COPY that is meant to fail has no data after it.
             let lines = rest.split_once('\n').map_or("", |(_, lines)| lines);
-            let data = lines.find("\\.\n").map(|end| &lines[..end]).filter(|data| !data.to_ascii_lowercase().contains("from stdin"));
+            let data = lines
+                .find("\\.\n")
+                .map(|end| &lines[..end])
+                .filter(|data| !data.to_ascii_lowercase().contains("from stdin"));
             rest = &lines[data.map_or(0, str::len)..];
             statement.input = Some(data.unwrap_or_default().to_owned());
         }
@@ -79,10 +86,10 @@ fn token_length(text: &str) -> usize {
         [b'e' | b'E', b'\'', ..] => {
             let mut escaped = false;
             let closes = |next| {
- let closes = !escaped && next == '\'';
- escaped = !escaped && next == '\\';
- closes
-};
+                let closes = !escaped && next == '\'';
+                escaped = !escaped && next == '\\';
+                closes
+            };
             text[2..].find(closes).map_or(text.len(), |at| at + 3)
         }
         [b'$', ..] if text[1 + word(&text[1..])..].starts_with('$') => {

@@ -23,11 +23,13 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate("sum(T) -> T for numeric float4 float8 interval", || Fold::start(add));
     library.aggregate("avg(T) -> T for numeric float8 interval", || Box::new(Average::default()));
     library.aggregate("avg(float4) -> float8", || Box::new(Average::default()));
-    
-    library
-        .aggregate(&format!("min(T) -> T for {ORDERED}"), || Fold::start(|least, next, _| Ok(better(least, next, Ordering::Less))));
-    library
-        .aggregate(&format!("max(T) -> T for {ORDERED}"), || Fold::start(|most, next, _| Ok(better(most, next, Ordering::Greater))));
+
+    library.aggregate(&format!("min(T) -> T for {ORDERED}"), || {
+        Fold::start(|least, next, _| Ok(better(least, next, Ordering::Less)))
+    });
+    library.aggregate(&format!("max(T) -> T for {ORDERED}"), || {
+        Fold::start(|most, next, _| Ok(better(most, next, Ordering::Greater)))
+    });
     library.aggregate("bool_and every(bool) -> bool", || Fold::start(|all, next, _| Ok(all.min(next).clone())));
     library.aggregate("bool_or(bool) -> bool", || Fold::start(|any, next, _| Ok(any.max(next).clone())));
     library

@@ -120,7 +120,8 @@ impl Accumulator for Moments {
     /// The method of Youngs and Cramer, which PostgreSQL uses too, so that the last digits agree.
     fn add(&mut self, call: &Call) -> Result<()> {
         let (sums, y, x) = (&mut self.sums, call.float(0), if call.has(1) { call.float(1) } else { 0.0 });
-        let [unbounded_x, unbounded_y] = [(x, sums.x), (y, sums.y)].map(|(next, sum)| !next.is_finite() || !sum.is_finite());
+        let [unbounded_x, unbounded_y] =
+            [(x, sums.x), (y, sums.y)].map(|(next, sum)| !next.is_finite() || !sum.is_finite());
         sums.count += 1.0;
         sums.x += x;
         sums.y += y;

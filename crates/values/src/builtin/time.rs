@@ -93,7 +93,8 @@ fn declare_operators(library: &mut Library) {
         Interval::between_dates(local(call, 0), local(call, 1)).map(Value::from)
     });
     for ends in ["T, T, T, T", "T, interval, T, T", "T, T, T, interval", "T, interval, T, interval"] {
-        library.scalar(&format!("overlaps({ends}) -> bool for timestamp timestamptz time"), overlaps).accepts_null(); }
+        library.scalar(&format!("overlaps({ends}) -> bool for timestamp timestamptz time"), overlaps).accepts_null();
+    }
     library.scalar("overlaps(timetz, timetz, timetz, timetz) -> bool", overlaps).accepts_null();
     library.scalar("isfinite(date) -> bool", |call| Ok(is_finite_date(call.date(0)).into()));
     library.scalar("isfinite(T) -> bool for timestamp timestamptz", |call| Ok(is_finite(call.micros(0)).into()));

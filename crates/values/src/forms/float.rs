@@ -42,8 +42,13 @@ pub(super) fn write<F: Float>(number: F, extra_digits: i8, out: &mut Vec<u8>) {
     }
     // PostgreSQL avoids digits that are exactly halfway to the next float, since not all readers round those alike.
     let longer = (0..).map(|precision| format!("{wide:.precision$e}"));
-    let mut candidates = std::iter::once(shortest.to_owned()).chain(longer.skip(parse(shortest).digits().trim_end_matches('0').len()));
-    write_decimal(&candidates.find(|text| !is_halfway(text, number)).expect("the exact digits end the search"), digits, out);
+    let mut candidates =
+        std::iter::once(shortest.to_owned()).chain(longer.skip(parse(shortest).digits().trim_end_matches('0').len()));
+    write_decimal(
+        &candidates.find(|text| !is_halfway(text, number)).expect("the exact digits end the search"),
+        digits,
+        out,
+    );
 }
 
 fn parse(text: &str) -> Numeric {

@@ -45,8 +45,13 @@ impl Json {
                 (Err(position), Some(filler)) => &mut members.insert_mut(position, (step, filler)).1,
                 (Err(_), None) => return Ok(()),
             },
-            Json::Array(elements) if depth == 0 && elements.is_empty() && matches!(edit, Edit::Delete | Edit::Replace(_)) => return Ok(()),
- Json::Array(elements) => { let index = step.trim_ascii_start().parse::<i32>().map_err(|_| {
+            Json::Array(elements)
+                if depth == 0 && elements.is_empty() && matches!(edit, Edit::Delete | Edit::Replace(_)) =>
+            {
+                return Ok(());
+            }
+            Json::Array(elements) => {
+                let index = step.trim_ascii_start().parse::<i32>().map_err(|_| {
                     let position = depth + 1;
                     error!(
                         INVALID_TEXT_REPRESENTATION,

@@ -123,7 +123,7 @@ order_by_cmp!(Value);
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
-            Self::Null => state.write_u8(u8::MAX),
+            Self::Null => state.write_u16(0),
             Self::Int(number) | Self::Timestamp(number) | Self::TimestampTz(number) => state.write_i64(*number),
             Self::Date(days) => state.write_i32(*days),
             Self::Text(text) => text.as_str().hash(state),

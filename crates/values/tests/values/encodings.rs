@@ -56,21 +56,27 @@ fn samples_of_every_type_obey_the_laws() {
 #[test]
 fn a_cell_follows_its_column_to_a_new_type() {
     let read = |value: Value, ty: Type| {
-        cell::decode(&cell::to_vec(&value), &ty).map(|value| value.to_text(&ty, &NoSession)).map_err(|error| error.state)
+        cell::decode(&cell::to_vec(&value), &ty)
+            .map(|value| value.to_text(&ty, &NoSession))
+            .map_err(|error| error.state)
     };
     assert_eq!(read(7.into(), Type::NUMERIC.with_modifiers(&[5, 2]).unwrap()), Ok("7.00".into()));
     assert_eq!(read(7.into(), Type::TEXT), Ok("7".into()));
     assert_eq!(read(Value::array([1, 2]), Type::TEXT_ARRAY), Ok("{1,2}".into()));
     assert_eq!(read(Value::array([1, 2]), Type::TEXT), Ok("{1,2}".into()));
     assert_eq!(read(70_000.into(), Type::INT2), Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE));
-    assert_eq!(read("long".into(), Type::VARCHAR.with_modifiers(&[3]).unwrap()), Err(SqlState::STRING_DATA_RIGHT_TRUNCATION));
+    assert_eq!(
+        read("long".into(), Type::VARCHAR.with_modifiers(&[3]).unwrap()),
+        Err(SqlState::STRING_DATA_RIGHT_TRUNCATION)
+    );
     assert_eq!(read("7".into(), Type::INT4), Err(SqlState::CANNOT_COERCE));
     assert_eq!(read("{".into(), Type::JSONB), Err(SqlState::CANNOT_COERCE));
 }
 
 #[test]
 fn an_enum_cell_survives_a_new_and_a_renamed_label() {
-    let (before, after) = (mood(&[(1, 1.0, "sad"), (2, 2.0, "fine")]), mood(&[(1, 1.0, "sad"), (3, 1.5, "meh"), (2, 2.0, "good")]));
+    let (before, after) =
+        (mood(&[(1, 1.0, "sad"), (2, 2.0, "fine")]), mood(&[(1, 1.0, "sad"), (3, 1.5, "meh"), (2, 2.0, "good")]));
     let fine = Value::from_text("fine", &before, &NoSession).unwrap();
     let read = cell::decode(&cell::to_vec(&fine), &after).unwrap();
     assert_eq!(read.to_text(&after, &NoSession), "good");
@@ -97,7 +103,8 @@ fn stored_bytes_do_not_change() {
 }
 
 /// `length(column) < 3`.
-const STORED_CHECK: &[u8] = b"\x05\x02\x04\xd87\npg_catalog\x06length\x01\x19\x01\x00\x17\x01\x00\x00\x01\x00\x01\x06\x01\x00\
+const STORED_CHECK: &[u8] =
+    b"\x05\x02\x04\xd87\npg_catalog\x06length\x01\x19\x01\x00\x17\x01\x00\x00\x01\x00\x01\x06\x01\x00\
     \x93\x08\x01\x00\x19\x01\x00\x17\x01\x00\x00\x02\x20\x06\x17\x01\x00\x10\x01\x00";
 
 fn number() -> impl Strategy<Value = Value> {

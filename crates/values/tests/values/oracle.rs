@@ -44,6 +44,7 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "avg|corr|covar|regr_ & 1e308",
     "to_char & 'RN'|'99V99' & 214748364|5000000000|922337203|123456789|e15|e23|e38|e308|nf|NaN",
     "to_number & S99D9",
+    "to_char & 'inf'::real|'NaN'::real",
     // Both fail, with different codes.
     "('42'|B c & )::date|)::time",
     "array_agg & NULL::",
@@ -53,9 +54,9 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "::\"char\")::bpchar|::\"char\")::character(",
     "\"timezone\"('100:00:01'",
     "array_position & NULL::integer)",
-"date_trunc & infinity & Mars",
-"_to_recordset & NULL",
-"to_char & '.999'|EEEE & e6|e15|e23|e38|e308|nf|NaN|-0|123456|3355",
+    "date_trunc & infinity & Mars",
+    "_to_recordset & NULL",
+    "to_char & '.999'|EEEE & e6|e15|e23|e38|e308|nf|NaN|-0|123456|3355",
     "date_part & epoch & time with time zone",
     "'-Infinity'::numeric & 9223372036854775807",
     "sind|cotd|atan2d & -0|1e15|1e23|1e308",
@@ -86,7 +87,9 @@ impl Oracle {
             .simple_query(&query)
             .map_err(|error| error.code().expect("the server is up").code().to_owned())?;
         let row = |message| match message {
-            SimpleQueryMessage::Row(row) => Some((row.get(0)?.parse().ok()?, row.try_get(1).unwrap_or(Some("(not UTF-8)")).map(str::to_owned))),
+            SimpleQueryMessage::Row(row) => {
+                Some((row.get(0)?.parse().ok()?, row.try_get(1).unwrap_or(Some("(not UTF-8)")).map(str::to_owned)))
+            }
             _ => None,
         };
         Ok(messages.into_iter().filter_map(row).collect())

@@ -120,9 +120,15 @@ pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Ve
             "; %; _; a%; %L%; h_llo%; %o%o%; \\%%; %\\\\%; a_ ; ,"
         }
         ("regexp_replace", 2) => "; X; <\\1\\&\\\\>",
-        ("regexp_replace" | "regexp_match" | "regexp_matches" | "regexp_like" | "regexp_split_to_array" | "regexp_split_to_table", 2..) => {
-            "; g; i; gi; z"
-        }
+        (
+            "regexp_replace"
+            | "regexp_match"
+            | "regexp_matches"
+            | "regexp_like"
+            | "regexp_split_to_array"
+            | "regexp_split_to_table",
+            2..,
+        ) => "; g; i; gi; z",
         ("regexp_count" | "regexp_instr" | "regexp_substr", 3..) => "; i",
         (_, 1) if is_regex => {
             "; a; ^h; o$; l+; (l)(x)?; a|ab; (a|ab)(c?); [[:upper:]]\\w*; \\s+; [^,]*; .*?o; (.)\\1; \\mw; l(?=o); [a-c]{2}; \

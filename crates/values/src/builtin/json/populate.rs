@@ -16,7 +16,9 @@ fn arguments<'a>(call: &Call<'a>) -> Result<(&'a Value, &'a Value)> {
     let name = &call.function.name;
     match call.values {
         _ if !call.result.is_record() => bail!(DATATYPE_MISMATCH, "first argument of {name} must be a row type"),
-        _ if call.result.fields().is_none() => bail!(FEATURE_NOT_SUPPORTED, "could not determine row type for result of {name}"),
+        _ if call.result.fields().is_none() => {
+            bail!(FEATURE_NOT_SUPPORTED, "could not determine row type for result of {name}")
+        }
         [base, document] => Ok((base, document)),
         _ => Ok((&Value::Null, call.value(0))),
     }

@@ -4,7 +4,7 @@ use crate::{Call, Library, Result, Value, bail, error};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("like(text, text) -> bool", |call| like::<false>(call).map(Value::from));
-library.scalar("~~(T, text) -> bool for text name bpchar", |call| like::<false>(call).map(Value::from));
+    library.scalar("~~(T, text) -> bool for text name bpchar", |call| like::<false>(call).map(Value::from));
     library.scalar("!~~(T, text) -> bool for text name bpchar", |call| Ok((!like::<false>(call)?).into()));
     library.scalar("~~*(T, text) -> bool for text name bpchar", |call| like::<true>(call).map(Value::from));
     library.scalar("!~~*(T, text) -> bool for text name bpchar", |call| Ok((!like::<true>(call)?).into()));

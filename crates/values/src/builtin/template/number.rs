@@ -109,7 +109,8 @@ impl<'a> Layout<'a> {
         }
     }
 
-    fn write(&self, number: &Numeric, negative: bool) -> String { let blank = if self.has("FM") { "" } else { " " };
+    fn write(&self, number: &Numeric, negative: bool) -> String {
+        let blank = if self.has("FM") { "" } else { " " };
         let (places, (before, after)) = (self.places(number), self.signs(negative));
         let (mut out, mut place, mut started) = (String::new(), 0, false);
         let last = self.items.iter().rposition(|item| matches!(item, Item::Keyword("0" | "9" | "." | "D", _)));
@@ -129,7 +130,8 @@ impl<'a> Layout<'a> {
                     }
                     place += 1;
                 }
-                Item::Keyword("." | "D", _) if number.is_nan() || (self.fraction == 0 && places.first() != Some(&Some('#'))) => {}
+                Item::Keyword("." | "D", _)
+                    if number.is_nan() || (self.fraction == 0 && places.first() != Some(&Some('#'))) => {}
                 Item::Keyword("." | "D", _) => {
                     start(&mut out);
                     out.push('.');
@@ -155,9 +157,9 @@ impl<'a> Layout<'a> {
         if !number.is_finite() {
             return Ok(format!(" {}.{}", "#".repeat(self.whole), "#".repeat(self.fraction + 4)));
         }
-        let exponent = number.exponent();
-        let mantissa =
-            number.divide_to(&format!("1e{exponent}").parse()?, self.fraction.min(1000) as u32, Rounding::Nearest)?;
+        let digits = self.fraction.min(1000) as u32;
+        let exponent = number.round(digits as i32 - number.exponent(), Rounding::Nearest)?.exponent();
+        let mantissa = number.divide_to(&format!("1e{exponent}").parse()?, digits, Rounding::Nearest)?;
         Ok(format!("{}{mantissa}e{exponent:+03}", if number.is_negative() { "" } else { " " }))
     }
 }

@@ -107,7 +107,10 @@ impl Parts {
             _ => {
                 let (number, width) = self.number(keyword)?;
                 let fraction = matches!(keyword, "MS" | "US") || keyword.starts_with("FF");
-                format!("{number:00$}", if fill || fraction { width + usize::from(number < 0 && !fraction && keyword != "DD") } else { 0 })
+                format!(
+                    "{number:00$}",
+                    if fill || fraction { width + usize::from(number < 0 && !fraction && keyword != "DD") } else { 0 }
+                )
             }
         })
     }

@@ -36,7 +36,9 @@ fn unit(call: &Call) -> Result<Unit> {
     let unknown =
         || error!(INVALID_PARAMETER_VALUE, "unit \"{}\" not recognized for type {}", call.text(0), call.ty(1));
     let only_extracted = |unit: &Unit| (Unit::DayOfWeek..=Unit::Epoch).contains(unit);
-    Unit::find(call.text(0)).filter(|unit| call.function.name != "date_trunc" || !only_extracted(unit)).ok_or_else(unknown)
+    Unit::find(call.text(0))
+        .filter(|unit| call.function.name != "date_trunc" || !only_extracted(unit))
+        .ok_or_else(unknown)
 }
 
 fn unsupported(call: &Call) -> Error {
@@ -47,16 +49,14 @@ fn extract(call: &Call) -> Result<Option<Numeric>> {
     let (unit, as_timestamp) = (unit(call)?, call.function.name == "date_part");
     let field = match *call.value(1) {
         Value::Date(_) if !as_timestamp && (unit <= Unit::Hour || unit >= Unit::Zone) => None,
- Value::Date(date) if !is_finite_date(date) => return Ok(of_infinity(unit, date < 0)),
+        Value::Date(date) if !is_finite_date(date) => return Ok(of_infinity(unit, date < 0)),
         Value::Timestamp(micros) | Value::TimestampTz(micros) if !is_finite(micros) => {
             return Ok(of_infinity(unit, micros < 0));
         }
         Value::Date(date) if unit == Unit::Epoch => {
             Some(((i64::from(date) - i64::from(UNIX_EPOCH_DATE)) * (DAY / SECOND)).into())
         }
-        Value::Date(date) => {
-            of_day(unit, date.into()).map(Numeric::from).or(of_clock(unit, 0))
-        }
+        Value::Date(date) => of_day(unit, date.into()).map(Numeric::from).or(of_clock(unit, 0)),
         Value::Timestamp(local) => of_timestamp(unit, local, local)?,
         Value::TimestampTz(utc) => of_timestamp(unit, to_local(utc, call.time_zone()), utc)?
             .or_else(|| of_zone(unit, offset_at(utc, call.time_zone()))),
