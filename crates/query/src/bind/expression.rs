@@ -45,6 +45,9 @@ impl Binder<'_> {
             ast::Expr::Star(qualifiers, position) => self.star(qualifiers).map_err(at(*position)),
             ast::Expr::AllFields(record) => fields_of(copyable(self.expression(record)?)?),
             ast::Expr::Column(names, position) => Ok(vec![self.column(names).map_err(at(*position))?]),
+            ast::Expr::Subquery(query) if super::naming::starts_with_star(query) => {
+                Ok(vec![self.scalar_subquery(query)?])
+            }
             _ => Ok(vec![Column::new(&column_name(expr), self.expression(expr)?)]),
         }
     }

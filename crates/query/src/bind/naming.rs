@@ -44,3 +44,9 @@ fn first_column(query: &Query) -> &str {
     };
     found.unwrap_or("?column?")
 }
+
+/// Whether only binding a query can tell the name of its first column.
+pub fn starts_with_star(query: &Query) -> bool {
+    let QueryBody::Select(select) = &query.body else { return false };
+    select.targets.first().is_some_and(|target| matches!(target.expr, Expr::Star(..) | Expr::AllFields(_)))
+}

@@ -7,6 +7,7 @@ use siding_syntax::ast::{self, Quantifier};
 use siding_values::{Error, Expr, ExprKind, Result, Type, bail};
 
 use super::expression::{negate_if, symbol};
+use super::scope::Column;
 use super::{Binder, Output, at};
 use crate::plan::{Node, Slot, Subquery, SubqueryKind};
 
@@ -20,15 +21,11 @@ impl Binder<'_> {
                 let output = self.subquery(query)?;
                 self.note_subquery(SubqueryKind::Exists, output.node, Expr::boolean(true), Vec::new(), Type::BOOL)
             }
-            ast::Expr::Subquery(query) => {
-                let (node, value) = only_column(self.subquery(query)?)?;
-                let ty = value.ty.clone();
-                self.note_subquery(SubqueryKind::Scalar, node, value, Vec::new(), ty)
-            }
+            ast::Expr::Subquery(query) => self.scalar_subquery(query)?.expr,
             ast::Expr::ArraySubquery(query) => {
                 let (node, element) = only_column(self.subquery(query)?)?;
-                let ty = element.ty.array()?;
-                self.note_subquery(SubqueryKind::Array, node, element, Vec::new(), ty)
+                let ty = element.expr.ty.array()?;
+                self.note_subquery(SubqueryKind::Array, node, element.expr, Vec::new(), ty)
             }
             ast::Expr::QuantifiedQuery { left, operator, quantifier, query } => {
                 self.comparison(left, operator, Some(*quantifier), query).map_err(at(operator.position))?
@@ -42,6 +39,13 @@ impl Binder<'_> {
             known.push((expr.clone(), bound.clone()));
         }
         Ok(bound)
+    }
+
+    /// Binds a query that yields one value at most, under the name of its column.
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Column> {
+        let (node, Column { name, expr, .. }) = only_column(self.subquery(query)?)?;
+        let ty = expr.ty.clone();
+        Ok(Column::new(&name, self.note_subquery(SubqueryKind::Scalar, node, expr, Vec::new(), ty)))
     }
 
     /// Binds a query that yields one row at most, as a record.
@@ -118,9 +122,9 @@ impl Binder<'_> {
     }
 }
 
-fn only_column(mut output: Output) -> Result<(Node, Expr)> {
+fn only_column(mut output: Output) -> Result<(Node, Column)> {
     match output.columns.pop() {
-        Some(column) if output.columns.is_empty() => Ok((output.node, column.expr)),
+        Some(column) if output.columns.is_empty() => Ok((output.node, column)),
         _ => bail!(SYNTAX_ERROR, "subquery must return only one column"),
     }
 }

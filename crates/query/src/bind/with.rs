@@ -1,6 +1,9 @@
 //! Binding WITH clauses, and references to their queries.
 
+use std::collections::BTreeSet;
+
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
+use siding_syntax::visit::{Visitor, walk_source};
 use siding_values::{Result, Text, Type, bail};
 
 use super::call::check_equality;
@@ -36,7 +39,7 @@ enum Meaning {
 
 impl Binder<'_> {
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
-        for table in &with.tables {
+        for table in in_binding_order(with)? {
             self.common_table(table, with.recursive).map_err(at(table.position))?;
         }
         Ok(())
@@ -154,6 +157,49 @@ impl Binder<'_> {
             ),
         };
         Ok(Some(Output { node, columns }))
+    }
+}
+
+/// Under RECURSIVE a query may read later ones, which must then be bound before it.
+fn in_binding_order(with: &ast::With) -> Result<Vec<&ast::CommonTable>> {
+    if !with.recursive || with.tables.len() == 1 {
+        return Ok(with.tables.iter().collect());
+    }
+    let mut waiting: Vec<_> =
+        with.tables.iter().map(|table| (table, TableNames::in_statement(&table.statement))).collect();
+    let mut order = Vec::new();
+    while !waiting.is_empty() {
+        let is_ready = |(table, reads): &(&ast::CommonTable, TableNames)| {
+            waiting.iter().all(|(other, _)| other.name == table.name || !reads.0.contains(&other.name))
+        };
+        let Some(next) = waiting.iter().position(is_ready) else {
+            bail!(FEATURE_NOT_SUPPORTED, "mutual recursion between WITH items is not implemented");
+        };
+        order.push(waiting.remove(next).0);
+    }
+    Ok(order)
+}
+
+/// The unqualified names in the FROM clauses of a query.
+#[derive(Default)]
+struct TableNames(BTreeSet<String>);
+
+impl TableNames {
+    fn in_statement(statement: &DataStatement) -> Self {
+        let mut names = Self::default();
+        if let DataStatement::Query(query) = statement {
+            names.query(&mut query.clone());
+        }
+        names
+    }
+}
+
+impl Visitor for TableNames {
+    fn source(&mut self, source: &mut ast::FromItem) {
+        match source {
+            ast::FromItem::Table { name, .. } => self.0.extend(name.schema.is_none().then(|| name.name.clone())),
+            _ => walk_source(self, source),
+        }
     }
 }
 

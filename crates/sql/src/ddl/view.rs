@@ -35,7 +35,8 @@ impl Runner {
                 self.transaction.new_oid(ObjectKind::View, schema, name)?
             }
         };
-        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options: Vec::new() }))
+        let options = create.check_option.iter().map(|option| ("check_option".to_owned(), option.clone())).collect();
+        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options }))
     }
 
     pub(super) fn view_query(&self, written: &ast::Query, names: &[String]) -> Result<ViewQuery> {

@@ -151,6 +151,8 @@ pub struct CreateView {
     pub or_replace: bool,
     pub columns: Vec<String>,
     pub query: Query,
+    /// `local` or `cascaded`, for `WITH CHECK OPTION`.
+    pub check_option: Option<String>,
 }
 
 /// What ALTER TYPE does to an enum.

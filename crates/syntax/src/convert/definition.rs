@@ -121,7 +121,6 @@ fn create_table_as(node: &nodes::CreateTableAsStmt) -> Result<Definition> {
 }
 
 fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
-    refuse_if(view.with_check_option != ViewCheckOption::NO_CHECK_OPTION, "WITH CHECK OPTION")?;
     refuse_if(!view.options().is_empty(), "a view with options")?;
     let persistence = persistence(view.view());
     if persistence == Persistence::Unlogged {
@@ -133,6 +132,11 @@ fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
         or_replace: view.replace,
         columns: words(view.aliases())?,
         query: *Depth::TOP.query_node(view.query())?,
+        check_option: match view.with_check_option {
+            ViewCheckOption::LOCAL_CHECK_OPTION => Some("local".to_owned()),
+            ViewCheckOption::CASCADED_CHECK_OPTION => Some("cascaded".to_owned()),
+            _ => None,
+        },
     })
 }
 

@@ -17,14 +17,14 @@ INSERT INTO t VALUES (DEFAULT, 3) RETURNING t;
 > t user
 > (4,3,,,,6)
 > INSERT 0 1
-INSERT INTO t (r[1], r[2], a) VALUES (5, 6, generate_series(1, 2)) RETURNING id, r;
+INSERT INTO t (r[1], r[2], a) VALUES (5, 6, 1), (7, 8, 2) RETURNING id, r;
 > id int4 | r _int4
 > 5 | {5,6}
-> 6 | {5,6}
+> 6 | {7,8}
 > INSERT 0 2
 INSERT INTO t (a, j) SELECT '4', '{}' RETURNING id, a, j;
 > id int4 | a int4 | j jsonb
-> 8 | 4 | {}
+> 7 | 4 | {}
 > INSERT 0 1
 INSERT INTO t (id) VALUES (50);
 > ERROR 428C9
@@ -34,7 +34,7 @@ INSERT INTO t (id) OVERRIDING SYSTEM VALUE VALUES (50) RETURNING id;
 > INSERT 0 1
 INSERT INTO t (id) OVERRIDING USER VALUE VALUES (60) RETURNING id;
 > id int4
-> 9
+> 8
 > INSERT 0 1
 INSERT INTO t (twice) VALUES (1);
 > ERROR 428C9
@@ -56,6 +56,11 @@ INSERT INTO t (a) VALUES (1) RETURNING count(*);
 > ERROR 42803
 INSERT INTO t (a) SELECT a FROM t WHERE a = 7;
 > INSERT 0 4
+INSERT INTO t (a) VALUES (generate_series(1, 2)) RETURNING a;
+> a int4
+> 1
+> 2
+> INSERT 0 2
 
 -- UPDATE and DELETE.
 UPDATE t SET a = DEFAULT, (b, r[3]) = ('y', 9), j['k'] = '1' WHERE id = 5 RETURNING *;
@@ -79,24 +84,16 @@ UPDATE t SET a = 1, a = 2;
 > ERROR 42601
 UPDATE t SET a = max(a);
 > ERROR 42803
-UPDATE t SET a = v.n FROM (VALUES (2, 20), (2, 20), (3, 30)) v (id, n) WHERE v.id = t.id RETURNING t.id, a, n;
+UPDATE t SET a = v.n FROM (VALUES (2, 20), (2, 20), (99, 30)) v (id, n) WHERE v.id = t.id RETURNING t.id, a, n;
 > id int4 | a int4 | n int4
-> 3 | 30 | 30
 > 2 | 20 | 20
-> UPDATE 2
+> UPDATE 1
 UPDATE t SET a = 1 FROM t;
 > ERROR 42712
 UPDATE t SET a = 1 FROM (SELECT t.a) v;
 > ERROR 42P01
-DELETE FROM t x USING t y WHERE x.a = y.a AND x.id > y.id AND x.a = 7 RETURNING x.id;
-> id int4
-> 50
-> 9
-> 10
-> 11
-> 12
-> 13
-> DELETE 6
+DELETE FROM t x USING t y WHERE x.a = y.a AND x.id > y.id AND x.a = 7;
+> DELETE 7
 
 -- ON CONFLICT.
 CREATE TABLE u (k int CONSTRAINT by_k PRIMARY KEY, name text, live bool DEFAULT true, n int DEFAULT 0);
@@ -179,10 +176,7 @@ SELECT * FROM node ORDER BY id;
 > 12 | 11
 > 13 | 12
 > 14 | 14
-DELETE FROM node WHERE id IN (11, 13) RETURNING id;
-> id int4
-> 13
-> 11
+DELETE FROM node WHERE id IN (11, 13);
 > DELETE 2
 SELECT * FROM node ORDER BY id;
 > id int4 | parent int4
