@@ -27,30 +27,30 @@ pub struct Options {
     data: PathBuf,
 }
 
-/// Closes `stop` when the node should restart for a new copy. The flag tells that from other reasons to stop.
+/// Closes `stop` when the node should restart, for a new copy or to take writes again. The flag tells that from other reasons to stop.
 pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Arc<AtomicBool> {
-    let is_condemned = Arc::new(AtomicBool::new(false));
-    let (watched, network, flag) = (Arc::downgrade(store), Arc::downgrade(network), is_condemned.clone());
-    let condemn_when_replaceable = move || {
+    let should_restart = Arc::new(AtomicBool::new(false));
+    let (watched, network, flag) = (Arc::downgrade(store), Arc::downgrade(network), should_restart.clone());
+    let restart_when_it_helps = move || {
         tracing::error!(
             "a file of the database is damaged. The node will fetch a new copy as soon as a peer with all of its scopes is \
              connected. If there is none, stop it, and put a backup in its place or run `siding salvage`"
         );
         while let Some((store, network)) = watched.upgrade().zip(network.upgrade()) {
-            if network.has_full_peer() && store.condemn().is_ok() {
+            if (network.has_full_peer() && store.condemn().is_ok()) || store.is_halted() {
                 flag.store(true, Ordering::SeqCst);
                 return stop.close();
             }
             std::thread::sleep(Duration::from_secs(1));
         }
     };
-    store.on_damage(|| _ = std::thread::Builder::new().name("damage".into()).spawn(condemn_when_replaceable));
-    is_condemned
+    store.on_damage(|| _ = std::thread::Builder::new().name("damage".into()).spawn(restart_when_it_helps));
+    should_restart
 }
 
 /// Starts this program again in the same process, so that whoever supervises it sees no exit. Returns only if it cannot.
 pub fn restart() -> anyhow::Error {
-    tracing::info!("restarting to replace the damaged database");
+    tracing::info!("restarting because of the damaged database");
     let failure = std::env::current_exe().map(|program| Command::new(program).args(std::env::args_os().skip(1)).exec());
     anyhow::Error::from(failure.unwrap_or_else(|error| error)).context("could not restart; start the node again")
 }

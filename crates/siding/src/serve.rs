@@ -39,7 +39,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let _ = failure.send(reason);
         stop_waiting.close();
     });
-    let is_condemned = damage::watch(&store, &network, signals.handle());
+    let should_restart = damage::watch(&store, &network, signals.handle());
     let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
     set_first_login(&engine, &settings.user)?;
 
@@ -62,7 +62,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Ok(reason) = failed_join.try_recv() {
         bail!("could not join the fleet: {reason}");
     }
-    if is_condemned.load(Ordering::SeqCst) {
+    if should_restart.load(Ordering::SeqCst) {
         return Err(damage::restart());
     }
     tracing::info!("stopped");

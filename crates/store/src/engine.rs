@@ -1,6 +1,7 @@
 //! RocksDB, and how it is set up. Only this file, `snapshot.rs` and `wreck.rs` call it.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use tempfile::TempPath;
 
 use crate::folder::Folder;
 use crate::keys::{self, Sink};
+use crate::salvage::LIMPING;
 use crate::{Error, Options, Result, Summary};
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -27,6 +29,8 @@ pub(crate) struct Engine {
     options: rocksdb::Options,
     /// Whether damage was found, and who is still to hear of it.
     damage: Mutex<(bool, Option<DamageListener>)>,
+    /// Whether a compaction ran into damage, after which RocksDB takes no write until it is opened again.
+    pub(crate) is_halted: AtomicBool,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
@@ -34,6 +38,7 @@ pub(crate) struct Engine {
 impl Engine {
     pub(crate) fn open_database(folder: &Folder, settings: &Options) -> Result<Database> {
         let (mut options, path) = (engine_options(settings)?, folder.rows());
+        options.set_disable_auto_compactions(folder.has(LIMPING));
         let mut open = |mode| {
             options.set_wal_recovery_mode(mode);
             // Naming the one column family gives us the handle that batched reads need.
@@ -56,7 +61,8 @@ impl Engine {
     }
 
     pub(crate) fn new(Database(db, options): Database, folder: Folder) -> Self {
-        Self { db, options, damage: Mutex::default(), folder }
+        let damage = Mutex::new((folder.has(LIMPING), None));
+        Self { db, options, damage, is_halted: AtomicBool::new(false), folder }
     }
 
     pub(crate) fn on_damage(&self, listener: DamageListener) {
@@ -66,18 +72,27 @@ impl Engine {
 
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
-        if error.kind() == ErrorKind::Corruption {
-            let (_, listener) = std::mem::replace(&mut *self.damage.lock(), (true, None));
+        if error.kind() == ErrorKind::Corruption
+            && let (false, listener) = std::mem::replace(&mut *self.damage.lock(), (true, None))
+        {
+            // Either can fail on a disk that is failing, and the caller's error is the one to report.
+            _ = self.folder.mark(LIMPING);
+            _ = self.db.set_options(&[("disable_auto_compactions", "true")]);
             listener.into_iter().for_each(|listener| listener());
         }
         error.into()
+    }
+
+    fn write_failure(&self, error: rocksdb::Error) -> Error {
+        self.is_halted.fetch_or(error.kind() == ErrorKind::Corruption, Ordering::Relaxed);
+        self.failure(error)
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
     pub(crate) fn write(&self, writes: Writes) -> Result<()> {
         let mut options = WriteOptions::default();
         options.set_sync(true);
-        self.db.write_opt(writes.0, &options).map_err(|error| self.failure(error))
+        self.db.write_opt(writes.0, &options).map_err(|error| self.write_failure(error))
     }
 
     /// Applies `files` atomically and durably. Where they overlap, later files win.
@@ -85,19 +100,19 @@ impl Engine {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.to_path_buf()).collect();
-        self.db.ingest_external_file_opts(&options, paths).map_err(|error| self.failure(error))
+        self.db.ingest_external_file_opts(&options, paths).map_err(|error| self.write_failure(error))
     }
 
     /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
     pub(crate) fn flush(&self) -> Result<()> {
-        self.db.flush().map_err(|error| self.failure(error))
+        self.db.flush().map_err(|error| self.write_failure(error))
     }
 
     /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
     pub(crate) fn throttle(&self) -> Result<()> {
         let start = Instant::now();
         while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(LEVEL_0_FILES_MAX) {
-            if start.elapsed() > THROTTLE_MAX {
+            if start.elapsed() > THROTTLE_MAX || self.damage.lock().0 {
                 break;
             }
             std::thread::sleep(Duration::from_millis(20));

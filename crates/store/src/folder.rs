@@ -76,8 +76,17 @@ impl Folder {
         Ok(())
     }
 
+    /// Makes an empty file whose presence is what matters.
+    pub(crate) fn mark(&self, name: &str) -> Result<()> {
+        self.read_or_create(name, b"").map(drop)
+    }
+
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.path.join(name).exists()
+    }
+
     /// A new file appears whole or not at all, and only its owner may read it.
-    pub(crate) fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
+    fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
         match fs::read(self.path.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             read => return Ok(read?),

@@ -6,6 +6,7 @@
 //! readable cell that the copy does not cover, which is the node's own unsynced work, under its original version.
 //!
 //! ```text
+//! LIMPING       damage was found. Compaction is off, since it would halt all writes, so an offline node can go on working.
 //! CONDEMNED     asks the next start to set rows/ aside
 //! damaged/      set aside, and not yet salvaged
 //! salvaged-N/   salvaged. It is left for the operator to delete, since it may hold what could not be read.
@@ -13,6 +14,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::sync::atomic::Ordering;
 
 use crate::engine::{Engine, Writes};
 use crate::folder::Folder;
@@ -21,7 +23,8 @@ use crate::snapshot::row_key;
 use crate::wreck::Wreck;
 use crate::{Document, Options, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
-const CONDEMNED: &str = "CONDEMNED";
+pub(crate) const LIMPING: &str = "LIMPING";
+pub(crate) const CONDEMNED: &str = "CONDEMNED";
 const DAMAGED: &str = "damaged";
 
 /// What [`Store::salvage`] came to.
@@ -44,6 +47,9 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
     if folder.rows().exists() {
         if damaged.exists() { fs::remove_dir_all(folder.rows()) } else { fs::rename(folder.rows(), &damaged) }?;
     }
+    if folder.has(LIMPING) {
+        fs::remove_file(folder.path().join(LIMPING))?;
+    }
     let engine = Engine::new(Engine::open_database(&folder, options)?, folder);
     let (wreck, mut writes) = (Wreck::open(&damaged)?, Writes::default());
     for space in [keys::LOCAL, keys::SETTING] {
@@ -58,19 +64,20 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
     Ok(engine)
 }
 
-pub(crate) fn condemn(folder: &Folder) -> Result<()> {
-    folder.read_or_create(CONDEMNED, b"").map(drop)
-}
-
 impl Store {
     /// Calls `listener` once, when a read or write first finds the database damaged.
     pub fn on_damage(&self, listener: impl FnOnce() + Send + 'static) {
         self.shared.engine.on_damage(Box::new(listener));
     }
 
+    /// Whether damage keeps the store from taking any write until it is opened again.
+    pub fn is_halted(&self) -> bool {
+        self.shared.engine.is_halted.load(Ordering::Relaxed)
+    }
+
     /// Has the next start set the database aside. Only worth doing when a peer can supply a new copy.
     pub fn condemn(&self) -> Result<()> {
-        condemn(&self.shared.engine.folder)
+        self.shared.engine.folder.mark(CONDEMNED)
     }
 
     /// Whether a damaged database was set aside and awaits [`Store::salvage`]. Until then the node must not answer queries.

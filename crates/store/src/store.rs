@@ -152,15 +152,17 @@ impl Store {
     /// Opens or creates the store in `folder`. `schema` is the schema of no documents, and evolves with the stored ones.
     /// A new store holds everything, in a fleet of its own.
     pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
-        match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
-            Err(Error::Damaged(reason)) => {
-                let folder = Folder::open(folder)?;
-                // If it is the key that is damaged, the node could not fetch a new copy.
-                folder.key(rand::random())?;
-                tracing::error!(%reason, "the database is too damaged to start, and is being set aside");
-                salvage::condemn(&folder)?;
+        for remedy in [salvage::LIMPING, salvage::CONDEMNED] {
+            match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
+                Err(Error::Damaged(reason)) => {
+                    let folder = Folder::open(folder)?;
+                    // If it is the key that is damaged, the node could not fetch a new copy.
+                    folder.key(rand::random())?;
+                    tracing::error!(%reason, remedy, "the database is damaged");
+                    folder.mark(remedy)?;
+                }
+                opened => return opened,
             }
-            opened => return opened,
         }
         Self::open_as_it_is(folder, options, schema)
     }
