@@ -21,6 +21,8 @@
 \d defects_id_seq
 \d+ worst
 \d+ depot.all_worst
+\d+ depot.costs
+\d depot.place
 \d pg_class
 \sf weight
 \sf depot.visits
@@ -31,7 +33,7 @@
 \dx plpgsql
 \l siding
 \du siding
-\dm
+\dm depot.*
 \dE
 \dy
 \dRp

@@ -4,6 +4,7 @@ CREATE SCHEMA depot;
 COMMENT ON SCHEMA depot IS 'What stays at the depot';
 CREATE TYPE severity AS ENUM ('low', 'medium', 'high');
 CREATE DOMAIN depot.metres AS numeric(9, 2) NOT NULL DEFAULT 0 CHECK (VALUE >= 0);
+CREATE TYPE depot.place AS (route varchar(8), along depot.metres);
 CREATE SEQUENCE ticket_numbers AS integer START 100 INCREMENT 5 MAXVALUE 10000 CYCLE;
 
 CREATE TABLE routes (
@@ -50,6 +51,7 @@ CREATE TABLE depot.repairs (
     visit integer,
     cost double precision DEFAULT 1.5,
     previous integer,
+    place depot.place,
     PRIMARY KEY (defect_id, visit),
     UNIQUE NULLS NOT DISTINCT (defect_id, previous) DEFERRABLE,
     FOREIGN KEY (defect_id) REFERENCES defects ON UPDATE RESTRICT DEFERRABLE INITIALLY DEFERRED,
@@ -79,4 +81,7 @@ INSERT INTO defects (route_id, severity, depth, tags, details, photo, reference,
 VALUES (1, 'high', 12.5, '{rail,"two words",NULL}', '{"a": [1, null]}', '\x00ff5c', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11',
         '10.0.0.1/8', '1:30', '2024-03-31 01:30:00.123+01', '2024-01-01 12:00', 'ab'),
        (2, 'low', NULL, DEFAULT, NULL, NULL, NULL, NULL, NULL, '2000-01-01 00:00+00', NULL, NULL);
-INSERT INTO depot.repairs VALUES (10, 1, 0.1, NULL), (10, 2, 1e100, 1);
+INSERT INTO depot.repairs VALUES (10, 1, 0.1, NULL, NULL), (10, 2, 1e100, 1, ROW('ECM1', 2.5));
+
+CREATE MATERIALIZED VIEW depot.costs AS SELECT defect_id, sum(cost) AS total FROM depot.repairs GROUP BY defect_id;
+CREATE UNIQUE INDEX ON depot.costs (defect_id);

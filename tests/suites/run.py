@@ -28,7 +28,7 @@ def node():
     """A new node. Fails afterwards if it died or panicked meanwhile."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = str(probe.getsockname()[1])
-    server = {"PGHOST": "127.0.0.1", "PGPORT": port, "PGUSER": "postgres", "PGDATABASE": "postgres", "PGPASSWORD": "secret"}
+    server = dict(PGHOST="127.0.0.1", PGPORT=port, PGUSER="postgres", PGDATABASE="postgres", PGPASSWORD="secret")
     log = WORK / f"node-{port}.log"
     with tempfile.TemporaryDirectory() as folder, log.open("w") as output:
         arguments = ["--data", folder, "--listen", f"127.0.0.1:{port}", "--user", "postgres", "--database", "postgres"]

@@ -3,6 +3,7 @@
 mod benchmarks;
 mod copied_folders;
 mod damage;
+mod clients;
 mod durability;
 mod local_fleet;
 mod logins;

@@ -187,7 +187,8 @@ impl Reader<'_> {
                 |event| yes_or_no(triggers.clone().any(|found| event_names(found.events).any(|name| name == event)));
             self.start(rows, "table", view.schema, &view.name);
             set!(rows,
-                view_definition: self.view_definition(view.oid, Brackets::All), is_updatable: "NO", is_insertable_into: "NO",
+                view_definition: self.view_definition(view.oid, Brackets::All), is_updatable: "NO",
+                is_insertable_into: "NO",
                 is_trigger_updatable: has("UPDATE"), is_trigger_deletable: has("DELETE"),
                 is_trigger_insertable_into: has("INSERT"),
             );
@@ -373,7 +374,8 @@ impl Reader<'_> {
             self.start_specific(rows, function);
             self.name_type(rows, "udt", &parameter.data_type);
             set!(rows,
-                ordinal_position: number, parameter_mode: mode, parameter_name: parameter.name.as_ref(), as_locator: "NO",
+                ordinal_position: number, parameter_mode: mode, parameter_name: parameter.name.as_ref(),
+                as_locator: "NO",
                 dtd_identifier: number.to_string(), parameter_default: self.parameter_default(parameter),
             );
         }
@@ -425,7 +427,9 @@ fn measure_type(rows: &mut Rows, ty: &Type) {
         oid::DATE => set!(rows, datetime_precision: 0),
         oid::TIME | oid::TIMETZ | oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::INTERVAL => {
             let name = ty.full_name().to_uppercase();
-            set!(rows, datetime_precision: ty.time_precision().unwrap_or(6), interval_type: name.strip_prefix("INTERVAL "));
+            set!(rows,
+                datetime_precision: ty.time_precision().unwrap_or(6), interval_type: name.strip_prefix("INTERVAL "),
+            );
         }
         _ => {}
     }

@@ -114,7 +114,7 @@ impl Reader<'_> {
             .or_else(|| row_type(oid.checked_sub(1)?)?.array().ok())
     }
 
-    /// The schema and name of a user's type as they are now. Those inside a stored [`Type`] may be from before a rename.
+    /// The schema and name of a user's type as they are now. Those in a stored [`Type`] may predate a rename.
     pub(super) fn user_type_name(&self, oid: Oid) -> Option<(Oid, &str)> {
         let relation =
             || self.relation(oid.checked_sub(row_type_oid(0))?).filter(|found| found.row_type() == Some(oid));

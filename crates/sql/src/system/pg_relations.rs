@@ -62,7 +62,9 @@ impl Reader<'_> {
                     );
                 }
                 Origin::User(Relation::Index(index)) => {
-                    set!(rows, relam: access_method(&index.method), reloptions: options(&index.options), reltuples: 0.0f32);
+                    set!(rows,
+                        relam: access_method(&index.method), reloptions: options(&index.options), reltuples: 0.0f32,
+                    );
                 }
                 Origin::User(Relation::View(view)) => set!(rows, reloptions: options(&view.options)),
                 Origin::User(Relation::Sequence(_)) => set!(rows, relpages: 1, reltuples: 1.0f32),
@@ -85,7 +87,8 @@ impl Reader<'_> {
                 // `pg_dump` counts on there being a row for each number.
                 for dropped in next..attribute.number {
                     row!(rows,
-                        attrelid: relation.oid, attnum: dropped, attname: format!("........pg.dropped.{dropped}........"),
+                        attrelid: relation.oid, attnum: dropped,
+                        attname: format!("........pg.dropped.{dropped}........"),
                         attisdropped: true, attstattarget: 0, attlen: -1, atttypmod: -1, attalign: 'i', attstorage: 'x',
                     );
                 }

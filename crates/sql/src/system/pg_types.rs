@@ -93,7 +93,9 @@ impl Reader<'_> {
         for ty in self.catalog.types() {
             let UserType::Enum(definition) = ty else { continue };
             for label in &definition.labels {
-                row!(rows, oid: label.oid, enumtypid: definition.oid, enumsortorder: label.order, enumlabel: &label.name);
+                row!(rows,
+                    oid: label.oid, enumtypid: definition.oid, enumsortorder: label.order, enumlabel: &label.name,
+                );
             }
         }
     }

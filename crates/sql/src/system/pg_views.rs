@@ -61,7 +61,10 @@ impl Reader<'_> {
         for table in self.catalog.tables() {
             for index in &table.indexes {
                 self.start_in(rows, table.schema);
-                set!(rows, tablename: &table.name, indexname: &index.name, indexdef: self.index_definition(index, Brackets::All));
+                set!(rows,
+                    tablename: &table.name, indexname: &index.name,
+                    indexdef: self.index_definition(index, Brackets::All),
+                );
             }
         }
     }
@@ -200,7 +203,9 @@ impl Reader<'_> {
             let Ok(zone) = jiff::tz::TimeZone::get(name.as_str()) else { continue };
             let info = zone.to_offset_info(now);
             let offset = Interval { months: 0, days: 0, micros: i64::from(info.offset().seconds()) * 1_000_000 };
-            row!(rows, name: name.as_str(), abbrev: info.abbreviation(), utc_offset: offset, is_dst: info.dst().is_dst());
+            row!(rows,
+                name: name.as_str(), abbrev: info.abbreviation(), utc_offset: offset, is_dst: info.dst().is_dst(),
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Expressions, as written: no name is resolved and no type is known yet.
 //!
 //! The grammar has already rewritten SQL's special call syntax into plain calls of `pg_catalog` functions:
-//! `EXTRACT(year FROM x)` is `extract('year', x)`, `x AT TIME ZONE z` is `timezone(z, x)`, `TRIM` is `btrim`, and so on.
+//! `EXTRACT(year FROM x)` is `extract('year', x)`, `x AT TIME ZONE z` is `timezone(z, x)`, and so on.
 
 use serde::{Deserialize, Serialize};
 
