@@ -23,7 +23,8 @@
 \d+ depot.all_worst
 \d+ depot.costs
 \d depot.place
-\d pg_class
+\d people
+\dx hstore
 \sf weight
 \sf depot.visits
 \sf depot.twice

@@ -1,5 +1,8 @@
 -- A little of everything that a schema can hold, for the clients to describe and for pg_dump to carry.
 
+CREATE SCHEMA extras;
+CREATE EXTENSION citext SCHEMA extras;
+CREATE EXTENSION hstore SCHEMA extras;
 CREATE SCHEMA depot;
 COMMENT ON SCHEMA depot IS 'What stays at the depot';
 CREATE TYPE severity AS ENUM ('low', 'medium', 'high');
@@ -57,6 +60,12 @@ CREATE TABLE depot.repairs (
     FOREIGN KEY (defect_id) REFERENCES defects ON UPDATE RESTRICT DEFERRABLE INITIALLY DEFERRED,
     FOREIGN KEY (defect_id, previous) REFERENCES depot.repairs ON DELETE SET NULL (previous)
 ) WITH (fillfactor = 70);
+
+CREATE TABLE people (
+    email extras.citext PRIMARY KEY DEFAULT 'nobody',
+    skills extras.hstore DEFAULT extras.hstore('walking', NULL)
+);
+INSERT INTO people VALUES ('Ann@example.com', 'welding => "yes, \"gas\"", driving => NULL');
 
 CREATE FUNCTION weight(level severity, factor integer DEFAULT 2) RETURNS integer LANGUAGE sql IMMUTABLE STRICT
     AS $$ SELECT factor * CASE level WHEN 'high' THEN 3 ELSE 1 END $$;

@@ -72,7 +72,7 @@ def source(package):
 
 def pytest(server, log, folder, *arguments):
     report = log.with_suffix(".xml")
-    command = [pathlib.Path(sys.executable).with_name("pytest"), "--timeout=120", "--tb=short", f"--junitxml={report}"]
+    command = [pathlib.Path(sys.executable).with_name("pytest"), "--timeout=60", "--tb=short", f"--junitxml={report}"]
     with log.open("w") as output:
         run(server, *command, *arguments, cwd=folder, stdout=output, stderr=output)
     cases = xml.etree.ElementTree.parse(report).iter("testcase")

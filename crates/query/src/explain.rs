@@ -157,7 +157,12 @@ impl Entry {
 
     fn json(&self, indent: usize) -> String {
         let quoted = |text: &String| Json::String(text.into()).to_string();
-        let mut members = vec![("Node Type", quoted(&self.kind))];
+        let mut members = match self.kind.as_str() {
+            "Insert" | "Update" | "Delete" | "Merge" => {
+                vec![("Node Type", "\"ModifyTable\"".into()), ("Operation", quoted(&self.kind))]
+            }
+            _ => vec![("Node Type", quoted(&self.kind))],
+        };
         members.extend(self.label.iter().map(|label| ("Subplan Name", quoted(label))));
         members.extend(self.names.iter().map(|(name, text)| (*name, quoted(text))));
         members.extend(self.numbers.iter().cloned());

@@ -26,7 +26,7 @@ pub use dependency::contents_of_schema;
 pub use routine::with_arguments;
 use siding_syntax::ast::{self, Definition as Written, NamedOption, OptionValue};
 use siding_tables::catalog::{Definition, ObjectKind, Schema};
-use siding_values::{Error, Result, bail, error};
+use siding_values::{Error, Result, bail};
 
 use crate::runner::Runner;
 use crate::statement::Inputs;
@@ -61,7 +61,7 @@ impl Runner {
             Written::CreateFunction(create) => self.create_function(create),
             Written::AlterFunction { function, options } => self.alter_function(function, options),
             Written::CreateTrigger(create) => self.create_trigger(create),
-            Written::CreateExtension { name, if_not_exists, .. } => self.create_extension(name, *if_not_exists),
+            Written::CreateExtension { name, schema, if_not_exists } => self.create_extension(name, schema.as_deref(), *if_not_exists),
             Written::Drop { objects, if_exists, cascade, concurrently } => {
                 if *concurrently {
                     self.check_outside_block("DROP INDEX CONCURRENTLY")?;
@@ -123,21 +123,6 @@ impl Runner {
         }
         let oid = self.transaction.new_oid(ObjectKind::Schema, 0, name)?;
         self.store(Definition::Schema(Schema { oid, name: name.to_owned() }))
-    }
-
-    /// There are no extensions, but schemas ask for two of them only to get random UUIDs, which are built in.
-    fn create_extension(&self, name: &str, if_not_exists: bool) -> Result<()> {
-        let function = match name {
-            "plpgsql" => {
-                return self
-                    .fail_or_skip(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists"), if_not_exists);
-            }
-            "pgcrypto" => "gen_random_uuid",
-            "uuid-ossp" => "uuid_generate_v4",
-            _ => return Err(Error::unsupported(format_args!("the extension \"{name}\""))),
-        };
-        self.warn(error!(WARNING, "of the extension \"{name}\" there is only {function}(), which is built in"));
-        Ok(())
     }
 }
 

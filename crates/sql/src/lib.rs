@@ -28,6 +28,7 @@ mod statement;
 
 // Built-in functions and relations.
 mod administration;
+mod extensions;
 mod functions;
 mod system;
 

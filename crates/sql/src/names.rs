@@ -9,7 +9,7 @@ use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
 use siding_values::{Error, Field, Function, Result, Type, bail, builtins, error};
 
 use crate::runner::Runner;
-use crate::{administration, functions, system};
+use crate::{administration, extensions, functions, system};
 
 pub const CATALOG_SCHEMA: Oid = 11;
 pub const INFORMATION_SCHEMA: Oid = 13000;
@@ -255,8 +255,13 @@ impl Runner {
             Some(user_type) => self.type_by_oid(user_type.oid()),
             None => self.type_by_oid(row_type_oid(catalog.relation_named(schema, name)?.oid())),
         };
+        let built_in = || Type::from_name(&name.name);
+        let of_extension =
+            |schema| built_in().filter(|ty| extensions::of_type(&catalog, ty).is_some_and(|found| found.schema == schema));
         let find = |schema| match schema {
-            CATALOG_SCHEMA => Type::from_name(&name.name),
+            // Stored SQL names an extension's type by where it really is.
+            CATALOG_SCHEMA => built_in().filter(|ty| name.schema.is_some() || !extensions::is_extension_type(ty)),
+            _ if let Some(ty) = of_extension(schema) => Some(ty),
             _ => own(schema, &name.name).or_else(|| own(schema, name.name.strip_prefix('_')?)?.array().ok()),
         };
         Ok(self.schemas_for(name)?.into_iter().find_map(find))
@@ -294,6 +299,9 @@ impl Runner {
                 let named = libraries.into_iter().flat_map(|library| library.named(&name.name));
                 found.extend(named.filter(|function| function.schema == system).cloned());
             } else if schema != TEMPORARY_SCHEMA || name.schema.is_some() {
+                if name.schema.is_some() && extensions::of_function(&catalog, &name.name).is_some_and(|it| it.schema == schema) {
+                    found.extend_from_slice(builtins().named(&name.name));
+                }
                 for function in catalog.functions_named(schema, &name.name) {
                     if !function.routine.is_procedure || self.binding_call.get() {
                         found.push(Arc::new(self.signature(function)?));

@@ -67,7 +67,8 @@ impl Statement {
         let same = |(old, new): (&OutputColumn, &OutputColumn)| old.ty.is(&new.ty) && old.name == new.name;
         match (&self.columns, results.columns()) {
             (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
-                bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                // By the routine, drivers know to prepare the statement again.
+                Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type").with_routine("RevalidateCachedQuery"))
             }
             _ => Ok(()),
         }

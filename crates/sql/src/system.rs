@@ -115,7 +115,7 @@ impl Reader<'_> {
             "pg_depend" => self.pg_depend(rows),
             "pg_description" => self.pg_description(rows),
             "pg_enum" => self.pg_enum(rows),
-            "pg_extension" => pg_objects::pg_extension(rows),
+            "pg_extension" => self.pg_extension(rows),
             "pg_index" => self.pg_index(rows),
             "pg_language" => pg_objects::pg_language(rows),
             "pg_opclass" => pg_types::pg_opclass(rows),
@@ -135,7 +135,7 @@ impl Reader<'_> {
     fn fill_from_session(&self, name: &str, rows: &mut Rows) -> Result<()> {
         match name {
             "pg_authid" | "pg_roles" => self.pg_roles(rows),
-            "pg_available_extensions" => pg_objects::pg_available_extensions(rows),
+            "pg_available_extensions" => self.pg_available_extensions(rows),
             "pg_cursors" => self.pg_cursors(rows),
             "pg_indexes" => self.pg_indexes(rows),
             // The lock table keeps only hashes, and no rows would be a wrong answer.

@@ -1,6 +1,6 @@
 //! From a syntax tree back to SQL, laid out as PostgreSQL's `pg_get_viewdef` and `pg_get_expr` lay it out.
 //!
-//! Parsing what was printed gives the same tree again. `Display` puts brackets around every operation, which is the
+//! Parsing what was printed gives a tree that means the same. `Display` puts brackets around every operation, which is the
 //! form to store; [`Brackets::Needed`] is what PostgreSQL calls pretty.
 
 mod expression;

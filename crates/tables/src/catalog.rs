@@ -40,6 +40,7 @@ pub struct Catalog {
     types: BTreeMap<Oid, UserType>,
     data_types: BTreeMap<Oid, Type>,
     functions: BTreeMap<Oid, Arc<Function>>,
+    extensions: Vec<Extension>,
     comments: BTreeMap<(Oid, i16), Arc<Comment>>,
     /// Of tables and views, in the order of their names.
     triggers: BTreeMap<Oid, Vec<Arc<Trigger>>>,
@@ -258,6 +259,10 @@ impl Catalog {
         self.user_type(*self.type_names.get(&schema)?.get(name)?)
     }
 
+    pub fn extensions(&self) -> impl Iterator<Item = &Extension> {
+        self.extensions.iter()
+    }
+
     pub fn functions(&self) -> impl Iterator<Item = &Arc<Function>> {
         self.functions.values()
     }
@@ -311,7 +316,7 @@ impl Catalog {
                 UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
             },
             ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
-            ObjectKind::Comment | ObjectKind::EnumLabel => self.objects.live(oid)?.clone(),
+            ObjectKind::Comment | ObjectKind::EnumLabel | ObjectKind::Extension => self.objects.live(oid)?.clone(),
         })
     }
 }

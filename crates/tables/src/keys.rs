@@ -186,7 +186,7 @@ impl KeyRange {
 /// Whether equal values of the two types have equal keys.
 pub(crate) fn share_keys(left: &Type, right: &Type) -> bool {
     let (left, right) = (left.base(), right.base());
-    let is_text = |ty: &Type| ty.category() == Category::String && !ty.is(&Type::BPCHAR);
+    let is_text = |ty: &Type| ty.category() == Category::String && !ty.is(&Type::BPCHAR) && !ty.is(&Type::CITEXT);
     left.is(right) || left.is_integer() && right.is_integer() || is_text(left) && is_text(right)
 }
 

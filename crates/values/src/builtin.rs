@@ -9,6 +9,7 @@ mod bytes;
 mod comparison;
 mod format;
 mod general;
+mod hstore;
 mod json;
 mod maths;
 mod network;
@@ -32,6 +33,7 @@ pub(crate) fn declare(library: &mut Library) {
     comparison::declare(library);
     format::declare(library);
     general::declare(library);
+    hstore::declare(library);
     json::declare(library);
     maths::declare(library);
     network::declare(library);

@@ -60,6 +60,8 @@ fn declared(from: &Type, to: &Type) -> Option<Coercion> {
         (_, INT4 | INT8) if from.is_object_name() || from.oid() == OID => Assignment,
         (REGPROC, REGPROCEDURE) | (REGPROCEDURE, REGPROC) | (REGOPER, REGOPERATOR) | (REGOPERATOR, REGOPER) => Implicit,
         (TEXT | VARCHAR | BPCHAR, TEXT | VARCHAR | BPCHAR | NAME) | (NAME | CHAR | PG_NODE_TREE, TEXT) => Implicit,
+        (CITEXT, TEXT | VARCHAR) => Implicit,
+        (HSTORE, JSON | JSONB) => Explicit,
         (NAME | CHAR, VARCHAR | BPCHAR) | (TEXT | VARCHAR | BPCHAR, CHAR) => Assignment,
         (BOOL | INET | CIDR, TEXT | VARCHAR | BPCHAR) => Assignment,
         (BOOL | CHAR, INT4) | (INT4, BOOL | CHAR) | (XID8, XID) => Explicit,

@@ -32,6 +32,8 @@ pub struct ErrorFields {
     pub column: Option<String>,
     pub data_type: Option<String>,
     pub constraint: Option<String>,
+    /// The function of PostgreSQL's that would have raised this, for the few errors that drivers tell apart by it.
+    pub routine: Option<String>,
 }
 
 /// Makes an [`Error`] from a condition's name and a format string: `error!(UNDEFINED_TABLE, "no table {name}")`.
@@ -77,6 +79,7 @@ impl Error {
             column: None,
             data_type: None,
             constraint: None,
+            routine: None,
         }))
     }
 
@@ -103,6 +106,7 @@ impl Error {
         with_column => column,
         with_data_type => data_type,
         with_constraint => constraint,
+        with_routine => routine,
     }
 
     /// Sets the position, unless an inner and therefore more exact one is set.

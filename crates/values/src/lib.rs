@@ -14,6 +14,7 @@ mod error;
 mod expr;
 mod forms;
 mod function;
+mod hstore;
 mod json;
 mod network;
 mod numeric;

@@ -33,6 +33,8 @@ pub enum Value {
     Text(Text),
     /// `character(n)`, whose trailing spaces do not count in comparisons.
     Padded(Arc<str>),
+    /// `citext`, whose case does not count in comparisons. As in the C locale, only ASCII letters have one.
+    Caseless(Arc<str>),
     /// `bytea` and `macaddr`.
     Bytes(Arc<[u8]>),
     Uuid([u8; 16]),
@@ -46,6 +48,7 @@ pub enum Value {
     /// As [`Value::Timestamp`], in UTC.
     TimestampTz(i64),
     Interval(Interval),
+    /// `jsonb` and `hstore`.
     Jsonb(Arc<Json>),
     /// Arrays, `int2vector` and `oidvector`.
     Array(Arc<Array>),
@@ -139,7 +142,7 @@ impl Value {
     pub fn as_str(&self) -> Option<&str> {
         match self {
             Self::Text(text) => Some(text),
-            Self::Padded(text) => Some(text),
+            Self::Padded(text) | Self::Caseless(text) => Some(text),
             _ => None,
         }
     }
@@ -168,7 +171,7 @@ impl Value {
         size_of::<Self>()
             + match self {
                 Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
-                Self::Padded(text) => 16 + text.len(),
+                Self::Padded(text) | Self::Caseless(text) => 16 + text.len(),
                 Self::Bytes(bytes) => 16 + bytes.len(),
                 Self::Numeric(number) => number.heap_size(),
                 Self::Jsonb(json) => json.memory_size(),

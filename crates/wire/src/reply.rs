@@ -158,6 +158,7 @@ fn put_report(body: &mut Vec<u8>, severity: &str, report: &Error) {
         (b'c', report.column.as_deref()),
         (b'd', report.data_type.as_deref()),
         (b'n', report.constraint.as_deref()),
+        (b'R', report.routine.as_deref()),
     ];
     for (code, text) in fields {
         if let Some(text) = text {

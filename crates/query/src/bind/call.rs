@@ -68,6 +68,8 @@ impl Binder<'_> {
 
     fn arguments(&mut self, call: &ast::Call) -> Result<Arguments> {
         let mut arguments = Arguments { variadic: call.variadic, ..self.expressions(&call.arguments)?.into() };
+        // JDBC stands a parameter of type `void` in for each output of a function.
+        arguments.values.retain(|value| !(value.ty.is(&Type::VOID) && matches!(value.kind, ExprKind::Parameter(_))));
         for (name, value) in &call.named_arguments {
             arguments.values.push(self.expression(value)?);
             arguments.names.push(name.clone());

@@ -234,11 +234,11 @@ impl Binder<'_> {
 
     fn current(&mut self, current: Current, precision: Option<i32>) -> Result<Expr> {
         let (function, ty) = match current {
-            Current::Date => ("now", Type::DATE),
-            Current::Time => ("now", Type::TIMETZ),
-            Current::Timestamp => ("now", Type::TIMESTAMPTZ),
-            Current::LocalTime => ("now", Type::TIME),
-            Current::LocalTimestamp => ("now", Type::TIMESTAMP),
+            Current::Date => (current.keyword(), Type::DATE),
+            Current::Time => (current.keyword(), Type::TIMETZ),
+            Current::Timestamp => (current.keyword(), Type::TIMESTAMPTZ),
+            Current::LocalTime => (current.keyword(), Type::TIME),
+            Current::LocalTimestamp => (current.keyword(), Type::TIMESTAMP),
             Current::CurrentRole | Current::CurrentUser | Current::User => ("current_user", Type::NAME),
             Current::SessionUser => ("session_user", Type::NAME),
             Current::Catalog => ("current_database", Type::NAME),

@@ -110,6 +110,9 @@ impl Binder<'_> {
         let (oid, locks) = (relation.oid(), self.uses.locks.len());
         let instead = |trigger: &Arc<_>| crate::fires(trigger, Timing::InsteadOf, event);
         let mut target = match relation {
+            Relation::Table(view) if view.materialized.is_some() => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", view.name)
+            }
             Relation::Table(table) => {
                 self.uses.writes |= !table.is_temporary();
                 let first = self.slots.len();

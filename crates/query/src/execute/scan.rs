@@ -161,6 +161,10 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 return Ok(true);
             }
             self.current = None;
+            if slots.table.materialized.as_ref().is_some_and(|view| !view.populated) {
+                let name = &slots.table.name;
+                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"{name}\" has not been populated");
+            }
             self.current = Some(match self.parts.pop() {
                 Some(Part::Whole) => snapshot.scan(&slots.table, wanted)?,
                 Some(Part::Row(id)) => snapshot.scan_row(&slots.table, id, wanted)?,

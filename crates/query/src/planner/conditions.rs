@@ -79,7 +79,8 @@ fn add_prefix_demands<'a>(arguments: &'a [Expr], demands: &mut Vec<Demand<'a>>) 
     let [key, pattern] = arguments else { return };
     let Some(Value::Text(pattern)) = pattern.as_constant() else { return };
     let prefix = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
-    let Some(last) = prefix.chars().next_back().filter(|_| !key.ty.base().is(&Type::BPCHAR)) else { return };
+    let sorts_as_text = !key.ty.base().is(&Type::BPCHAR) && !key.ty.base().is(&Type::CITEXT);
+    let Some(last) = prefix.chars().next_back().filter(|_| sorts_as_text) else { return };
     let mut demand = |kind| demands.push(Demand { key: key.peel(), kind, condition: None });
     demand(DemandKind::Lower(KeyBound { value: Expr::constant(prefix, Type::TEXT), inclusive: true }));
     if let Some(next) = char::from_u32(u32::from(last) + 1) {

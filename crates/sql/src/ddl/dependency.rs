@@ -39,7 +39,8 @@ pub fn contents_of_schema(catalog: &Catalog, schema: Oid) -> Vec<Oid> {
     let relations = relations.filter(|relation| catalog.schema_of(relation) == schema).map(Relation::oid);
     let types = catalog.types().filter(|ty| ty.schema() == schema).map(UserType::oid);
     let functions = catalog.functions().filter(|function| function.schema == schema).map(|function| function.oid);
-    relations.chain(types).chain(functions).collect()
+    let extensions = catalog.extensions().filter(|extension| extension.schema == schema).map(|extension| extension.oid);
+    relations.chain(types).chain(functions).chain(extensions).collect()
 }
 
 /// The table or view that an object is part of.
@@ -82,6 +83,7 @@ impl Target {
             Definition::Function(function) => {
                 format!("function {}", routine::with_arguments(&function.name, &function.routine))
             }
+            Definition::Extension(extension) => format!("extension {}", extension.name),
             Definition::Comment(_) => "a comment".to_owned(),
         }
     }
@@ -195,6 +197,10 @@ impl Runner {
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 found.add_users_of_type(catalog, oid);
                 found.add_users_in_expressions(self, catalog, oid, "::");
+            }
+            Some(Definition::Extension(_)) => {
+                let own = crate::extensions::installed(catalog).filter(|(extension, _)| extension.oid == oid);
+                own.flat_map(|(_, available)| &available.ty).for_each(|ty| found.add_users_of_type(catalog, ty.oid()));
             }
             Some(Definition::Function(function)) => {
                 let triggers = catalog.relations().flat_map(|relation| catalog.triggers(relation.oid()));

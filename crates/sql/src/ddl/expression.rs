@@ -9,6 +9,7 @@ use siding_tables::catalog::{Column, Expression};
 use siding_tables::{Oid, Table};
 use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail};
 
+use crate::extensions::is_extension_type;
 use crate::names::parse_name;
 use crate::runner::Runner;
 
@@ -51,10 +52,10 @@ impl Visitor for Pin<'_> {
     }
 
     fn type_name(&mut self, written: &mut TypeName) {
-        if let Ok(Some(ty)) = self.0.find_type(&written.name)
-            && let Some(name) = ty.user_name()
-        {
-            written.name.schema = Some(name.schema.clone());
+        match &self.0.find_type(&written.name) {
+            Ok(Some(ty)) if is_extension_type(ty) => written.name.schema = Some("pg_catalog".into()),
+            Ok(Some(ty)) if let Some(name) = ty.user_name() => written.name.schema = Some(name.schema.clone()),
+            _ => {}
         }
     }
 }

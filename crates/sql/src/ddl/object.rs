@@ -89,7 +89,7 @@ impl Runner {
             Object::Type(name) => self.user_type(name)?.oid(),
             Object::Domain(name) => self.domain(name)?.oid,
             Object::Function(signature) => self.function(signature)?.oid,
-            Object::Extension(name) => bail!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist"),
+            Object::Extension(name) => self.extension(name)?,
             Object::DomainConstraint { .. } | Object::Database(_) | Object::Role(_) => {
                 return Err(Error::unsupported(format_args!("this statement about a {}", noun(object))));
             }
@@ -137,8 +137,8 @@ impl Runner {
 
     pub(super) fn comment(&self, object: &Object, text: Option<&str>) -> Result<()> {
         let (oid, part) = match object {
-            // A dump describes each extension that it creates, and those that can be created leave nothing to describe.
-            Object::Extension(name) if ["plpgsql", "pgcrypto", "uuid-ossp"].contains(&name.as_str()) => return Ok(()),
+            // Old dumps give the built-in extension the comment that it has.
+            Object::Extension(name) if name == "plpgsql" => return Ok(()),
             Object::Column { table, name } => match self.relation_to_change(table, TableLock::ShareUpdateExclusive)? {
                 Relation::View(view) => {
                     let missing = || {

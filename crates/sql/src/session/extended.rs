@@ -117,7 +117,8 @@ impl Session {
     /// Runs a portal to its end, or for `max_rows` rows if that is not 0.
     pub fn execute(&mut self, portal: &str, max_rows: u64, client: &mut dyn Client) -> Result<()> {
         self.answer(client, |session, client| {
-            let portal = session.state.portal(portal, "portal")?;
+            // A failed transaction has closed its portals, and that it failed is what the client should hear.
+            let portal = session.state.portal(portal, "portal").map_err(|error| session.failed_block().unwrap_or(error))?;
             let tree = match &portal.bound {
                 Some((statement, _)) if statement.tree.is_none() => return client.send(Reply::EmptyQuery),
                 Some((statement, _)) => statement.tree.as_ref(),

@@ -115,6 +115,11 @@ impl Deparser<'_> {
             ExprKind::Column(index) if *index < self.columns.len() => self.columns[*index].clone(),
             ExprKind::Call { function, arguments } => self.call(function, arguments),
             ExprKind::Compare { comparison, left, right } => self.operator(comparison.symbol(), left, right),
+            ExprKind::Cast { operand, .. }
+                if operand.ty.is(&expr.ty) && let ast::Expr::Current(keyword, None) = self.expression(operand) =>
+            {
+                ast::Expr::Current(keyword, Some(expr.ty.typmod()).filter(|precision| *precision >= 0))
+            }
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
                 self.cast(self.expression(operand), &expr.ty)
             }
@@ -192,7 +197,7 @@ impl Deparser<'_> {
                 };
             }
             _ if function.schema == "pg_catalog"
-                && let Some(current) = current(&function.name, arguments) =>
+                && let Some(current) = current(&function.name) =>
             {
                 return current;
             }
@@ -201,7 +206,7 @@ impl Deparser<'_> {
         let own = self.reader.catalog.function(function.oid).and_then(|_| self.reader.routine(function.oid));
         let name = match &own {
             Some(routine) => self.reader.routine_name(routine),
-            None if function.schema == "pg_catalog" => Name::bare(&function.name),
+            None if function.schema == "pg_catalog" => self.reader.built_in_name(&function.name),
             None => Name::qualified(&function.schema, &function.name),
         };
         // The binder fills in defaults, and packs variadic arguments into an array.
@@ -211,9 +216,10 @@ impl Deparser<'_> {
         let given = (0..arguments.len()).rfind(|index| !is_default(*index)).map_or(0, |last| last + 1);
         let is_variadic = function.variadic || own.is_some_and(|own| own.is_variadic());
         let variadic = is_variadic && given == arguments.len() && function.arguments.last().is_some_and(Type::is_array);
-        let special_syntax = function.name == "extract";
+        // Whether a call was written as one is not kept, so these are printed as they are usually written.
+        let special_syntax = matches!(function.name.as_str(), "extract" | "timezone" | "btrim" | "position");
         let mut arguments = self.list(&arguments[..given]);
-        if special_syntax && let Some(ast::Expr::Cast { operand, .. }) = arguments.first() {
+        if function.name == "extract" && let Some(ast::Expr::Cast { operand, .. }) = arguments.first() {
             arguments[0] = (**operand).clone();
         }
         ast::Expr::Call(Box::new(ast::Call { name, arguments, variadic, special_syntax, ..ast::Call::default() }))
@@ -296,10 +302,9 @@ fn unwidened(expr: &Expr) -> &Expr {
 }
 
 /// The keyword that a function stands for, if it is one of those that SQL writes without brackets.
-fn current(function: &str, arguments: &[Expr]) -> Option<ast::Expr> {
+fn current(function: &str) -> Option<ast::Expr> {
     use ast::Current::*;
     let keywords = [Date, Time, Timestamp, LocalTime, LocalTimestamp, CurrentUser, SessionUser];
     let keyword = keywords.into_iter().find(|keyword| keyword.keyword() == function)?;
-    let precision = arguments.first().and_then(|precision| precision.as_constant()?.as_int()?.try_into().ok());
-    Some(ast::Expr::Current(keyword, precision))
+    Some(ast::Expr::Current(keyword, None))
 }

@@ -56,7 +56,7 @@ fn names(library: &mut Library) {
     });
     stable(library, &["pg_type_is_visible(oid) -> bool"], |call| {
         let reader = reader(call)?;
-        Ok(reader.data_type(call.oid(0)).map(|ty| reader.is_type_visible(&ty)).into())
+        Ok(reader.runner.type_by_oid(call.oid(0)).map(|ty| reader.is_type_visible(&ty)).into())
     });
     stable(library, &["pg_function_is_visible(oid) -> bool"], |call| {
         let reader = reader(call)?;
@@ -98,7 +98,7 @@ const ENCODINGS: [(i64, &str); 2] = [(0, "SQL_ASCII"), (6, "UTF8")];
 fn format_type(call: &Call) -> Result<Value> {
     let reader = reader(call)?;
     let Some(oid) = call.has(0).then(|| call.oid(0)) else { return Ok(Value::Null) };
-    Ok(match reader.data_type(oid) {
+    Ok(match reader.runner.type_by_oid(oid) {
         None if oid == 0 => "-".into(),
         None => "???".into(),
         Some(ty) if call.has(1) => reader.type_name(&ty.with_typmod(call.int(1) as i32)).into(),

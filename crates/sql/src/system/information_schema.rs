@@ -14,6 +14,7 @@ use super::pg_objects::COLLATIONS;
 use super::pg_relations::constrained_columns;
 use super::relations::Listed;
 use super::routines::ListedRoutine;
+use crate::extensions::is_extension_type;
 use crate::names::CATALOG_SCHEMA;
 
 fn yes_or_no(condition: bool) -> &'static str {
@@ -68,15 +69,16 @@ impl Reader<'_> {
 
     /// Sets `data_type`, and the columns that start with `prefix` to the type's own name.
     fn name_type(&self, rows: &mut Rows, prefix: &str, ty: &Type) {
-        let element = ty.is_array().then(|| ty.oid() - array_type_oid(0)).filter(|_| ty.definition().is_some());
+        let is_own = ty.definition().is_some() || is_extension_type(ty);
+        let element = ty.is_array().then(|| ty.oid() - array_type_oid(0)).filter(|_| is_own);
         match self.user_type_name(element.unwrap_or(ty.oid())) {
             Some((schema, name)) => self.name(rows, prefix, schema, &format!("{}{name}", element.map_or("", |_| "_"))),
             None => self.name(rows, prefix, CATALOG_SCHEMA, &ty.name()),
         }
-        let data_type = match ty.user_name() {
-            _ if ty.is_array() => "ARRAY".to_owned(),
-            Some(_) => "USER-DEFINED".to_owned(),
-            None => ty.to_string(),
+        let data_type = match (ty.is_array(), is_own) {
+            (true, _) => "ARRAY".to_owned(),
+            (false, true) => "USER-DEFINED".to_owned(),
+            (false, false) => ty.to_string(),
         };
         set!(rows, data_type: data_type);
     }

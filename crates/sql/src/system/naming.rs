@@ -5,12 +5,13 @@
 use siding_query::Host;
 use siding_syntax::ast::{self, Name};
 use siding_tables::Oid;
-use siding_tables::catalog::{Relation, TEMPORARY_SCHEMA, row_type_oid};
+use siding_tables::catalog::{TEMPORARY_SCHEMA, row_type_oid};
 use siding_values::{Error, Result, Type, bail, error, oid, quote_identifier};
 
 use super::routines::{self, ListedRoutine};
 use super::{OWNER, Reader, pg_objects};
-use crate::names::{CATALOG_SCHEMA, SYSTEM_SCHEMAS, parse_name, undefined_relation, undefined_schema};
+use crate::extensions;
+use crate::names::{SYSTEM_SCHEMAS, parse_name, undefined_relation, undefined_schema};
 use crate::runner::Runner;
 
 /// Reads a name as a value of `regclass` or one of its kin.
@@ -34,7 +35,7 @@ pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<Str
     let reader = Reader::new(runner);
     match ty.oid() {
         oid::REGCLASS => reader.relation_name(object).map(|name| name.to_string()),
-        oid::REGTYPE => reader.data_type(object).map(|ty| reader.plain_type_name(&ty)),
+        oid::REGTYPE => reader.runner.type_by_oid(object).map(|ty| reader.plain_type_name(&ty)),
         oid::REGPROC => reader.routine(object).map(|routine| {
             let is_alone = reader.visible_routines(&Name::bare(routine.name)).is_ok_and(|found| found.len() == 1);
             reader
@@ -105,34 +106,22 @@ impl Reader<'_> {
         Some(self.qualified_unless(first.is_some_and(|first| first.oid() == oid), relation.schema, relation.name))
     }
 
-    /// Any type by its OID.
-    pub(super) fn data_type(&self, oid: Oid) -> Option<Type> {
-        let row_type = |oid: Oid| siding_query::row_type(&self.catalog, oid.checked_sub(row_type_oid(0))?);
-        Type::from_oid(oid)
-            .or_else(|| self.catalog.data_type(oid))
-            .or_else(|| row_type(oid))
-            .or_else(|| row_type(oid.checked_sub(1)?)?.array().ok())
-    }
-
     /// The schema and name of a user's type as they are now. Those in a stored [`Type`] may predate a rename.
     pub(super) fn user_type_name(&self, oid: Oid) -> Option<(Oid, &str)> {
         let relation =
             || self.relation(oid.checked_sub(row_type_oid(0))?).filter(|found| found.row_type() == Some(oid));
         let own = self.catalog.user_type(oid).map(|ty| (ty.schema(), ty.name()));
-        own.or_else(|| relation().map(|relation| (relation.schema, relation.name)))
+        let of_extension = || {
+            let ty = Type::from_oid(oid).filter(|ty| !ty.is_array())?;
+            extensions::of_type(&self.catalog, &ty).map(|extension| (extension.schema, extension.name.as_str()))
+        };
+        own.or_else(|| relation().map(|relation| (relation.schema, relation.name))).or_else(of_extension)
     }
 
     pub(super) fn is_type_visible(&self, ty: &Type) -> bool {
-        let element = ty.element().filter(|_| ty.is_array());
-        let Some((own_schema, name)) = self.user_type_name(element.as_ref().unwrap_or(ty).oid()) else { return true };
-        let has_name = |schema: &Oid| match *schema {
-            CATALOG_SCHEMA => Type::from_name(name).is_some(),
-            schema => {
-                self.catalog.type_named(schema, name).is_some()
-                    || matches!(self.catalog.relation_named(schema, name), Some(Relation::Table(_) | Relation::View(_)))
-            }
-        };
-        self.runner.search_path().into_iter().find(has_name) == Some(own_schema)
+        let element = ty.element().filter(|_| ty.is_array()).unwrap_or_else(|| ty.clone());
+        let Some((_, name)) = self.user_type_name(element.oid()) else { return true };
+        matches!(self.runner.find_type(&Name::bare(name)), Ok(Some(found)) if found.is(&element))
     }
 
     /// The name of a type with its modifier, as `format_type` gives it.
@@ -181,6 +170,14 @@ impl Reader<'_> {
 
     pub(super) fn routine_name(&self, routine: &ListedRoutine) -> Name {
         self.qualified_unless(self.is_routine_visible(routine), routine.schema, routine.name)
+    }
+
+    /// The name of a function that is built in, which a dump must give as PostgreSQL has it if it is an extension's.
+    pub(super) fn built_in_name(&self, name: &str) -> Name {
+        match extensions::of_function(&self.catalog, name) {
+            Some(found) => self.qualified_unless(self.runner.search_path().contains(&found.schema), found.schema, name),
+            None => Name::bare(name),
+        }
     }
 
     fn find_only_routine(&self, text: &str) -> Result<Oid> {

@@ -13,6 +13,7 @@ use super::pg_objects::{PLPGSQL_EXTENSION, SIDING_EXTENSION, language_oid};
 use super::pg_relations::{constrained_columns, rule_oid};
 use super::relations::system_relations;
 use super::{Reader, class, routines};
+use crate::extensions;
 use crate::names::SIDING_SCHEMA;
 
 /// A catalog, an OID in it, and a column's number or 0.
@@ -76,6 +77,12 @@ impl Dependencies<'_> {
             .chain([(class::NAMESPACE, SIDING_SCHEMA)]);
         for (class, oid) in members {
             self.found.insert(((class, oid, 0), (class::EXTENSION, SIDING_EXTENSION, 0), MEMBER));
+        }
+        for (extension, available) in extensions::installed(&self.reader.catalog) {
+            self.add((class::EXTENSION, extension.oid, 0), extension.schema, NORMAL);
+            for ty in available.ty.iter().flat_map(|ty| [Ok(ty.clone()), ty.array()]).flatten() {
+                self.add((class::TYPE, ty.oid(), 0), extension.oid, MEMBER);
+            }
         }
         let language = (class::LANGUAGE, language_oid("plpgsql"), 0);
         self.found.insert((language, (class::EXTENSION, PLPGSQL_EXTENSION, 0), MEMBER));

@@ -6,6 +6,7 @@ use siding_values::{Type, Value};
 
 use super::declaration::{Rows, row, set};
 use super::{DATABASE, Reader, class};
+use crate::extensions;
 use crate::names::{CATALOG_SCHEMA, SIDING_SCHEMA};
 
 /// The role that stands for whoever owns the database. It owns `public`.
@@ -84,18 +85,6 @@ pub fn pg_collation(rows: &mut Rows) {
     }
 }
 
-pub fn pg_extension(rows: &mut Rows) {
-    for (oid, name, schema, _) in EXTENSIONS {
-        row!(rows, oid: oid, extname: name, extnamespace: schema, extversion: "1.0");
-    }
-}
-
-pub fn pg_available_extensions(rows: &mut Rows) {
-    for (_, name, _, comment) in EXTENSIONS {
-        row!(rows, name: name, default_version: "1.0", installed_version: "1.0", comment: comment);
-    }
-}
-
 pub fn pg_tablespace(rows: &mut Rows) {
     row!(rows, oid: 1663, spcname: "pg_default");
     row!(rows, oid: 1664, spcname: "pg_global");
@@ -112,6 +101,26 @@ pub struct Description<'a> {
 impl Reader<'_> {
     pub(super) fn pg_database(&self, rows: &mut Rows) {
         row!(rows, oid: DATABASE, datname: self.database_name());
+    }
+
+    pub(super) fn pg_extension(&self, rows: &mut Rows) {
+        for (oid, name, schema, _) in EXTENSIONS {
+            row!(rows, oid: oid, extname: name, extnamespace: schema, extversion: "1.0");
+        }
+        for (extension, available) in extensions::installed(&self.catalog) {
+            row!(rows, oid: extension.oid, extname: available.name, extnamespace: extension.schema);
+            set!(rows, extversion: available.version);
+        }
+    }
+
+    pub(super) fn pg_available_extensions(&self, rows: &mut Rows) {
+        for (_, name, _, comment) in EXTENSIONS {
+            row!(rows, name: name, default_version: "1.0", installed_version: "1.0", comment: comment);
+        }
+        for available in &extensions::AVAILABLE {
+            row!(rows, name: available.name, default_version: available.version, comment: available.comment);
+            set!(rows, installed_version: self.runner.extension(available.name).ok().map(|_| available.version));
+        }
     }
 
     pub(super) fn pg_namespace(&self, rows: &mut Rows) {
@@ -161,10 +170,11 @@ impl Reader<'_> {
             Some(Definition::Column(column)) => return Some((class::CLASS, column.table, column.number)),
             Some(Definition::Schema(_)) => class::NAMESPACE,
             Some(Definition::Constraint(_)) => class::CONSTRAINT,
+            Some(Definition::Extension(_)) => class::EXTENSION,
             Some(Definition::Trigger(_)) => class::TRIGGER,
             Some(Definition::Function(_)) => class::PROC,
             _ if self.catalog.schema(oid).is_some() => class::NAMESPACE,
-            _ if self.data_type(oid).is_some_and(|ty| ty.definition().is_some()) => class::TYPE,
+            _ if self.runner.type_by_oid(oid).is_some_and(|ty| ty.definition().is_some() || extensions::is_extension_type(&ty)) => class::TYPE,
             _ => self.domain_check(oid).map(|_| class::CONSTRAINT)?,
         };
         Some((class, oid, 0))

@@ -236,7 +236,11 @@ fn add_index(rows: &mut Rows, table: &Table, index: &Index) {
     let keys = || index.keys.iter();
     let key_numbers = keys().map(|key| key.position().map_or(0, |position| table.columns[position].number));
     let collations = keys().map(|key| {
-        let of_column = || table.columns[key.position()?].collation.as_deref();
+        let columns = match &key.source {
+            KeySource::Column(position) => vec![*position],
+            KeySource::Expression(expression, _) => expression.bound.columns(),
+        };
+        let of_column = || columns.iter().find_map(|position| table.columns[*position].collation.as_deref());
         collation_of(key_type(table, key), key.collation.as_deref().or_else(of_column))
     });
     row!(rows,

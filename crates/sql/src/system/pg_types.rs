@@ -10,6 +10,7 @@ use super::declaration::{Rows, row, set};
 use super::pg_objects::collation_of;
 use super::pg_relations::node_tree;
 use super::routines::declared_oid;
+use crate::extensions;
 use crate::names::CATALOG_SCHEMA;
 
 /// How PostgreSQL would store a type. It says nothing about how Siding does, but tools compare a column's with its
@@ -49,7 +50,7 @@ pub fn codec_prefix(ty: &Type) -> String {
         (Some(Definition::Domain(_)), _) => "domain_".into(),
         (Some(_), _) => "record_".into(),
         (None, REFCURSOR) => "text".into(),
-        (None, JSON | JSONB | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN) => {
+        (None, JSON | JSONB | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN | HSTORE) => {
             ty.name() + "_"
         }
         _ if matches!(ty.category(), Category::DateTime | Category::Timespan | Category::Pseudo) => ty.name() + "_",
@@ -64,8 +65,13 @@ fn built_in_types() -> impl Iterator<Item = Type> {
 impl Reader<'_> {
     pub(super) fn pg_type(&self, rows: &mut Rows) {
         for ty in built_in_types() {
-            add_array(rows, &ty, CATALOG_SCHEMA);
-            add_type(rows, &ty, CATALOG_SCHEMA);
+            let schema = match extensions::of_type(&self.catalog, &ty) {
+                Some(extension) => extension.schema,
+                None if extensions::is_extension_type(&ty) => continue,
+                None => CATALOG_SCHEMA,
+            };
+            add_array(rows, &ty, schema);
+            add_type(rows, &ty, schema);
         }
         for definition in self.catalog.types().filter(|ty| !matches!(ty, UserType::Composite(_))) {
             let Some(ty) = self.catalog.data_type(definition.oid()) else { continue };
@@ -82,7 +88,7 @@ impl Reader<'_> {
             }
         }
         for relation in self.relations() {
-            let Some(ty) = relation.row_type().and_then(|oid| self.data_type(oid)) else { continue };
+            let Some(ty) = relation.row_type().and_then(|oid| self.runner.type_by_oid(oid)) else { continue };
             add_array(rows, &ty, relation.schema);
             add_type(rows, &ty, relation.schema);
             set!(rows, typrelid: relation.oid);

@@ -14,6 +14,7 @@ use siding_tables::catalog::ViewQuery;
 
 use super::Reader;
 use super::relations::Listed;
+use crate::extensions;
 use crate::runner::Runner;
 
 /// The query of a view or of a materialized view, as it must be written in this session.
@@ -45,14 +46,15 @@ struct Qualifier<'a> {
 }
 
 impl<'a> Qualifier<'a> {
+    fn is_name_of(&self, written: &Name, schema: Oid, name: &str) -> bool {
+        written.name == name && written.schema.as_deref().is_none_or(|own| Some(own) == self.reader.schema_name(schema))
+    }
+
     fn relation(&self, name: &Name) -> Option<Listed<'a>> {
         if name.schema.is_none() && self.common_tables.contains(&name.name) {
             return None;
         }
-        let is_meant = |found: &Listed| {
-            found.name == name.name
-                && name.schema.as_deref().is_none_or(|own| Some(own) == self.reader.schema_name(found.schema))
-        };
+        let is_meant = |found: &Listed| self.is_name_of(name, found.schema, found.name);
         self.view.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
     }
 
@@ -138,11 +140,13 @@ impl Visitor for Qualifier<'_> {
                     parts.insert(0, label.clone());
                 }
             }
-            Expr::Call(call) if call.name.schema.is_none() => {
+            Expr::Call(call) => {
                 let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
-                let function = used.find(|function| function.name == call.name.name);
+                let function = used.find(|function| self.is_name_of(&call.name, function.schema, &function.name));
                 if let Some(routine) = function.and_then(|function| self.reader.routine(function.oid)) {
                     call.name = self.reader.routine_name(&routine);
+                } else if extensions::of_function(&self.reader.catalog, &call.name.name).is_some() {
+                    call.name = self.reader.built_in_name(&call.name.name);
                 }
             }
             _ => {}
@@ -151,9 +155,9 @@ impl Visitor for Qualifier<'_> {
     }
 
     fn type_name(&mut self, name: &mut TypeName) {
-        let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.user_type(*oid));
-        let ty = used.find(|ty| name.name.schema.is_none() && ty.name() == name.name.name);
-        if let Some(ty) = ty.and_then(|ty| self.reader.data_type(ty.oid())) {
+        if let Ok(Some(ty)) = self.reader.runner.find_type(&name.name)
+            && self.reader.user_type_name(ty.oid()).is_some()
+        {
             name.name = self.reader.type_syntax(&ty).name;
         }
     }

@@ -77,8 +77,8 @@ impl Printer {
                 self.put("*");
             }
             Expr::Default(_) => self.put("DEFAULT"),
-            Expr::And(operands) => self.separated(operands, " AND ", |this, next| this.operand(next, Binding::Not)),
-            Expr::Or(operands) => self.separated(operands, " OR ", |this, next| this.operand(next, Binding::And)),
+            Expr::And(operands) => self.separated(operands, " AND ", |this, next| this.operand(next, Binding::And)),
+            Expr::Or(operands) => self.separated(operands, " OR ", Self::expression),
             Expr::Not(operand) => {
                 self.put("NOT ");
                 self.operand(operand, Binding::Operation);

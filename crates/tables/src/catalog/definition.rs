@@ -32,6 +32,7 @@ pub enum Definition {
     Function(Function),
     Comment(Comment),
     Composite(Composite),
+    Extension(Extension),
 }
 
 impl Definition {
@@ -382,6 +383,14 @@ pub struct Composite {
     pub schema: Oid,
     pub name: String,
     pub fields: Vec<(String, Type)>,
+}
+
+/// An extension that was created. What it holds is up to the layer above.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Extension {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
 }
 
 /// A domain.

@@ -25,6 +25,7 @@ pub enum ObjectKind {
     Comment,
     EnumLabel,
     Composite,
+    Extension,
 }
 
 /// PostgreSQL's own objects are below this.
@@ -102,6 +103,7 @@ impl Definition {
             Self::Enum(object) => (ObjectKind::Enum, object.oid, object.schema, &object.name),
             Self::Domain(object) => (ObjectKind::Domain, object.oid, object.schema, &object.name),
             Self::Composite(object) => (ObjectKind::Composite, object.oid, object.schema, &object.name),
+            Self::Extension(object) => (ObjectKind::Extension, object.oid, object.schema, &object.name),
             Self::Function(object) => (ObjectKind::Function, object.oid, object.schema, &object.name),
             Self::Comment(object) => (ObjectKind::Comment, object.oid, object.object, ""),
         };

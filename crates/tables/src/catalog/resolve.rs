@@ -52,6 +52,7 @@ impl Catalog {
 
         let objects = next.objects.clone();
         next.resolve_schemas(&objects);
+        next.resolve_extensions(&objects);
         next.resolve_types(&objects);
         next.resolve_functions(&objects);
         next.resolve_relations(&objects, |oid| (!all_touched && !touched.contains(&oid)).then_some(self));
@@ -69,6 +70,14 @@ impl Catalog {
             if let Some(Definition::Schema(schema)) = objects.any(oid) {
                 let name = free_name(&schema.name, oid, |name| self.schema_named(name).is_some());
                 self.schemas.insert(oid, Arc::new(Schema { oid, name }));
+            }
+        }
+    }
+
+    fn resolve_extensions(&mut self, objects: &Objects) {
+        for definition in objects.roots() {
+            if let Definition::Extension(extension) = definition {
+                self.extensions.push(extension.clone());
             }
         }
     }

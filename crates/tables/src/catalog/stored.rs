@@ -89,6 +89,7 @@ formats! {
     10 Function(Function) { 32: name; 33: schema; 34: routine; }
     11 Comment(Comment) { 32: object, part; 33: text; }
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
+    13 Extension(Extension) { 32: name; 33: schema; }
 }
 
 /// The cells of a definition whose columns are given by OID.

@@ -227,7 +227,7 @@ impl Catalog {
                     .find(|other| other.routine.has_inputs_of(&function.routine));
                 other.map(|_| error!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types"))
             }
-            Definition::Comment(_) => None,
+            Definition::Comment(_) | Definition::Extension(_) => None,
         }
     }
 }

@@ -19,6 +19,7 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("!~*(T, text) -> bool for text name bpchar", |call| Ok((!is_match(call, "i")?).into()));
     library
         .scalar("regexp_like(text, text, text = ) -> bool", |call| is_match(call, single(call, 2)?).map(Value::from));
+    declare_for_citext(library);
     library.scalar("substring(text, text) -> text", |call| extract(call, call.text(1)));
     library.scalar("substring(text, text, text) -> text", |call| {
         extract(call, &like::similar_to_regex(call.text(1), call.text(2))?)
@@ -53,6 +54,19 @@ pub(super) fn declare(library: &mut Library) {
         let offset = nth_part(call, 5)?.map(|part| if end { part.end } else { part.start });
         Ok(offset.map_or(0, |offset| call.text(0)[..offset].chars().count() + 1).into())
     });
+}
+
+fn declare_for_citext(library: &mut Library) {
+    library.scalar("~ ~*(citext, T) -> bool for citext text", |call| is_match(call, "i").map(Value::from));
+    library.scalar("!~ !~*(citext, T) -> bool for citext text", |call| Ok((!is_match(call, "i")?).into()));
+    // In PostgreSQL these ignore case too. Without a declaration, those for text would be used instead.
+    for signature in [
+        "strpos regexp_match regexp_matches regexp_split_to_array regexp_split_to_table(citext, citext, text = ) -> text",
+        "replace translate regexp_replace(citext, citext, citext, text = ) -> text",
+        "split_part(citext, citext, int4) -> text",
+    ] {
+        library.scalar(signature, |call| bail!(FEATURE_NOT_SUPPORTED, "{} of citext is not supported", call.function.name));
+    }
 }
 
 fn compile(call: &Call, flags: &str) -> Result<Rc<Regex>> {

@@ -22,7 +22,7 @@ fn change(value: Value, from: &Type, to: &Type, explicit: bool, context: &dyn Co
         (Record(record), _) if to.is_record() => change_record(record, to, explicit, context)?,
         _ if from.is(to) => value,
         (Text(text), _) if from.is_unknown() => Value::parse(text, to, context)?,
-        (_, oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME) => to_string(value, from, to, context),
+        (_, oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::CITEXT) => to_string(value, from, to, context),
 
         (Int(number), oid::INT2 | oid::INT4 | oid::INT8) => match (from.is_integer(), to.oid()) {
             (false, oid::INT4) => (*number as i32).into(),
@@ -65,6 +65,7 @@ fn change(value: Value, from: &Type, to: &Type, explicit: bool, context: &dyn Co
 
         (Inet(inet), oid::CIDR) => inet.network().into(),
         (Inet(_), _) => value,
+        (Jsonb(_), oid::JSONB) => value,
         (Jsonb(json), _) => change_jsonb(json, to)?,
         (Array(array), _) => {
             let (from, to) = from.element().zip(to.element()).ok_or_else(|| cannot_cast(from, to))?;
@@ -73,7 +74,7 @@ fn change(value: Value, from: &Type, to: &Type, explicit: bool, context: &dyn Co
         (Text(text), oid::INT4) if from.is(&Type::CHAR) => Int((byte_of(text) as i8).into()),
         (Text(bits), oid::INT4 | oid::INT8) if from.category() == Category::BitString => bits_to_integer(bits, to)?,
         (Text(text), _) => Value::parse(text, to, context)?,
-        (Padded(text), _) => Value::parse(text, to, context)?,
+        (Padded(text) | Caseless(text), _) => Value::parse(text, to, context)?,
         (Bytes(_) | Uuid(_) | Enum(_) | Record(_), _) => return Err(cannot_cast(from, to)),
     })
 }
@@ -88,6 +89,7 @@ fn to_string(value: Value, from: &Type, to: &Type, context: &dyn Context) -> Val
     };
     match to.oid() {
         oid::BPCHAR => Value::Padded(text.into()),
+        oid::CITEXT => Value::Caseless(text.into()),
         oid::NAME => truncate_name(&text).into(),
         _ => Value::Text(text),
     }

@@ -8,7 +8,7 @@
 //! NULL, FALSE, TRUE                                nothing
 //! INT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM    varint (for an enum, its label's OID)
 //! DECIMAL + scale, DECIMAL_FLOAT8 + scale, ...     varint mantissa
-//! TEXT, PADDED, JSONB, NUMERIC                     the text form
+//! TEXT, PADDED, CASELESS, JSONB, NUMERIC           the text form
 //! BYTES, UUID, FLOAT4, FLOAT8                      the bytes, big-endian
 //! TIMETZ, INTERVAL                                 a varint for each part
 //! INET                                             prefix u8 | address
@@ -44,6 +44,7 @@ pub(super) mod tag {
     pub const INET: u8 = 13;
     pub const ARRAY: u8 = 14;
     pub const RECORD: u8 = 15;
+    pub const CASELESS: u8 = 16;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;
     pub const WHOLE_RECORD: u8 = 31;
@@ -142,6 +143,7 @@ fn represents(value: &Value, ty: &Type) -> bool {
         (Value::Text(_), TEXT | VARCHAR | CHAR | JSON | PG_NODE_TREE | ACLITEM | REFCURSOR) => true,
         (Value::Text(bits), BIT | VARBIT) => bits.bytes().all(|bit| bit == b'0' || bit == b'1'),
         (Value::Int(_), XID | XID8 | CID | TID | PG_LSN) => true,
+        (Value::Jsonb(_), HSTORE) => true,
         (Value::Bytes(bytes), MACADDR) => bytes.len() == 6,
         _ => natural_type(value).is(ty),
     }
@@ -156,6 +158,7 @@ fn natural_type(value: &Value) -> Type {
         Value::Float8(_) => Type::FLOAT8,
         Value::Numeric(_) => Type::NUMERIC,
         Value::Padded(_) => Type::BPCHAR,
+        Value::Caseless(_) => Type::CITEXT,
         Value::Bytes(_) => Type::BYTEA,
         Value::Uuid(_) => Type::UUID,
         Value::Date(_) => Type::DATE,
@@ -209,6 +212,7 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
             }
         }
         Value::Text(text) => put(View::Bytes(tag::TEXT, text.as_bytes())),
+        Value::Caseless(text) => put(View::Bytes(tag::CASELESS, text.as_bytes())),
         Value::Padded(text) => put(View::Bytes(tag::PADDED, text.as_bytes())),
         Value::Bytes(bytes) => put(View::Bytes(tag::BYTES, bytes)),
         Value::Uuid(bytes) => put(View::Bytes(tag::UUID, bytes)),
@@ -292,6 +296,7 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
     let text = |bytes| crate::validate_utf8(bytes).ok();
     Some(match tag {
         tag::TEXT => Value::text(text(payload)?),
+        tag::CASELESS => Value::Caseless(text(payload)?.into()),
         tag::PADDED => Value::Padded(text(payload)?.into()),
         tag::BYTES => payload.into(),
         tag::UUID => Value::Uuid(payload.try_into().ok()?),

@@ -69,6 +69,7 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         Value::Numeric(number) => write_numeric(number, out),
         Value::Text(text) => write_text(text, out),
         Value::Padded(text) => write_text(text.trim_end_matches(' '), out),
+        Value::Caseless(text) => write_text(&text.to_ascii_lowercase(), out),
         Value::Bytes(bytes) => {
             out.push(PRESENT);
             bytes.iter().for_each(|&byte| out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)]));

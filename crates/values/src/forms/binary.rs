@@ -47,7 +47,7 @@ impl Value {
                 oid::ACLITEM => bail!(UNDEFINED_FUNCTION, "no binary output function available for type {ty}"),
                 _ => out.extend_from_slice(text.as_bytes()),
             },
-            Self::Padded(_) | Self::Enum(_) => self.write_text(ty, context, out),
+            Self::Padded(_) | Self::Caseless(_) | Self::Enum(_) => self.write_text(ty, context, out),
             Self::Bytes(bytes) => out.extend_from_slice(bytes),
             Self::Uuid(bytes) => out.extend(bytes),
             Self::Date(days) => out.extend(days.to_be_bytes()),
@@ -58,6 +58,12 @@ impl Value {
             Self::Interval(interval) => {
                 out.extend(interval.micros.to_be_bytes());
                 out.extend([interval.days, interval.months].into_iter().flat_map(i32::to_be_bytes));
+            }
+            Self::Jsonb(store) if ty.is(&Type::HSTORE) => {
+                out.extend((crate::hstore::pairs(store).count() as u32).to_be_bytes());
+                for text in crate::hstore::pairs(store).flat_map(|(key, value)| [Some(key), value]) {
+                    write_item(&text.into(), &Type::TEXT, context, out)?;
+                }
             }
             Self::Jsonb(_) => {
                 out.push(JSONB_VERSION);
@@ -138,6 +144,7 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
             [JSONB_VERSION] => Value::parse(validate_utf8(reader.rest())?, ty, context)?,
             [version] => bail!(INTERNAL_ERROR, "unsupported jsonb version number {version}"),
         },
+        oid::HSTORE => read_hstore(reader)?,
         oid::INET | oid::CIDR => {
             let [_, prefix, _, length] = reader.array()?;
             let inet = Inet::from_octets(reader.take(length.into())?, prefix);
@@ -157,6 +164,16 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
             None => Value::parse(validate_utf8(reader.rest())?, ty, context)?,
         },
     })
+}
+
+fn read_hstore(reader: &mut Reader) -> Result<Value> {
+    let mut pairs = Vec::new();
+    for _ in 0..reader.u32()? {
+        let mut text = || usize::try_from(reader.i32()?).ok().map(|length| validate_utf8(reader.take(length)?)).transpose();
+        let key = text()?.ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for hstore key"))?;
+        pairs.push((key, text()?));
+    }
+    Ok(crate::hstore::from_pairs(pairs.into_iter().rev()))
 }
 
 fn read_time(reader: &mut Reader) -> Result<i64> {

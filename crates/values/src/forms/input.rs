@@ -43,6 +43,8 @@ impl Value {
             oid::FLOAT8 => parse_float::<f64>(text, ty)?.into(),
             oid::NUMERIC => Value::Numeric(text.parse()?),
             oid::BPCHAR => Value::Padded(text.into()),
+            oid::CITEXT => Value::Caseless(text.into()),
+            oid::HSTORE => crate::hstore::parse(text)?,
             oid::NAME => truncate_name(text).into(),
             oid::CHAR => {
                 cast::single_byte(parse_bytea(text).unwrap_or_else(|_| text.into()).first().copied().unwrap_or(0))

@@ -26,7 +26,7 @@ impl Value {
                 put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
             }
             Self::Text(text) => out.extend_from_slice(text.as_bytes()),
-            Self::Padded(text) => out.extend_from_slice(text.as_bytes()),
+            Self::Padded(text) | Self::Caseless(text) => out.extend_from_slice(text.as_bytes()),
             Self::Bytes(bytes) if ty.is(&Type::MACADDR) => {
                 put(out, bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(":"))
             }
@@ -45,6 +45,7 @@ impl Value {
             Self::Timestamp(micros) => write_timestamp(*micros, None, Style::Sql, out),
             Self::TimestampTz(micros) => write_timestamp(*micros, Some(&context.settings().time_zone), Style::Sql, out),
             Self::Interval(interval) => interval.write(context.settings().interval_style, out),
+            Self::Jsonb(store) if ty.is(&Type::HSTORE) => crate::hstore::write(store, out),
             Self::Jsonb(json) => put(out, json),
             Self::Array(array) => compound::write_array(array, ty, context, out),
             Self::Record(record) => compound::write_record(record, context, out),

@@ -18,6 +18,7 @@ fn scalar_text(value: &Value, ty: &Type, context: &dyn Context) -> (String, bool
         (Value::Bool(value), _) => (value.to_string(), false),
         (Value::Timestamp(value), _) => timestamp(*value, None),
         (Value::TimestampTz(value), _) => timestamp(*value, Some(&context.settings().time_zone)),
+        (Value::Jsonb(store), oid::HSTORE) => (store.to_string(), false),
         (_, oid::JSON | oid::JSONB) => (value.to_text(ty, context), false),
         (_, oid::INT2 | oid::INT4 | oid::INT8 | oid::FLOAT4 | oid::FLOAT8 | oid::NUMERIC) => {
             let text = value.to_text(ty, context);

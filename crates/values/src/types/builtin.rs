@@ -109,6 +109,8 @@ builtin_types! {
     XID8 5069 271 "xid8" "xid8" 8 User;
     ANYCOMPATIBLE 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     ANYCOMPATIBLEARRAY 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
+    CITEXT 13900 13901 "citext" "citext" -1 String;
+    HSTORE 13902 13903 "hstore" "hstore" -1 User;
 }
 
 impl Type {

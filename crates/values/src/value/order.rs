@@ -20,7 +20,7 @@ impl Value {
             (Self::Float4(left), Self::Float4(right)) => left.to_bits() == right.to_bits(),
             (Self::Float8(left), Self::Float8(right)) => left.to_bits() == right.to_bits(),
             (Self::Numeric(left), Self::Numeric(right)) => left == right && left.scale() == right.scale(),
-            (Self::Padded(left), Self::Padded(right)) => left == right,
+            (Self::Padded(left), Self::Padded(right)) | (Self::Caseless(left), Self::Caseless(right)) => left == right,
             (Self::Interval(left), Self::Interval(right)) => {
                 (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
             }
@@ -55,6 +55,7 @@ impl Value {
             Self::Record(_) => 16,
             Self::Enum(_) => 17,
             Self::Inet(_) => 18,
+            Self::Caseless(_) => 19,
             Self::Null => u8::MAX,
         }
     }
@@ -67,6 +68,7 @@ impl Value {
             (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
             (Numeric(left), Numeric(right)) => left.cmp(right),
             (Padded(left), Padded(right)) => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
+            (Caseless(left), Caseless(right)) => left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase()),
             (Bytes(left), Bytes(right)) => left.cmp(right),
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Date(left), Date(right)) => left.cmp(right),

@@ -86,7 +86,7 @@ fn exists(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<bool> {
         ("schema", Some(name)) => reader.find_schema(name).map(|_| true)?,
         ("schema", None) => reader.schema_name(find(&Type::REGNAMESPACE)?).is_some(),
         ("function", _) => reader.routine(find(&Type::REGPROCEDURE)?).is_some(),
-        ("type", _) => reader.data_type(find(&Type::REGTYPE)?).is_some(),
+        ("type", _) => reader.runner.type_by_oid(find(&Type::REGTYPE)?).is_some(),
         _ => {
             let Some(relation) = reader.relation(relation_argument(reader, &arguments[0])?) else { return Ok(false) };
             let columns = reader.attributes(&relation);

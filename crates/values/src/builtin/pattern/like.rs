@@ -8,6 +8,8 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("!~~(T, text) -> bool for text name bpchar", |call| Ok((!like::<false>(call)?).into()));
     library.scalar("~~*(T, text) -> bool for text name bpchar", |call| like::<true>(call).map(Value::from));
     library.scalar("!~~*(T, text) -> bool for text name bpchar", |call| Ok((!like::<true>(call)?).into()));
+    library.scalar("~~ ~~*(citext, T) -> bool for citext text", |call| like::<true>(call).map(Value::from));
+    library.scalar("!~~ !~~*(citext, T) -> bool for citext text", |call| Ok((!like::<true>(call)?).into()));
     library.scalar("~~(bytea, bytea) -> bool", |call| like_bytes(call).map(Value::from));
     library.scalar("!~~(bytea, bytea) -> bool", |call| Ok((!like_bytes(call)?).into()));
     library.scalar("like_escape(text, text) -> text", |call| {
