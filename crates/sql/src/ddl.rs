@@ -61,7 +61,9 @@ impl Runner {
             Written::CreateFunction(create) => self.create_function(create),
             Written::AlterFunction { function, options } => self.alter_function(function, options),
             Written::CreateTrigger(create) => self.create_trigger(create),
-            Written::CreateExtension { name, schema, if_not_exists } => self.create_extension(name, schema.as_deref(), *if_not_exists),
+            Written::CreateExtension { name, schema, if_not_exists } => {
+                self.create_extension(name, schema.as_deref(), *if_not_exists)
+            }
             Written::Drop { objects, if_exists, cascade, concurrently } => {
                 if *concurrently {
                     self.check_outside_block("DROP INDEX CONCURRENTLY")?;

@@ -256,8 +256,9 @@ impl Runner {
             None => self.type_by_oid(row_type_oid(catalog.relation_named(schema, name)?.oid())),
         };
         let built_in = || Type::from_name(&name.name);
-        let of_extension =
-            |schema| built_in().filter(|ty| extensions::of_type(&catalog, ty).is_some_and(|found| found.schema == schema));
+        let of_extension = |schema| {
+            built_in().filter(|ty| extensions::of_type(&catalog, ty).is_some_and(|found| found.schema == schema))
+        };
         let find = |schema| match schema {
             // Stored SQL names an extension's type by where it really is.
             CATALOG_SCHEMA => built_in().filter(|ty| name.schema.is_some() || !extensions::is_extension_type(ty)),
@@ -299,7 +300,9 @@ impl Runner {
                 let named = libraries.into_iter().flat_map(|library| library.named(&name.name));
                 found.extend(named.filter(|function| function.schema == system).cloned());
             } else if schema != TEMPORARY_SCHEMA || name.schema.is_some() {
-                if name.schema.is_some() && extensions::of_function(&catalog, &name.name).is_some_and(|it| it.schema == schema) {
+                if name.schema.is_some()
+                    && extensions::of_function(&catalog, &name.name).is_some_and(|it| it.schema == schema)
+                {
                     found.extend_from_slice(builtins().named(&name.name));
                 }
                 for function in catalog.functions_named(schema, &name.name) {

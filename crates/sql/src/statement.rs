@@ -68,7 +68,8 @@ impl Statement {
         match (&self.columns, results.columns()) {
             (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
                 // By the routine, drivers know to prepare the statement again.
-                Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type").with_routine("RevalidateCachedQuery"))
+                Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+                    .with_routine("RevalidateCachedQuery"))
             }
             _ => Ok(()),
         }

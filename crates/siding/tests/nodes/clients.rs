@@ -57,7 +57,8 @@ fn psql(server: SocketAddr, file: &str) -> String {
 /// A plain dump, without the random key that newer versions of `pg_dump` put in it.
 fn dump(server: SocketAddr) -> String {
     let dump = run(server, Postgres::program("pg_dump"), &[]);
-    let varies = |line: &&str| ["\\restrict", "\\unrestrict", "-- Dumped from"].iter().any(|start| line.starts_with(start));
+    let varies =
+        |line: &&str| ["\\restrict", "\\unrestrict", "-- Dumped from"].iter().any(|start| line.starts_with(start));
     dump.lines().filter(|line| !varies(line)).map(|line| format!("{line}\n")).collect()
 }
 

@@ -1,9 +1,9 @@
 //! Tests of running nodes, through real clients and real links. Each module has one subject.
 
 mod benchmarks;
+mod clients;
 mod copied_folders;
 mod damage;
-mod clients;
 mod durability;
 mod local_fleet;
 mod logins;

@@ -118,7 +118,8 @@ impl Session {
     pub fn execute(&mut self, portal: &str, max_rows: u64, client: &mut dyn Client) -> Result<()> {
         self.answer(client, |session, client| {
             // A failed transaction has closed its portals, and that it failed is what the client should hear.
-            let portal = session.state.portal(portal, "portal").map_err(|error| session.failed_block().unwrap_or(error))?;
+            let portal =
+                session.state.portal(portal, "portal").map_err(|error| session.failed_block().unwrap_or(error))?;
             let tree = match &portal.bound {
                 Some((statement, _)) if statement.tree.is_none() => return client.send(Reply::EmptyQuery),
                 Some((statement, _)) => statement.tree.as_ref(),

@@ -116,7 +116,8 @@ impl Deparser<'_> {
             ExprKind::Call { function, arguments } => self.call(function, arguments),
             ExprKind::Compare { comparison, left, right } => self.operator(comparison.symbol(), left, right),
             ExprKind::Cast { operand, .. }
-                if operand.ty.is(&expr.ty) && let ast::Expr::Current(keyword, None) = self.expression(operand) =>
+                if operand.ty.is(&expr.ty)
+                    && let ast::Expr::Current(keyword, None) = self.expression(operand) =>
             {
                 ast::Expr::Current(keyword, Some(expr.ty.typmod()).filter(|precision| *precision >= 0))
             }
@@ -219,7 +220,9 @@ impl Deparser<'_> {
         // Whether a call was written as one is not kept, so these are printed as they are usually written.
         let special_syntax = matches!(function.name.as_str(), "extract" | "timezone" | "btrim" | "position");
         let mut arguments = self.list(&arguments[..given]);
-        if function.name == "extract" && let Some(ast::Expr::Cast { operand, .. }) = arguments.first() {
+        if function.name == "extract"
+            && let Some(ast::Expr::Cast { operand, .. }) = arguments.first()
+        {
             arguments[0] = (**operand).clone();
         }
         ast::Expr::Call(Box::new(ast::Call { name, arguments, variadic, special_syntax, ..ast::Call::default() }))

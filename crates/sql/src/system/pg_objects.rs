@@ -174,7 +174,13 @@ impl Reader<'_> {
             Some(Definition::Trigger(_)) => class::TRIGGER,
             Some(Definition::Function(_)) => class::PROC,
             _ if self.catalog.schema(oid).is_some() => class::NAMESPACE,
-            _ if self.runner.type_by_oid(oid).is_some_and(|ty| ty.definition().is_some() || extensions::is_extension_type(&ty)) => class::TYPE,
+            _ if self
+                .runner
+                .type_by_oid(oid)
+                .is_some_and(|ty| ty.definition().is_some() || extensions::is_extension_type(&ty)) =>
+            {
+                class::TYPE
+            }
             _ => self.domain_check(oid).map(|_| class::CONSTRAINT)?,
         };
         Some((class, oid, 0))

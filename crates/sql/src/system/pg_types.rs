@@ -50,9 +50,10 @@ pub fn codec_prefix(ty: &Type) -> String {
         (Some(Definition::Domain(_)), _) => "domain_".into(),
         (Some(_), _) => "record_".into(),
         (None, REFCURSOR) => "text".into(),
-        (None, JSON | JSONB | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN | HSTORE) => {
-            ty.name() + "_"
-        }
+        (
+            None,
+            JSON | JSONB | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN | HSTORE,
+        ) => ty.name() + "_",
         _ if matches!(ty.category(), Category::DateTime | Category::Timespan | Category::Pseudo) => ty.name() + "_",
         _ => ty.name(),
     }

@@ -29,7 +29,9 @@ pub(super) fn declare(library: &mut Library) {
         .scalar("random() -> float8", |_| Ok(GENERATOR.with_borrow_mut(|generator| generator.random::<f64>()).into()))
         .volatile();
     library.scalar("setseed(float8) -> void", set_seed).volatile();
-    library.scalar("gen_random_uuid uuid_generate_v4() -> uuid", |_| Ok(Value::Uuid(uuid::Uuid::new_v4().into_bytes()))).volatile();
+    library
+        .scalar("gen_random_uuid uuid_generate_v4() -> uuid", |_| Ok(Value::Uuid(uuid::Uuid::new_v4().into_bytes())))
+        .volatile();
 
     library.scalar("num_nulls(variadic any) -> int4", |call| count_nulls(call, true)).accepts_null();
     library.scalar("num_nonnulls(variadic any) -> int4", |call| count_nulls(call, false)).accepts_null();

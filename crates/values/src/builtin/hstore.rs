@@ -14,7 +14,9 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("?|(hstore, text[]) -> bool", |call| Ok(keys(call).any(|key| get(call, key).is_some()).into()));
     library.scalar("@>(hstore, hstore) -> bool", |call| Ok(contains(call.jsonb(0), call.jsonb(1)).into()));
     library.scalar("<@(hstore, hstore) -> bool", |call| Ok(contains(call.jsonb(1), call.jsonb(0)).into()));
-    library.scalar("||(hstore, hstore) -> hstore", |call| Ok(from_pairs(pairs(call.jsonb(0)).chain(pairs(call.jsonb(1))))));
+    library.scalar("||(hstore, hstore) -> hstore", |call| {
+        Ok(from_pairs(pairs(call.jsonb(0)).chain(pairs(call.jsonb(1)))))
+    });
     library.scalar("- delete(hstore, text) -> hstore", |call| keep(call, |(key, _)| key != call.text(1)));
     library.scalar("- delete(hstore, text[]) -> hstore", |call| keep(call, |pair| keys(call).all(|key| key != pair.0)));
     library.scalar("- delete(hstore, hstore) -> hstore", |call| {

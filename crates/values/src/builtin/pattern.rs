@@ -65,7 +65,9 @@ fn declare_for_citext(library: &mut Library) {
         "replace translate regexp_replace(citext, citext, citext, text = ) -> text",
         "split_part(citext, citext, int4) -> text",
     ] {
-        library.scalar(signature, |call| bail!(FEATURE_NOT_SUPPORTED, "{} of citext is not supported", call.function.name));
+        library.scalar(signature, |call| {
+            bail!(FEATURE_NOT_SUPPORTED, "{} of citext is not supported", call.function.name)
+        });
     }
 }
 

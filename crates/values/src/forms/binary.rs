@@ -169,7 +169,8 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
 fn read_hstore(reader: &mut Reader) -> Result<Value> {
     let mut pairs = Vec::new();
     for _ in 0..reader.u32()? {
-        let mut text = || usize::try_from(reader.i32()?).ok().map(|length| validate_utf8(reader.take(length)?)).transpose();
+        let mut text =
+            || usize::try_from(reader.i32()?).ok().map(|length| validate_utf8(reader.take(length)?)).transpose();
         let key = text()?.ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for hstore key"))?;
         pairs.push((key, text()?));
     }
