@@ -3,15 +3,15 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use siding_store::{ColumnId, Document, Location, ScopeId};
+use siding_store::{ColumnId, Document, Location, RowId, ScopeId};
 use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
-use crate::errors::vanished;
+use crate::errors::concurrent;
 use crate::keys::Reference;
 use crate::layout::{Decoder, LazyRow};
 use crate::snapshot::Snapshot;
+use crate::transaction::KnownParents;
 use crate::writes::RowVersion;
 
 /// The columns whose values decide a row's scope.
@@ -121,8 +121,8 @@ pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
 pub(crate) struct Locator<'a> {
     catalog: &'a Catalog,
     snapshot: &'a Snapshot,
-    /// The location of the children of each parent's key.
-    known: HashMap<Vec<u8>, Location>,
+    known: KnownParents,
+    decoder: Option<Decoder>,
     depth: usize,
 }
 
@@ -130,8 +130,8 @@ pub(crate) struct Locator<'a> {
 const DEPTH_MAX: usize = 32;
 
 impl<'a> Locator<'a> {
-    pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot) -> Self {
-        Self { catalog, snapshot, known: HashMap::default(), depth: 0 }
+    pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, known: KnownParents) -> Self {
+        Self { catalog, snapshot, known, decoder: None, depth: 0 }
     }
 
     /// Where a version of a row belongs. `seen` is the document that it is based on.
@@ -150,19 +150,27 @@ impl<'a> Locator<'a> {
     /// `None` if the table's rule names no parent.
     pub fn under_parent(&mut self, table: &Arc<Table>, version: &RowVersion) -> Result<Option<Location>> {
         let Some(link) = table.scope_key.as_ref().and_then(|key| self.catalog.link(key)) else { return Ok(None) };
-        let (row, mut key) = (Decoder::new(link.child, &link.key.columns).row(version)?, Vec::new());
+        let decoder = match &mut self.decoder {
+            Some(decoder) if decoder.is_for(link.child) => decoder,
+            other => other.insert(Decoder::new(link.child, &link.key.columns)),
+        };
+        let (row, mut key) = (decoder.row(version)?, Vec::with_capacity(32));
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
-        if let Some(location) = self.known.get(&key) {
+        if let Some(Some(location)) = self.known.get(&key) {
             return Ok(Some(*location));
         }
         let parent = if has_key && self.depth < DEPTH_MAX { self.snapshot.parent(&link, &key)? } else { None };
-        let parent = parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?;
-        let parent_version = self.snapshot.version(link.parent, parent)?.ok_or_else(|| vanished(link.parent.oid))?;
-        self.depth += 1;
-        let above = self.locate(link.parent, &parent_version, &parent_version.seen()?);
-        self.depth -= 1;
-        let location = Location { scope: above?.scope, parent: Some(link.parent.key(parent)) };
-        self.known.insert(key, location);
+        let location = self.under(link.parent, parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?)?;
+        self.known.insert(key, Some(location));
         Ok(Some(location))
+    }
+
+    /// The location of this row's children.
+    pub fn under(&mut self, table: &Arc<Table>, row: RowId) -> Result<Location> {
+        let version = self.snapshot.version(table, row)?.ok_or_else(|| concurrent("delete"))?;
+        self.depth += 1;
+        let own = self.locate(table, &version, &version.seen()?);
+        self.depth -= 1;
+        Ok(Location { scope: own?.scope, parent: Some(table.key(row)) })
     }
 }

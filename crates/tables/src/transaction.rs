@@ -12,6 +12,7 @@ mod constraints;
 mod define;
 mod locking;
 mod numbering;
+mod parents;
 mod repair;
 mod rows;
 mod unique;
@@ -20,13 +21,12 @@ mod validate;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
-use siding_store::ScopeId;
 use siding_values::{Result, bail};
 
 pub use constraints::PendingChecks;
 pub use locking::{Locked, LockedRow};
+pub(crate) use parents::KnownParents;
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -81,8 +81,7 @@ struct State {
     dismissed: Vec<(Tick, Dismissal)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
-    /// By table and foreign key's values.
-    likely_scopes: HashMap<Vec<u8>, ScopeId>,
+    parents: KnownParents,
     warnings: Vec<String>,
 }
 
@@ -204,6 +203,7 @@ impl Transaction {
         state.dismissed.retain(|(at, _)| *at < tick);
         state.timing = savepoint.timing.clone();
         drop(state);
+        self.forget_parents();
         self.release_locks_from(savepoint.locks);
     }
 

@@ -80,7 +80,7 @@ impl Upkeep<'_> {
             ))));
         }
         let version: RowVersion = self.snapshot.version(table, key.row)?.unwrap_or_default();
-        match Locator::new(self.snapshot.catalog(), self.snapshot).under_parent(table, &version) {
+        match Locator::new(self.snapshot.catalog(), self.snapshot, Default::default()).under_parent(table, &version) {
             Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(None),
             found => found,
         }

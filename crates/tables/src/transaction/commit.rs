@@ -71,7 +71,8 @@ impl Transaction {
     /// The draft, and one of the scopes that it writes rows in.
     fn draft(&self, catalog: &Catalog) -> Result<(Draft, Option<ScopeId>)> {
         let latest = self.latest();
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let parents = std::mem::take(&mut state.parents);
         let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
         let mut definitions = BTreeMap::<Oid, Cells>::new();
         for (_, oid, cells) in state.definitions.iter().filter(|(_, oid, _)| !identity::is_temporary(*oid)) {
@@ -84,7 +85,8 @@ impl Transaction {
             let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
             draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
         }
-        let mut writer = RowWriter { draft, locator: Locator::new(catalog, &latest), sweeps: &sweeps, scope: None };
+        let mut writer =
+            RowWriter { draft, locator: Locator::new(catalog, &latest, parents), sweeps: &sweeps, scope: None };
         for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
             // A table that another node has dropped meanwhile takes late writes like any other.
             let table = catalog.table(*oid).cloned().unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));

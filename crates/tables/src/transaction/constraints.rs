@@ -9,17 +9,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use siding_store::RowId;
 use siding_values::{NoSession, Result, Value};
 
 use super::rows::Change;
 use super::{Locked, LockedRow, Transaction};
 use crate::catalog::{Action, Catalog, Constraint, Deferral, Oid, Table};
-use crate::errors::{concurrent, vanished};
+use crate::errors::vanished;
 use crate::keys::{Link, Membership, Reference};
 use crate::layout::Decoder;
-use crate::locks::{RowLock, Subject, TableLock, Wait};
+use crate::locks::{RowLock, TableLock, Wait};
 use crate::writes::Tick;
 
 /// Where a statement's checks begin among the transaction's.
@@ -51,11 +51,10 @@ pub(super) struct Timing {
     deferred: BTreeMap<Oid, bool>,
 }
 
-/// What one round of checks remembers, since a bulk write asks the same again and again.
+/// What one round of checks reuses from row to row.
 #[derive(Default)]
-struct Memory {
+struct Buffers {
     decoders: HashMap<Oid, Decoder>,
-    parents: HashSet<Vec<u8>>,
     row: Vec<Value>,
     key: Vec<u8>,
 }
@@ -141,12 +140,11 @@ impl Transaction {
             let Some(link) = catalog.link(constraint).filter(|link| change.touches(&link.key.parent_columns)) else {
                 continue;
             };
+            self.forget_parents();
             let referenced = link.referenced(old);
             let restrict =
                 if change.new.is_some() { link.key.on_update } else { link.key.on_delete } == Action::Restrict;
-            if !referenced.iter().any(Value::is_null)
-                && !(restrict && self.hold_parent(&link, &link.key_of(&referenced))?)
-            {
+            if !referenced.iter().any(Value::is_null) && !(restrict && self.has_other_parent(&link, &referenced)?) {
                 queue(constraint.table, constraint.oid, Demand::NoChildren { referenced: referenced.into(), restrict });
             }
         }
@@ -154,13 +152,13 @@ impl Transaction {
     }
 
     fn run_checks(&self, catalog: &Catalog, checks: &[Check]) -> Result<()> {
-        let mut memory = Memory::default();
+        let mut buffers = Buffers::default();
         for check in checks {
             self.reader.interrupt.check()?;
             let Some(table) = catalog.table(check.table) else { continue };
             let Some(constraint) = table.constraint(check.constraint) else { continue };
             match (&check.demand, catalog.link(constraint)) {
-                (Demand::Row(row), Some(link)) => self.check_parent(catalog, link, *row, &mut memory)?,
+                (Demand::Row(row), Some(link)) => self.check_parent(catalog, link, *row, &mut buffers)?,
                 (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
                 (Demand::NoChildren { referenced, restrict }, Some(link)) => {
                     self.check_children(catalog, link, referenced, *restrict)?
@@ -181,56 +179,30 @@ impl Transaction {
         self.require_unique(Change { table, row, old: None, new: Some(&values) }, index, &key, &NoSession)
     }
 
-    fn check_parent(&self, catalog: &Catalog, link: Link, row: RowId, memory: &mut Memory) -> Result<()> {
+    fn check_parent(&self, catalog: &Catalog, link: Link, row: RowId, buffers: &mut Buffers) -> Result<()> {
         let Some(write) = self.own_write(link.child, row).filter(|write| !write.deleted) else { return Ok(()) };
-        let Memory { decoders, parents, row, key } = memory;
+        let Buffers { decoders, row, key } = buffers;
         row.resize(row.len().max(link.child.columns.len()), Value::Null);
         let decoder =
             decoders.entry(link.constraint.oid).or_insert_with(|| Decoder::new(link.child, &link.key.columns));
         decoder.decode(&write.version, row)?;
         match link.parent_key(row, key) {
-            Reference::None => return Ok(()),
-            Reference::Impossible => return Err(link.missing_parent(catalog, row)),
-            Reference::Key if parents.contains(key) => return Ok(()),
-            Reference::Key => {}
-        }
-        let is_there = self.hold_parent(&link, key)?;
-        // Above READ COMMITTED, the parent must also be one that the transaction can see.
-        let is_seen = self.pinned().map_or(Ok(is_there), |pinned| pinned.parent(&link, key).map(|it| it.is_some()))?;
-        match (is_seen, is_there) {
-            (false, _) => Err(link.missing_parent(catalog, row)),
-            (true, false) => Err(concurrent("update")),
-            (true, true) => {
-                parents.insert(key.clone());
-                Ok(())
-            }
+            Reference::None => Ok(()),
+            Reference::Key if self.has_parent(&link, key)? => Ok(()),
+            Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
         }
     }
 
-    /// Whether a row of the parent table has this key. If so, it keeps it until this transaction ends.
-    fn hold_parent(&self, link: &Link, key: &[u8]) -> Result<bool> {
-        self.lock_table(link.parent.oid, TableLock::RowShare, Wait::Block)?;
-        let mut held = None;
-        loop {
-            let latest = self.latest();
-            let parent = latest.parent(link, key)?;
-            let Some(row) = parent.filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
-            else {
-                return Ok(parent.is_some());
-            };
-            self.acquire(Subject::Row(row), RowLock::KeyShare, Wait::Block)?;
-            if !self.is_outdated(&latest) {
-                return Ok(true);
-            }
-            held = Some(row);
-        }
+    /// Whether another parent has the values that one has just given up. If so, it keeps them.
+    fn has_other_parent(&self, link: &Link, referenced: &[Value]) -> Result<bool> {
+        Ok(self.hold_parent(link, &link.key_of(referenced), Wait::Block)?.is_some())
     }
 
     fn check_children(&self, catalog: &Catalog, link: Link, referenced: &[Value], restrict: bool) -> Result<()> {
         self.lock_table(link.child.oid, TableLock::RowShare, Wait::Block)?;
         let mut held = None;
         while let Some(child) = self.latest().children(link, referenced)?.next().transpose()? {
-            if held.is_none() && !restrict && self.hold_parent(&link, &link.key_of(referenced))? {
+            if held.is_none() && !restrict && self.has_other_parent(&link, referenced)? {
                 return Ok(());
             }
             if held.replace(child) == Some(child) {
@@ -279,6 +251,6 @@ impl Transaction {
         }
         let mut now = latest.rows_with_key(link.parent, link.index.oid, key)?;
         Ok(now.try_fold(false, |found, row| Ok::<_, siding_values::Error>(found || earlier.contains(&row?)))?
-            && self.hold_parent(link, key)?)
+            && self.hold_parent(link, key, Wait::Block)?.is_some())
     }
 }

@@ -125,6 +125,7 @@ impl Transaction {
         let committed_version = self.connection.0.catalog().version();
         let catalog = Arc::new(self.catalog().with([(oid, &cells)]));
         let tick = self.connection.0.take_tick();
+        self.forget_parents();
         let mut state = self.state.lock();
         state.definitions.push((tick, oid, cells));
         state.catalog = Some((committed_version, catalog));

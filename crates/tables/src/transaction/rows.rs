@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, ScopeId, TableId};
-use siding_values::{Context, NoSession, Result, SqlState, Value, cell};
+use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_values::{Context, NoSession, Result, Value, cell};
 
 use super::commit::Sweep;
 use super::{LockedRow, Transaction};
@@ -14,7 +14,7 @@ use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
-use crate::scopes::{self, Locator};
+use crate::scopes;
 use crate::writes::{RowVersion, Tick, push_change};
 
 /// A write of one row. An insert has no old values and a delete no new ones.
@@ -48,35 +48,12 @@ impl Transaction {
             }
         }
         let version = RowVersion::default().changed(&mut changes);
-        let scope =
-            location.map_or_else(|| self.likely_scope(table, values, &version), |location| Ok(location.scope))?;
+        let scope = location.map_or_else(|| self.likely_scope(table, values), |location| Ok(location.scope))?;
         let row = self.database().store().new_row_id(TableId(table.oid), scope);
         let change = Change { table, row, old: None, new: Some(values) };
         self.claim_keys(change, context)?;
         self.record(change, version)?;
         Ok(row)
-    }
-
-    /// The scope of a new row's parent as it stands. It only goes into the row's id, so it need not stay true.
-    fn likely_scope(&self, table: &Arc<Table>, values: &[Value], version: &RowVersion) -> Result<ScopeId> {
-        const REMEMBERED_MAX: usize = 100_000;
-        const WITHOUT_PARENT: ScopeId = ScopeId(1);
-        let mut key = table.oid.to_be_bytes().to_vec();
-        scopes::deciding_columns(table).iter().for_each(|position| cell::encode(&values[*position], &mut key));
-        if let Some(scope) = self.state.lock().likely_scopes.get(&key) {
-            return Ok(*scope);
-        }
-        let found = match Locator::new(&self.catalog(), &self.latest()).under_parent(table, version) {
-            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => None,
-            found => found?,
-        };
-        let Some(Location { scope, .. }) = found else { return Ok(WITHOUT_PARENT) };
-        let known = &mut self.state.lock().likely_scopes;
-        if known.len() >= REMEMBERED_MAX {
-            known.clear();
-        }
-        known.insert(key, scope);
-        Ok(scope)
     }
 
     /// Gives a row new values, as [`Self::insert`] takes them. Only those that differ are written.
@@ -103,6 +80,7 @@ impl Transaction {
         let mut changes = Vec::new();
         if change.touches(scopes::deciding_columns(table)) {
             self.locate(table, values, &mut changes)?;
+            self.forget_parents();
         }
         for &(cell, position) in table.layout.cells.iter().filter(|(_, position)| change.touches(&[*position])) {
             push_change(&mut changes, cell, |out| cell::encode(&values[position], out));
@@ -127,6 +105,7 @@ impl Transaction {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
         let table = self.catalog().table(table).cloned().ok_or_else(|| vanished(table))?;
         let tick = self.connection.0.write(&table, |log, tick| log.truncate(tick))?;
+        self.forget_parents();
         let seen = self.latest().stored;
         let mut state = self.state.lock();
         if let Some(participant) = &state.participant {

@@ -1,0 +1,107 @@
+//! Finding the rows that foreign keys point to, and keeping them there until the transaction ends.
+//!
+//! A child that takes its scope from its parent needs that parent three times: for its row id, for the constraint, and
+//! for its location at the commit. A bulk load would spend most of its time on those look-ups, so a parent that is held
+//! is remembered, until the transaction itself does something that could change the answer.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use siding_store::{Location, RowId, ScopeId};
+use siding_values::{Result, Value};
+
+use super::Transaction;
+use crate::catalog::Table;
+use crate::errors::concurrent;
+use crate::keys::{Link, Reference};
+use crate::locks::{RowLock, Subject, TableLock, Wait};
+use crate::scopes::Locator;
+
+/// By their keys in their indexes. With the location of their children, where that was needed.
+pub(crate) type KnownParents = HashMap<Vec<u8>, Option<Location>>;
+
+const REMEMBERED_MAX: usize = 500_000;
+
+impl Transaction {
+    /// The row of the parent table that has this key, which keeps it from now on. `None` too if the lock was skipped.
+    pub(super) fn hold_parent(&self, link: &Link, key: &[u8], wait: Wait) -> Result<Option<RowId>> {
+        if !link.parent.is_temporary()
+            && !self.acquire(Subject::Relation(link.parent.oid), TableLock::RowShare, wait)?
+        {
+            return Ok(None);
+        }
+        let mut held = None;
+        loop {
+            let latest = self.latest();
+            let parent = latest.parent(link, key)?;
+            let Some(row) = parent.filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
+            else {
+                return Ok(parent);
+            };
+            if !self.acquire(Subject::Row(row), RowLock::KeyShare, wait)? {
+                return Ok(None);
+            }
+            if !self.is_outdated(&latest) {
+                return Ok(parent);
+            }
+            held = Some(row);
+        }
+    }
+
+    /// Above READ COMMITTED, a parent must also be one that the transaction can see.
+    fn sees_parent(&self, link: &Link, key: &[u8]) -> Result<Option<bool>> {
+        self.pinned().map(|pinned| Ok(pinned.parent(link, key)?.is_some())).transpose()
+    }
+
+    /// Whether a child may point to this key.
+    pub(super) fn has_parent(&self, link: &Link, key: &[u8]) -> Result<bool> {
+        if self.state.lock().parents.contains_key(key) {
+            return Ok(true);
+        }
+        let is_there = self.hold_parent(link, key, Wait::Block)?.is_some();
+        match (self.sees_parent(link, key)?.unwrap_or(is_there), is_there) {
+            (false, _) => Ok(false),
+            (true, false) => Err(concurrent("update")),
+            (true, true) => {
+                self.remember_parent(key.to_vec(), None);
+                Ok(true)
+            }
+        }
+    }
+
+    /// The scope of a new row's parent, if that can be had at once. It only goes into the row's id.
+    pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
+        const UNKNOWN: ScopeId = ScopeId(1);
+        let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
+        let link = table.scope_key.as_ref().and_then(|key| catalog.link(key));
+        let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key) else {
+            return Ok(UNKNOWN);
+        };
+        if let Some(Some(location)) = self.state.lock().parents.get(&key) {
+            return Ok(location.scope);
+        }
+        let parent = self.hold_parent(&link, &key, Wait::Skip)?;
+        let Some(parent) = parent.filter(|_| self.sees_parent(&link, &key).is_ok_and(|it| it != Some(false))) else {
+            return Ok(UNKNOWN);
+        };
+        // If the parent has no place yet, the commit will say why.
+        let Ok(location) = Locator::new(&catalog, &self.latest(), KnownParents::default()).under(link.parent, parent)
+        else {
+            return Ok(UNKNOWN);
+        };
+        self.remember_parent(key, Some(location));
+        Ok(location.scope)
+    }
+
+    fn remember_parent(&self, key: Vec<u8>, location: Option<Location>) {
+        let parents = &mut self.state.lock().parents;
+        if parents.len() < REMEMBERED_MAX {
+            parents.insert(key, location);
+        }
+    }
+
+    /// For when the transaction has changed a referenced key, a row's scope or the schema, or has let go of locks.
+    pub(super) fn forget_parents(&self) {
+        self.state.lock().parents = KnownParents::default();
+    }
+}
