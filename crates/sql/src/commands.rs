@@ -240,20 +240,27 @@ impl Runner {
         let catalog = self.catalog();
         let mut chosen = Vec::new();
         for name in names {
+            self.check_schema_of(name)?;
             let in_schema = |schema| {
-                let tables = catalog.tables().filter(|table| table.schema == schema);
-                let named = tables.flat_map(|table| &table.constraints).filter(|found| found.name == name.name);
-                Some(named.collect::<Vec<_>>()).filter(|found| !found.is_empty())
+                let mut found = Vec::new();
+                for table in catalog.tables().filter(|table| table.schema == schema) {
+                    let constraints = table.constraints.iter().filter(|constraint| constraint.name == name.name);
+                    found.extend(constraints.map(|constraint| (constraint.oid, constraint.deferral)));
+                    let triggers = catalog.triggers(table.oid).iter().filter(|trigger| trigger.name == name.name);
+                    found.extend(triggers.filter_map(|trigger| Some((trigger.oid, trigger.deferral?))));
+                }
+                Some(found).filter(|found| !found.is_empty())
             };
             let Some(found) = self.schemas_for(name)?.into_iter().find_map(in_schema) else {
                 bail!(UNDEFINED_OBJECT, "constraint \"{}\" does not exist", name.name);
             };
-            if deferred && found.iter().any(|constraint| constraint.deferral == Deferral::NotDeferrable) {
+            if deferred && found.iter().any(|(_, deferral)| *deferral == Deferral::NotDeferrable) {
                 bail!(WRONG_OBJECT_TYPE, "constraint \"{}\" is not deferrable", name.name);
             }
-            chosen.extend(found.iter().map(|constraint| constraint.oid));
+            chosen.extend(found.iter().map(|(oid, _)| oid));
         }
-        self.transaction.set_constraints((!names.is_empty()).then_some(&chosen), deferred)
+        self.transaction.set_constraints((!names.is_empty()).then_some(&chosen), deferred)?;
+        self.fire_postponed(false)
     }
 
     /// All that VACUUM and ANALYZE have to do: the store compacts itself, and plans use only exact counts.

@@ -25,10 +25,12 @@ use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
 use siding_values::{Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error};
 
+pub use trigger::{Postponed, TriggerState};
+
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
-/// The bodies that a session has parsed, by function and (for a trigger) table, since their plans differ by table.
+/// The bodies that a session has parsed, by function and trigger, since their plans differ by table.
 #[derive(Default)]
 pub struct RoutineCache {
     bodies: RefCell<BTreeMap<(Oid, Oid), Cached<Function, Body>>>,
@@ -125,7 +127,9 @@ fn record_type(columns: &[siding_query::OutputColumn]) -> Type {
 /// A query's row as one value of a function's result type.
 fn row_as(runner: &Runner, row: &[Value], columns: &[siding_query::OutputColumn], ty: &Type) -> Result<Value> {
     match (row, columns) {
-        ([only], [column]) if !ty.is_record() || column.ty.is(ty) => convert(runner, only.clone(), &column.ty, ty),
+        ([only], [column]) if !ty.is_record() || column.ty.base().is(ty.base()) => {
+            convert(runner, only.clone(), &column.ty, ty)
+        }
         _ if ty.is(&Type::RECORD) && ty.fields().is_none() => Ok(Value::record(record_type(columns), row.to_vec())),
         _ => make_record(runner, row, columns.iter().map(|column| &column.ty), ty),
     }
@@ -176,22 +180,24 @@ impl Runner {
         ty.definition().and_then(|_| self.type_by_oid(ty.oid())).unwrap_or_else(|| ty.clone())
     }
 
-    fn body(&self, function: &Arc<Function>, table: Oid) -> Result<Rc<Body>> {
+    fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
         let bodies = &self.session.routines.bodies;
-        if let Some((known, body)) = bodies.borrow().get(&(function.oid, table))
+        if let Some((known, body)) = bodies.borrow().get(&(function.oid, trigger))
             && (Arc::ptr_eq(known, function) || known == function)
         {
             return Ok(Rc::clone(body));
         }
         let body = Rc::new(match function.routine.language.as_str() {
             "sql" => Body::Sql(sql::Script::parse(function)?),
-            _ => Body::Procedural(parser::parse(
-                &function.routine.body,
-                &function.name,
-                &given_names(&function.routine),
-            )?),
+            _ => {
+                let routine = &function.routine;
+                let returns_value = !(routine.returns_set
+                    || routine.returns.is(&Type::VOID)
+                    || routine.parameters.iter().any(is_output));
+                Body::Procedural(parser::parse(&routine.body, &function.name, &given_names(routine), returns_value)?)
+            }
         });
-        bodies.borrow_mut().insert((function.oid, table), (Arc::clone(function), Rc::clone(&body)));
+        bodies.borrow_mut().insert((function.oid, trigger), (Arc::clone(function), Rc::clone(&body)));
         Ok(body)
     }
 
@@ -215,7 +221,7 @@ impl Runner {
         let was_stable =
             self.in_stable_function.replace(routine.is_some_and(|routine| routine.volatility != Volatility::Volatile));
         self.depth.set(self.depth.get() + 1);
-        let outcome = run();
+        let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
         self.in_stable_function.set(was_stable);
         if snapshot.is_some() {
@@ -256,12 +262,13 @@ impl Runner {
             Body::Procedural(program) => {
                 let mut frame = Frame::new(self, program, super::ddl::with_arguments(&function.name, routine), wanted);
                 let mut arguments = call.values.iter().cloned().zip(types);
+                let polymorphic =
+                    routine.parameters.iter().any(|output| is_output(output) && output.data_type.is_polymorphic());
+                if polymorphic && routine.returns.is(&Type::RECORD) {
+                    return Err(Error::unsupported("a polymorphic parameter among several outputs"));
+                }
                 for (slot, parameter) in routine.parameters.iter().enumerate() {
-                    let declared = if parameter.data_type.is_polymorphic() {
-                        call.result.clone()
-                    } else {
-                        self.current(&parameter.data_type)
-                    };
+                    let declared = if polymorphic { call.result.clone() } else { self.current(&parameter.data_type) };
                     let passed = is_passed(routine, parameter).then(|| arguments.next()).flatten();
                     frame.give(slot, passed.unwrap_or((Value::Null, declared)), is_output(parameter));
                 }
@@ -292,7 +299,7 @@ impl Runner {
             check_language(language)?;
             bail!(FEATURE_NOT_SUPPORTED, "language \"{language}\" does not support inline code execution");
         }
-        let program = parser::parse(body, "inline_code_block", &[])?;
+        let program = parser::parse(body, "inline_code_block", &[], false)?;
         let wanted = Wanted { ty: &Type::VOID, set: false };
         self.nested(None, || Frame::new(self, &program, "inline_code_block".to_owned(), wanted).run().map(drop))
     }

@@ -17,6 +17,7 @@ use siding_tables::{Catalog, Oid, Snapshot, Transaction};
 use siding_values::{Call, Context, Error, Function, Result, Settings, Type, Value, bail, error};
 
 use crate::logins::Role;
+use crate::procedural::{Postponed, TriggerState};
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
 use crate::{Engine, Notice, Notification};
@@ -42,6 +43,7 @@ pub struct Runner {
     pub in_stable_function: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
+    pub triggers: TriggerState,
     started_at: i64,
     stack_base: usize,
     id: OnceCell<i64>,
@@ -63,6 +65,10 @@ pub enum Effect {
     Unlisten(Option<String>),
     /// Defines the role with this name, or drops it.
     Role(String, Option<Role>),
+    /// A constraint trigger is to fire before the commit.
+    Postponed(Rc<Postponed>),
+    /// It has fired, and a rollback of its work makes it due again.
+    Fired(Rc<Postponed>),
     /// A sequence was restarted. That has happened already, and a rollback puts back this position.
     Restarted {
         sequence: Oid,
@@ -98,6 +104,7 @@ impl Runner {
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             binding_call: Cell::new(false),
+            triggers: TriggerState::default(),
             started_at: now,
             stack_base: stack_position(),
             id: OnceCell::new(),
@@ -247,6 +254,15 @@ impl Runner {
         self.effects.borrow().iter().filter_map(change).collect()
     }
 
+    /// The constraint triggers that were postponed and have not fired, in order.
+    pub fn postponed(&self) -> Vec<Rc<Postponed>> {
+        let waiting = |effect: &Effect| match effect {
+            Effect::Postponed(postponed) if !postponed.has_fired.get() => Some(Rc::clone(postponed)),
+            _ => None,
+        };
+        self.effects.borrow().iter().filter_map(waiting).collect()
+    }
+
     pub fn mark(&self) -> Mark {
         Mark {
             savepoint: self.transaction.savepoint(),
@@ -277,7 +293,9 @@ impl Runner {
 
     fn undo_effects_since(&self, first: usize) {
         for effect in self.effects.borrow_mut().drain(first..).rev() {
-            if let Effect::Restarted { sequence, last_value, is_called } = effect
+            if let Effect::Fired(postponed) = effect {
+                postponed.has_fired.set(false);
+            } else if let Effect::Restarted { sequence, last_value, is_called } = effect
                 && self.catalog().sequence(sequence).is_some()
                 && let Err(error) = self.transaction.set_value(sequence, last_value, is_called)
             {
@@ -295,6 +313,7 @@ impl Runner {
         // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
         self.session.connection.interrupt().reset(None, self.values().lock_timeout);
         self.session.activity.check_alive()?;
+        self.fire_postponed(true)?;
         self.relay_warnings();
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
@@ -325,7 +344,7 @@ impl Runner {
                 Effect::Listen(channel) => _ = channels.lock().insert(channel),
                 Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(&channel),
                 Effect::Unlisten(None) => channels.lock().clear(),
-                Effect::Notify(_) | Effect::Role(..) | Effect::Restarted { .. } => {}
+                _ => {}
             }
         }
         if !notifications.is_empty() {
@@ -382,7 +401,7 @@ impl Host for Runner {
     }
 
     fn relation(&self, name: &ast::Name) -> Result<Relation> {
-        self.readable_relation(name)
+        self.triggers.transition_table(name).map_or_else(|| self.readable_relation(name), Ok)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
@@ -394,7 +413,9 @@ impl Host for Runner {
     }
 
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>> {
-        let rows = if self.catalog().sequence(relation).is_some() {
+        let rows = if let Some(rows) = self.triggers.transition_rows(relation) {
+            return Ok(rows);
+        } else if self.catalog().sequence(relation).is_some() {
             let (last_value, is_called) = self.transaction.sequence_position(relation)?;
             vec![vec![last_value.into(), 0.into(), is_called.into()]]
         } else if let Some(rows) = crate::administration::rows(self, relation, snapshot) {

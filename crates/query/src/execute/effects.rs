@@ -4,13 +4,13 @@
 //! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
 //! AFTER triggers for the statement.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use siding_tables::catalog::{Action, Constraint, ForeignKey, Timing, Trigger};
 use siding_tables::{Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait};
-use siding_values::{Coercion, Error, Expr, Result, Type, Value};
+use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
 use super::buffer::{Memory, Reservation, saved, size_of_row};
 use crate::bind::{Binder, row_type};
@@ -27,6 +27,8 @@ pub struct Effects {
     /// The writer of each of those rows, in the order in which they were written.
     sequence: Vec<usize>,
     actions: VecDeque<Orphans>,
+    /// The rows that were updated or deleted after their BEFORE triggers, by the statement itself.
+    intercepted: BTreeSet<RowId>,
     reservation: Reservation,
 }
 
@@ -109,6 +111,7 @@ impl Effects {
             written: Vec::new(),
             sequence: Vec::new(),
             actions: VecDeque::new(),
+            intercepted: BTreeSet::new(),
             reservation: memory.reserve(),
         }
     }
@@ -150,7 +153,7 @@ impl Effects {
 
     /// False if a trigger skipped the row.
     pub fn update(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow, new: &mut Vec<Value>) -> Result<bool> {
-        if !writer.before(host, Some(&old.values), new)? {
+        if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
         host.transaction().update(writer.table()?, old, new, host)?;
@@ -160,12 +163,49 @@ impl Effects {
 
     /// False if a trigger skipped the row.
     pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
-        if !writer.before(host, Some(&old.values), &mut Vec::new())? {
+        if !self.before_change(host, writer, old, &mut Vec::new())? {
             return Ok(false);
         }
         host.transaction().delete(writer.table()?, old)?;
         self.find_orphans(host, writer, &old.values, None)?;
         self.note(writer, &old.values, &[]).map(|()| true)
+    }
+
+    /// Fires the BEFORE triggers of an update or a delete. They may not write the row themselves.
+    fn before_change(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &LockedRow,
+        new: &mut Vec<Value>,
+    ) -> Result<bool> {
+        if writer.firings(Timing::Before, true).next().is_none() {
+            return Ok(true);
+        }
+        let (transaction, before) = (host.transaction(), host.transaction().snapshot());
+        if !writer.before(host, Some(&old.values), new)? {
+            return Ok(false);
+        }
+        if let Locked::WrittenHere =
+            transaction.lock_row(&before, writer.table()?, old.id, RowLock::KeyShare, Wait::Block)?
+        {
+            return Err(written_by_trigger());
+        }
+        self.intercepted.insert(old.id);
+        self.reservation.grow(2 * size_of::<RowId>()).map(|()| true)
+    }
+
+    /// For a row that this transaction has written since the statement began. If the statement did that itself, the row
+    /// is passed over. If the trigger of an earlier row did, passing over it would lose a write.
+    pub fn check_written_here(&self, table: &Table, row: RowId) -> Result<()> {
+        let mut writers =
+            self.writers.iter().filter(|writer| writer.target.oid() == table.oid && writer.event != Event::Insert);
+        if writers.all(|writer| writer.firings(Timing::Before, true).next().is_some())
+            && !self.intercepted.contains(&row)
+        {
+            return Err(written_by_trigger());
+        }
+        Ok(())
     }
 
     fn note(&mut self, writer: &Writer, old: &[Value], new: &[Value]) -> Result<()> {
@@ -283,6 +323,13 @@ impl Effects {
         }
         Ok(())
     }
+}
+
+fn written_by_trigger() -> Error {
+    let message =
+        "tuple to be updated or deleted was already modified by an operation triggered by the current command";
+    Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message)
+        .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 }
 
 fn action_of(key: &ForeignKey, is_update: bool) -> Action {

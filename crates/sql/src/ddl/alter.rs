@@ -47,6 +47,27 @@ fn changes_storage(action: &TableAction) -> bool {
     matches!(action, TableAction::SetStorage(_) | TableAction::ResetStorage(_))
 }
 
+/// In PostgreSQL each USING sees the rows as they were before the statement. Here it sees them after the drops and the
+/// earlier changes of type, so it may not read those columns.
+fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
+    let dropped = actions
+        .iter()
+        .filter_map(|action| if let TableAction::DropColumn { column, .. } = action { Some(column) } else { None });
+    let mut changed: Vec<&String> = dropped.collect();
+    for action in actions {
+        let TableAction::AlterColumn { column, action: ColumnAction::SetType { using, .. } } = action else { continue };
+        let reads = |name: &&&String| {
+            using.as_ref().is_some_and(|using| super::rename::mentions_column(&using.to_string(), name))
+        };
+        if let Some(name) = changed.iter().find(reads) {
+            let feature = format!("USING column \"{name}\" of \"{}\" in the statement that changes it", table.name);
+            return Err(Error::unsupported(feature).with_hint("Use one ALTER TABLE for each change."));
+        }
+        changed.push(column);
+    }
+    Ok(())
+}
+
 /// Storage parameters after SET or RESET.
 fn changed_options(options: &[(String, String)], action: &TableAction) -> Vec<(String, String)> {
     let (added, removed) = match action {
@@ -61,8 +82,12 @@ impl Runner {
     pub(super) fn alter_table(&self, alter: &ast::AlterTable) -> Result<()> {
         let mode = alter.actions.iter().map(lock_for).max().unwrap_or(TableLock::AccessExclusive);
         let Some(relation) = self.lock_relation(&alter.name, mode, siding_tables::Wait::Block)? else {
-            return self.fail_or_skip(undefined_relation(&alter.name), alter.if_exists);
+            let error = self.check_schema_of(&alter.name).err().unwrap_or_else(|| undefined_relation(&alter.name));
+            return self.fail_or_skip(error, alter.if_exists);
         };
+        if let Relation::Table(table) = &relation {
+            check_conversions(table, &alter.actions)?;
+        }
         let mut actions: Vec<&TableAction> = alter.actions.iter().collect();
         actions.sort_by_key(|action| pass(action));
         for action in actions {
@@ -86,6 +111,12 @@ impl Runner {
     }
 
     fn apply(&self, table: &Arc<Table>, action: &TableAction) -> Result<()> {
+        if let TableAction::AddColumn { .. }
+        | TableAction::DropColumn { .. }
+        | TableAction::AlterColumn { action: ColumnAction::SetType { .. }, .. } = action
+        {
+            self.check_row_type_unused(table.oid)?;
+        }
         match action {
             TableAction::AddColumn { column, if_not_exists } => {
                 if let Err(error) = naming::check_column_name(table, &column.name) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_query::OutputColumn;
 use siding_syntax::ast::{self, ColumnAction, ColumnDefinition, SequenceOptions};
 use siding_syntax::parse_expression;
-use siding_tables::catalog::{Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence};
+use siding_tables::catalog::{Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid};
 use siding_tables::{Locked, Oid, RowLock, Table, Wait};
 use siding_values::{
     Category, Coercion, Context, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error,
@@ -45,6 +45,14 @@ pub fn check_storable(name: &str, ty: &Type) -> Result<()> {
     Ok(())
 }
 
+/// Whether values of a type hold values of the one with this OID, at any depth.
+pub fn contains_type(ty: &Type, oid: Oid) -> bool {
+    ty.oid() == oid
+        || ty.as_domain().is_some_and(|domain| contains_type(&domain.base, oid))
+        || ty.element().is_some_and(|element| contains_type(&element, oid))
+        || ty.fields().is_some_and(|fields| fields.iter().any(|field| contains_type(&field.ty, oid)))
+}
+
 fn next_value_of(sequence: Oid) -> String {
     format!("nextval('{sequence}'::regclass)")
 }
@@ -55,6 +63,9 @@ impl Runner {
         let table = self.table(table)?;
         naming::check_column_name(&table, name)?;
         check_storable(name, &ty)?;
+        if contains_type(&ty, row_type_oid(table.oid)) {
+            bail!(INVALID_TABLE_DEFINITION, "composite type {} cannot be made a member of itself", table.name);
+        }
         if table.columns.len() >= MOST_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MOST_COLUMNS} columns");
         }
@@ -106,6 +117,23 @@ impl Runner {
         self.store(Definition::Sequence(Sequence { owner, ..sequence }))
     }
 
+    /// Fails if a column holds whole rows of this relation, since those would keep their old shape.
+    pub(super) fn check_row_type_unused(&self, relation: Oid) -> Result<()> {
+        let catalog = self.catalog();
+        let mut columns = catalog.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+        match columns.find(|(_, column)| contains_type(&column.data_type, row_type_oid(relation))) {
+            Some((table, column)) => {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot alter the relation because column \"{}.{}\" uses its row type",
+                    table.name,
+                    column.name
+                )
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Stores a changed copy of a column.
     pub(super) fn change_column(&self, table: Oid, name: &str, change: impl FnOnce(&mut Column)) -> Result<()> {
         let table = self.table(table)?;
@@ -138,7 +166,12 @@ impl Runner {
                 self.change_column(table, &written.name, |column| column.not_null = not_null)?;
             }
             Some(default) => self.transaction.add_column(column, &default.eval(&[], self)?, self)?,
-            None => self.transaction.add_column(column, &Value::Null, self)?,
+            None => {
+                if self.transaction.snapshot().scan(&self.table(table)?, &[])?.next(&mut [])?.is_some() {
+                    crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
+                }
+                self.transaction.add_column(column, &Value::Null, self)?;
+            }
         }
         sequence.map_or(Ok(()), |sequence| self.store(Definition::Sequence(Sequence { owner, ..sequence })))
     }
@@ -233,6 +266,9 @@ impl Runner {
         let (old, new) = (&table.columns[position], column.data_type.clone());
         check_storable(&old.name, &new)?;
         self.check_type_may_change(table, position, &new)?;
+        if using.is_some() && old.generated.is_some() {
+            bail!(INVALID_COLUMN_DEFINITION, "cannot specify USING when altering type of generated column");
+        }
         let source = match using {
             Some(expr) => {
                 siding_query::bind_expression(self, expr, &table.name, &fields(table), "transform expressions")?

@@ -218,6 +218,12 @@ impl Runner {
         } else if on_delete_columns.iter().any(|column| !columns.contains(column)) {
             bail!(INVALID_COLUMN_REFERENCE, "a column referenced in ON DELETE SET action must be part of foreign key");
         }
+        let sets = |action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault);
+        let writes_key =
+            sets(written.on_update) || sets(written.on_delete) || written.on_update == ReferentialAction::Cascade;
+        if writes_key && columns.iter().any(|&column| table.columns[column].generated.is_some()) {
+            bail!(SYNTAX_ERROR, "invalid action for foreign key constraint containing generated column");
+        }
         Ok(ForeignKey {
             columns,
             parent: parent.oid,

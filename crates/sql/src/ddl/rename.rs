@@ -318,6 +318,22 @@ impl Runner {
         Ok(())
     }
 
+    /// Before a view gains columns: a `*` in the views that read it must go on meaning those that it has now.
+    pub(super) fn hide_new_columns(&self, widened: &View) -> Result<()> {
+        let relation = Name::qualified(self.schema_name(widened.schema).unwrap_or_default(), &widened.name);
+        let used = widened.query.columns.iter().map(|(name, _)| name.as_str()).collect();
+        let renaming = ColumnRenaming { relation: &relation, used, old: "", new: "" };
+        for (view, stored) in self.catalog().queries().filter(|(_, query)| query.depends_on.contains(&widened.oid)) {
+            let (mut query, mut has_star) = (query_of(stored)?, false);
+            Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..)))).query(&mut query);
+            if has_star {
+                renaming.restore_names(&mut query);
+                self.store_query(view, &query)?;
+            }
+        }
+        Ok(())
+    }
+
     fn rename_column(&self, relation: &Name, old: &str, new: &str, if_exists: bool) -> Result<()> {
         let catalog = self.catalog();
         let (oid, schema, used): (Oid, Oid, Vec<(Oid, String)>) =

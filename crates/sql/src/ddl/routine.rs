@@ -180,6 +180,8 @@ impl Runner {
         let relation = self.lock_relation(&create.table, TableLock::ShareRowExclusive, Wait::Block)?;
         let relation = relation.ok_or_else(|| undefined_relation(&create.table))?;
         check_trigger_fits(create, &relation)?;
+        check_transition_tables(create, &relation)?;
+        super::naming::check_distinct(&create.update_columns)?;
         let signature =
             ast::Signature { kind: RoutineKind::Function, name: create.function.clone(), arguments: Some(Vec::new()) };
         let function = self.function(&signature)?;
@@ -217,9 +219,9 @@ impl Runner {
                 .as_ref()
                 .map(|condition| self.trigger_condition(create, condition, table))
                 .transpose()?,
-            old_table: None,
-            new_table: None,
-            deferral: None,
+            old_table: create.old_table.clone(),
+            new_table: create.new_table.clone(),
+            deferral: create.constraint.map(|(deferrable, deferred)| super::constraint::deferral(deferrable, deferred)),
             enabled: true,
         }))
     }
@@ -238,6 +240,24 @@ impl Runner {
             }
         }
         Ok(self.pinned(condition).to_string())
+    }
+}
+
+fn check_transition_tables(create: &ast::CreateTrigger, relation: &Relation) -> Result<()> {
+    let events = [create.on_insert, create.on_update, create.on_delete].into_iter().filter(|event| *event).count();
+    let (old, new) = (&create.old_table, &create.new_table);
+    if old.is_none() && new.is_none() {
+        Ok(())
+    } else if !matches!(relation, Relation::Table(_)) {
+        bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", relation.name())
+    } else if create.timing != TriggerTiming::After {
+        bail!(INVALID_OBJECT_DEFINITION, "transition table name can only be specified for an AFTER trigger")
+    } else if create.for_each_row || create.on_truncate || events != 1 || !create.update_columns.is_empty() {
+        Err(Error::unsupported("a transition table, unless for each statement of one kind and with no column list,"))
+    } else if old == new || (old.is_some() && create.on_insert) || (new.is_some() && create.on_delete) {
+        bail!(INVALID_OBJECT_DEFINITION, "the transition tables do not fit the trigger's event")
+    } else {
+        Ok(())
     }
 }
 

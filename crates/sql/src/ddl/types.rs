@@ -3,11 +3,12 @@
 use siding_syntax::ast::{self, DomainAction, EnumAction, Name};
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Composite, Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType,
+    Column, Composite, Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType,
 };
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Category, Field, Result, Type, Value, bail, error};
 
+use super::column::contains_type;
 use super::expression::collation;
 use super::naming;
 use crate::runner::Runner;
@@ -189,11 +190,22 @@ impl Runner {
 
     /// Fails if a column of this domain, or of one based on it, holds a value that the domain would now refuse.
     fn check_stored_values(&self, domain: &Domain) -> Result<()> {
-        let is_based = |ty| {
+        let is_based = |ty: &Type| {
             std::iter::successors(Some(ty), |ty: &&Type| Some(&ty.as_domain()?.base)).any(|ty| ty.oid() == domain.oid)
         };
         let catalog = self.catalog();
         for table in catalog.tables() {
+            let holds_inside =
+                |column: &&Column| contains_type(&column.data_type, domain.oid) && !is_based(&column.data_type);
+            if let Some(column) = table.columns.iter().find(holds_inside) {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot alter type \"{}\" because column \"{}.{}\" uses it",
+                    domain.name,
+                    table.name,
+                    column.name
+                );
+            }
             for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| is_based(&column.data_type))
             {
                 self.transaction.lock_table(table.oid, TableLock::Share, Wait::Block)?;

@@ -26,6 +26,10 @@ impl Runner {
             Some(Relation::View(old)) if create.or_replace => {
                 self.transaction.lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
                 check_replacement(&old.query, &query)?;
+                if query.columns.len() > old.query.columns.len() {
+                    self.check_row_type_unused(old.oid)?;
+                    self.hide_new_columns(old)?;
+                }
                 old.oid
             }
             Some(_) if create.or_replace => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),

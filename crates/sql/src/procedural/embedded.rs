@@ -31,7 +31,7 @@ impl Frame<'_> {
             types: &self.types[..visible],
             values: &self.values[..visible],
             variables: &sql.names,
-            refuse_ambiguity: true,
+            refuse_ambiguity: !self.program.prefers_columns,
         }
     }
 

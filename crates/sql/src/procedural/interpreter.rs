@@ -132,7 +132,10 @@ impl<'a> Frame<'a> {
             }
         };
         self.give(slot, declared, false);
-        default.map_or(Ok(()), |default| self.assign(&Target { slot, field: None }, self.evaluate(default)?))
+        match default {
+            Some(default) => self.assign(&Target { slot, field: None }, self.evaluate(default)?),
+            None => convert(runner, Value::Null, &Type::UNKNOWN, &self.types[slot]).map(drop),
+        }
     }
 
     /// Runs statements so that an error undoes their writes, but not their assignments, and goes to a handler.
@@ -239,6 +242,9 @@ impl<'a> Frame<'a> {
 
     fn return_query(&mut self, source: &Source) -> Result<()> {
         let (mut results, before) = (self.start(source)?, self.rows.len());
+        if results.columns().is_none() {
+            bail!(SYNTAX_ERROR, "the statement after RETURN QUERY does not return tuples");
+        }
         while let Some((row, columns)) = results.next_with_columns(self.runner)? {
             self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
         }

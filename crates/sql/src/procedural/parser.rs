@@ -17,10 +17,18 @@ use super::tokens::{Kind, Token, tokenise};
 const DEPTH_LIMIT: usize = 200;
 
 /// Parses the body of `function`. The caller supplies one variable for each entry of `given`, which lists its names.
-pub fn parse(text: &str, function: &str, given: &[Vec<String>]) -> Result<Program> {
+pub fn parse(text: &str, function: &str, given: &[Vec<String>], returns_value: bool) -> Result<Program> {
     let tokens = tokenise(text)?;
-    let mut parser =
-        Parser { text, tokens, at: 0, depth: 0, variables: Vec::new(), names: Names::default(), enclosing: Vec::new() };
+    let mut parser = Parser {
+        text,
+        tokens,
+        at: 0,
+        depth: 0,
+        variables: Vec::new(),
+        names: Names::default(),
+        enclosing: Vec::new(),
+        returns_value,
+    };
     let label = Some(Rc::from(function));
     for names in given {
         let slot = parser.add_variable(names.last().map_or("", String::as_str), DeclaredType::Given);
@@ -29,8 +37,12 @@ pub fn parse(text: &str, function: &str, given: &[Vec<String>]) -> Result<Progra
         }
     }
     let found = parser.declare(&label, "found", DeclaredType::Given);
-    if parser.sees("#") {
-        return Err(Error::unsupported("a PL/pgSQL compiler option"));
+    let mut prefers_columns = false;
+    while parser.take("#") {
+        prefers_columns = parser.take("variable_conflict") && parser.take("use_column");
+        if !prefers_columns && !parser.take("error") {
+            return Err(Error::unsupported("a compiler option other than #variable_conflict use_column or error"));
+        }
     }
     let label = parser.label()?;
     let body = parser.block(label)?;
@@ -38,7 +50,7 @@ pub fn parse(text: &str, function: &str, given: &[Vec<String>]) -> Result<Progra
     if parser.token().kind != Kind::End {
         return Err(parser.unexpected());
     }
-    Ok(Program { variables: parser.variables, found, body })
+    Ok(Program { variables: parser.variables, found, prefers_columns, body })
 }
 
 struct Parser<'a> {
@@ -50,6 +62,8 @@ struct Parser<'a> {
     names: Names,
     /// The label of each enclosing block or loop, and whether it is a loop.
     enclosing: Vec<(Option<Rc<str>>, bool)>,
+    /// Whether RETURN takes an expression.
+    returns_value: bool,
 }
 
 impl Parser<'_> {

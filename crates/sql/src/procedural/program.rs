@@ -15,6 +15,8 @@ pub struct Program {
     /// By slot. The variables that the caller supplies come first.
     pub variables: Vec<Variable>,
     pub found: Slot,
+    /// `#variable_conflict use_column`: a name that is both a column and a variable is no error.
+    pub prefers_columns: bool,
     pub body: Block,
 }
 

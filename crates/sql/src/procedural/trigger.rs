@@ -1,11 +1,11 @@
 //! Fires triggers. They fire where a statement runs, and never when its rows are merged on another node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Event, Firing, Variable};
+use siding_query::{Event, Firing, Relation, Variable, VirtualRelation};
 use siding_syntax::ast;
 use siding_tables::Oid;
 use siding_tables::catalog::{Timing, Trigger};
@@ -13,7 +13,8 @@ use siding_values::{Array, Error, Result, Type, Value};
 
 use super::interpreter::Frame;
 use super::{Body, Cached, Wanted};
-use crate::runner::Runner;
+use crate::names::SIDING_SCHEMA;
+use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
 
 /// What a trigger function is given, in the order of its slots.
@@ -41,6 +42,62 @@ struct Condition {
     plan: PlanCache,
 }
 
+/// A firing of a constraint trigger that waits for the end of the transaction.
+pub struct Postponed {
+    trigger: Arc<Trigger>,
+    row_type: Type,
+    rows: [Value; 2],
+    operation: &'static str,
+    pub has_fired: Cell<bool>,
+}
+
+/// The old or the new rows of a statement, under the name that a trigger gave them.
+type TransitionTable = (Arc<VirtualRelation>, Arc<Vec<Vec<Value>>>);
+
+/// The OIDs of those two, which no other relation has.
+const TRANSITION_TABLES: [Oid; 2] = [SIDING_SCHEMA + 90, SIDING_SCHEMA + 91];
+
+/// What a transaction knows of the triggers that are running.
+#[derive(Default)]
+pub struct TriggerState {
+    /// `pg_trigger_depth()`.
+    pub depth: Cell<i32>,
+    transition_tables: RefCell<Vec<TransitionTable>>,
+}
+
+impl TriggerState {
+    pub fn transition_table(&self, name: &ast::Name) -> Option<Relation> {
+        let tables = self.transition_tables.borrow();
+        let (relation, _) = tables.iter().find(|(relation, _)| name.schema.is_none() && relation.name == name.name)?;
+        Some(Relation::Virtual(Arc::clone(relation)))
+    }
+
+    pub fn transition_rows(&self, oid: Oid) -> Option<Arc<Vec<Vec<Value>>>> {
+        self.transition_tables
+            .borrow()
+            .iter()
+            .find(|(relation, _)| relation.oid == oid)
+            .map(|(_, rows)| Arc::clone(rows))
+    }
+
+    /// Only a trigger's own function sees its transition tables, and not the functions that it calls.
+    pub(super) fn hiding_transition_tables<T>(&self, run: impl FnOnce() -> T) -> T {
+        let hidden = self.transition_tables.take();
+        let outcome = run();
+        self.transition_tables.replace(hidden);
+        outcome
+    }
+}
+
+fn transition_tables(firing: Firing) -> Vec<TransitionTable> {
+    let named = [(&firing.trigger.old_table, firing.old_table), (&firing.trigger.new_table, firing.new_table)];
+    let table = |(oid, (name, rows)): (Oid, (&Option<String>, &[Vec<Value>]))| {
+        let (name, columns) = (name.clone()?, firing.row_type.fields()?.to_vec());
+        Some((Arc::new(VirtualRelation { oid, schema: "pg_temp".to_owned(), name, columns }), Arc::new(rows.to_vec())))
+    };
+    TRANSITION_TABLES.into_iter().zip(named).filter_map(table).collect()
+}
+
 fn row_variables() -> Vec<Variable> {
     VARIABLES[..2]
         .iter()
@@ -50,6 +107,7 @@ fn row_variables() -> Vec<Variable> {
 }
 
 impl Runner {
+    /// Fires a trigger or postpones it, and gives the row to go on with.
     pub fn fire(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
         let operation = match firing.event {
             Event::Insert => "INSERT",
@@ -59,17 +117,61 @@ impl Runner {
         self.fire_as(firing, operation)
     }
 
-    /// Fires a trigger with this `TG_OP`, and gives the row to go on with.
-    pub fn fire_as(&self, firing: Firing, operation: &str) -> Result<Option<Vec<Value>>> {
+    /// The same with this `TG_OP`.
+    pub fn fire_as(&self, firing: Firing, operation: &'static str) -> Result<Option<Vec<Value>>> {
         let Firing { trigger, row_type, .. } = firing;
         let rows =
             [firing.new, firing.old].map(|row| row.map(|row| Value::record(row_type.clone(), row.to_vec())).into());
         if !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
+        } else if self.is_deferred(trigger) {
+            let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
+            self.defer(Effect::Postponed(Rc::new(Postponed {
+                trigger,
+                row_type,
+                rows,
+                operation,
+                has_fired: Cell::new(false),
+            })));
+            return Ok(None);
         }
+        let result = self.run_trigger(trigger, row_type, rows, operation, transition_tables(firing))?;
+        Ok(result.as_record().map(|record| record.values.clone()))
+    }
+
+    fn is_deferred(&self, trigger: &Trigger) -> bool {
+        trigger.deferral.is_some_and(|deferral| self.transaction.is_deferred(trigger.oid, deferral))
+    }
+
+    /// Fires the postponed triggers: all of them, or those that are no longer deferred. They may postpone more.
+    pub fn fire_postponed(&self, all: bool) -> Result<()> {
+        loop {
+            let mut due = self.postponed();
+            due.retain(|postponed| all || !self.is_deferred(&postponed.trigger));
+            if due.is_empty() {
+                return Ok(());
+            }
+            for postponed in due.into_iter().filter(|postponed| !postponed.has_fired.replace(true)) {
+                let Postponed { trigger, row_type, rows, operation, .. } = &*postponed;
+                self.defer(Effect::Fired(Rc::clone(&postponed)));
+                if self.catalog().definition(trigger.oid).is_some() {
+                    self.run_trigger(trigger, row_type, rows.clone(), operation, Vec::new())?;
+                }
+            }
+        }
+    }
+
+    fn run_trigger(
+        &self,
+        trigger: &Trigger,
+        row_type: &Type,
+        rows: [Value; 2],
+        operation: &str,
+        tables: Vec<TransitionTable>,
+    ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
-        let result = self.nested(Some(&function.routine), || {
-            let Body::Procedural(program) = &*self.body(&function, trigger.table)? else {
+        self.nested(Some(&function.routine), || {
+            let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
                 return Err(Error::unsupported("a trigger function that is not in PL/pgSQL"));
             };
             let mut frame =
@@ -78,9 +180,13 @@ impl Runner {
             for (slot, variable) in rows.chain(description(trigger, row_type, operation)).enumerate() {
                 frame.give(slot, variable, false);
             }
-            frame.run()
-        })?;
-        Ok(result.as_record().map(|record| record.values.clone()))
+            let TriggerState { depth, transition_tables } = &self.triggers;
+            transition_tables.replace(tables);
+            depth.set(depth.get() + 1);
+            let result = frame.run();
+            depth.set(depth.get() - 1);
+            result
+        })
     }
 
     fn condition_holds(&self, trigger: &Arc<Trigger>, row_type: &Type, rows: &[Value; 2]) -> Result<bool> {

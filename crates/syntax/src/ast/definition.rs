@@ -295,6 +295,11 @@ pub struct CreateTrigger {
     pub condition: Option<Expr>,
     pub function: Name,
     pub arguments: Vec<String>,
+    /// `REFERENCING OLD TABLE AS ..`.
+    pub old_table: Option<String>,
+    pub new_table: Option<String>,
+    /// For a constraint trigger: whether it is deferrable, and whether it is initially deferred.
+    pub constraint: Option<(bool, bool)>,
 }
 
 /// When a trigger fires.

@@ -133,8 +133,15 @@ pub(super) fn signature(kind: ObjectType::Type, function: &nodes::ObjectWithArgs
 }
 
 pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTrigger> {
-    refuse_if(create.isconstraint, "CREATE CONSTRAINT TRIGGER")?;
-    refuse_if(!create.transition_rels().is_empty(), "a trigger with transition tables")?;
+    refuse_if(create.constrrel().is_some(), "FROM in a constraint trigger")?;
+    let mut tables = [None, None];
+    for transition in create.transition_rels() {
+        let Node::TriggerTransition(transition) = transition else { continue };
+        refuse_if(!transition.is_table, "naming a row in the REFERENCING clause")?;
+        let repeated = tables[usize::from(transition.is_new)].replace(text(transition.name())).is_some();
+        refuse_if(repeated, "naming a transition table twice")?;
+    }
+    let [old_table, new_table] = tables;
     Ok(CreateTrigger {
         name: text(create.trigname()),
         table: relation(create.relation())?,
@@ -153,5 +160,8 @@ pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTri
         condition: optional_expression(create.when_clause())?,
         function: name(create.funcname())?,
         arguments: typed_words(create.args()),
+        old_table,
+        new_table,
+        constraint: create.isconstraint.then_some((create.deferrable, create.initdeferred)),
     })
 }

@@ -134,6 +134,11 @@ impl Expr {
 
     fn own_volatility(&self) -> Volatility {
         match &self.kind {
+            // PostgreSQL inlines `text || anything` as a cast, so `id || '-x'` may be indexed.
+            ExprKind::Call { function, arguments } if function.name == "||" && self.ty.is(&crate::Type::TEXT) => {
+                let casts = arguments.iter().map(|argument| crate::cast::volatility(&argument.ty, &self.ty));
+                casts.fold(Volatility::Immutable, Volatility::max).min(function.volatility)
+            }
             ExprKind::Call { function, .. } => function.volatility,
             ExprKind::Cast { operand, .. } => crate::cast::volatility(&operand.ty, &self.ty),
             ExprKind::Quantified { test, .. } => test.volatility(),

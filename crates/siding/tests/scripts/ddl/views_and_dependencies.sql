@@ -111,3 +111,14 @@ DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t (a int);
 > DROP SCHEMA
 > CREATE SCHEMA
 > CREATE TABLE
+
+-- A star over a view keeps its columns when that view gains one.
+CREATE VIEW narrow AS SELECT 1 AS a;
+> CREATE VIEW
+CREATE VIEW above AS SELECT *, 2 AS b FROM narrow;
+> CREATE VIEW
+CREATE OR REPLACE VIEW narrow AS SELECT 1 AS a, 3 AS c;
+> CREATE VIEW
+TABLE above;
+> a int4 | b int4
+> 1 | 2

@@ -6,7 +6,7 @@ use siding_syntax::ast;
 use siding_values::{Error, Result, bail};
 
 use super::Parser;
-use crate::procedural::program::{Action, DeclaredType, Into, Loop, Raise, Slot, Source, Sql};
+use crate::procedural::program::{Action, DeclaredType, Into, Loop, Raise, Slot, Source, Sql, find};
 use crate::procedural::tokens::Kind;
 
 const SEVERITIES: [(&str, &str); 5] =
@@ -233,6 +233,13 @@ impl Parser<'_> {
         }
         let next = self.take("next");
         let value = if self.sees(";") { None } else { Some(Box::new(self.expression(&[";"])?)) };
+        match value {
+            Some(_) if !next && !self.returns_value => {
+                bail!(DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function")
+            }
+            None if !next && self.returns_value => bail!(SYNTAX_ERROR, "missing expression at or near \";\""),
+            _ => {}
+        }
         Ok(if next { Action::ReturnNext(value) } else { Action::Return(value) })
     }
 
@@ -288,10 +295,17 @@ impl Parser<'_> {
     }
 
     fn cursor(&mut self) -> Result<Slot> {
-        Ok(self.target()?.slot)
+        let path = self.dotted_name()?;
+        match find(&self.names, &path) {
+            Some((slot, [])) => Ok(slot),
+            _ => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", path.join(".")),
+        }
     }
 
     fn cursor_source(&mut self, cursor: Slot) -> Result<Source> {
+        if self.sees("(") && self.is(self.at + 2, ":=") {
+            return Err(Error::unsupported("passing a cursor's arguments by name"));
+        }
         let arguments: Vec<Sql> = if self.take("(") { self.expressions(&[")"])? } else { Vec::new() };
         self.take(")");
         let variable = &self.variables[cursor];
