@@ -1,11 +1,13 @@
 """Django's migrations forwards and backwards, its ORM, and inspectdb."""
 
+import os
+
 import django
 from django.conf import settings
 from django.core.management import call_command
 
 settings.configure(
-    DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": "siding"}},
+    DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}},
     INSTALLED_APPS=[f"django.contrib.{name}" for name in ("auth", "contenttypes", "sessions", "sites", "flatpages")],
     USE_TZ=True,
 )

@@ -15,6 +15,7 @@ mod publishing;
 mod random_sql;
 mod raw_client;
 mod scopes;
+mod sessions;
 mod starting;
 mod strict;
 mod support;

@@ -1,0 +1,26 @@
+-- A dump names owners, grantees and extensions that this node does not have.
+SELECT pg_catalog.set_config('search_path', '', false);
+> set_config text
+>
+CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
+> WARNING 01000
+> CREATE EXTENSION
+COMMENT ON EXTENSION "uuid-ossp" IS 'generate universally unique identifiers (UUIDs)';
+> COMMENT
+CREATE TABLE public.t (id uuid DEFAULT public.uuid_generate_v4() NOT NULL);
+> CREATE TABLE
+ALTER TABLE public.t OWNER TO postgres;
+> ALTER TABLE
+ALTER SCHEMA public OWNER TO postgres;
+> ALTER SCHEMA
+GRANT SELECT ON TABLE public.t TO reporting;
+> WARNING 01000
+> GRANT
+REVOKE ALL ON SCHEMA public FROM PUBLIC;
+> WARNING 01000
+> REVOKE
+INSERT INTO public.t VALUES (DEFAULT), (DEFAULT);
+> INSERT 0 2
+SELECT count(DISTINCT id) FROM public.t;
+> count int8
+> 2
