@@ -1,13 +1,13 @@
-//! The transfer format: a few thousand items, column by column.
+//! The transfer format: thousands of items, column by column.
 //!
 //! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and deletes have little in
 //! common. A group has a column for each column id that any of its items has. Everything then becomes columns of numbers
-//! (`numbers.rs`) and of strings (`strings.rs`):
+//! (`numbers.rs`) and of strings (`strings.rs`, `text.rs`):
 //!
 //! ```text
 //! chunk    lanes and how many items each has; series of row ids; authors
 //!          for each item: the gap in positions, its group, its newest version as a step from the last item's
-//!          for each group: table, kind, its items' row ids, their older versions
+//!          for each group: table, its items' row ids, their older versions
 //!            for each column: each item's form (absent, or how its cell is laid out), integers, strings, parents
 //! bytes    | lanes | series | authors | seals | binary strings | text | numbers |
 //! ```
@@ -26,7 +26,7 @@ mod text;
 pub(crate) use decode::decode;
 pub(crate) use encode::Builder;
 
-/// The limits of a chunk, which bound the memory that decoding takes. A builder is full well before each.
+/// The limits of a chunk, which bound the memory that decoding takes. A builder is full before each.
 pub(crate) const MAX_ITEMS: usize = 1 << 15;
 /// Items times columns, over all groups.
 const MAX_SLOTS: usize = 1 << 20;

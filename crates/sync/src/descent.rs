@@ -126,15 +126,17 @@ impl<S: Set> Descent<S> {
         for (range, claim) in turn.claims {
             match claim {
                 Claim::Members(theirs) => self.compare_lists(&range, theirs, &mut reply.answers)?,
-                Claim::Fingerprint(theirs) if theirs == self.fingerprint(self.summary(&range)?) => {}
-                Claim::Fingerprint(_) => differing.push(range),
+                Claim::Fingerprint(theirs) => {
+                    let ours = self.summary(&range)?;
+                    differing.extend((theirs != self.fingerprint(ours)).then_some((range, ours.count)));
+                }
             }
         }
-        if differing == [Point::ALL] {
+        if differing.first().is_some_and(|(range, _)| *range == Point::ALL) {
             reply.guesses = self.guess(guesses())?;
         }
-        for range in differing.into_iter().take(S::DIFFERENCE_LIMIT / S::LIST_LIMIT as usize) {
-            self.narrow(range, &mut reply.claims)?;
+        for (range, count) in differing.into_iter().take(S::DIFFERENCE_LIMIT / S::LIST_LIMIT as usize) {
+            self.narrow(range, count, &mut reply.claims)?;
         }
         reply.answers.sort_unstable();
         self.finished = !reply.calls_for_reply();
@@ -162,9 +164,9 @@ impl<S: Set> Descent<S> {
         Ok(guesses)
     }
 
-    /// Says more about a range that differs.
-    fn narrow(&self, range: Range<Point>, claims: &mut Vec<(Range<Point>, Claim)>) -> Result<()> {
-        let cuts = if self.summary(&range)?.count > S::LIST_LIMIT { self.set.cuts(&range)? } else { Vec::new() };
+    /// Says more about a range that differs, and in which we have `count` members.
+    fn narrow(&self, range: Range<Point>, count: u64, claims: &mut Vec<(Range<Point>, Claim)>) -> Result<()> {
+        let cuts = if count > S::LIST_LIMIT { self.set.cuts(&range)? } else { Vec::new() };
         if cuts.is_empty() {
             claims.push((range.clone(), Claim::Members(self.unsettled(&range)?)));
             return Ok(());

@@ -45,6 +45,8 @@ pub(crate) struct Entry {
     pub bytes: u64,
     pub began: Instant,
     pub last_touched: Instant,
+    /// The time between the last two frames.
+    pub pace: Duration,
 }
 
 impl Entry {
@@ -62,6 +64,7 @@ impl Entry {
             bytes: 0,
             began: now,
             last_touched: now,
+            pace: Duration::ZERO,
         }
     }
 
@@ -74,7 +77,7 @@ impl Entry {
             self.positions += addition.items;
         }
         self.bytes += addition.bytes;
-        self.last_touched = now;
+        self.pace = now.saturating_duration_since(std::mem::replace(&mut self.last_touched, now));
         if addition.is_last {
             self.stage = Stage::Complete;
         }

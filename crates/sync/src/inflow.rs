@@ -19,7 +19,7 @@ use crate::piece::{Fate, Piece};
 use crate::replica::Replica;
 use crate::sets::{is_within, position};
 
-/// A transfer that has brought no frame for this long counts as dead.
+/// A transfer that has brought no frame for this long counts as dead, unless its frames are always as slow.
 const STALL: Duration = Duration::from_secs(4);
 /// How long two transfers of the same rows run before their speeds are compared.
 const RACE: Duration = Duration::from_secs(3);
@@ -110,9 +110,7 @@ impl Inflow {
         };
         let mut inbox = self.replica.inbox.lock();
         let rival = inbox.rival(number, self.replica.config().chunk_positions);
-        let Some((rival, ours)) =
-            rival.filter(|rival| now < rival.last_touched + STALL).zip(inbox.entries.get(&number))
-        else {
+        let Some((rival, ours)) = rival.filter(|rival| now < stalls_at(rival)).zip(inbox.entries.get(&number)) else {
             return false;
         };
         let is_newcomer = ours.positions_done == 0 && rival.piece.number < number && !self.may_race;
@@ -137,9 +135,7 @@ impl Inflow {
         let inbox = self.replica.inbox.lock();
         let is_waiting = |rival: &&Entry| rival.stage == Stage::Broken || rival.piece.is_held.load(Ordering::Relaxed);
         Some(match inbox.entries.get(&rival).filter(|rival| !is_waiting(rival)) {
-            Some(rival) if rival.stage == Stage::Arriving => {
-                (rival.last_touched + STALL, false).min((since + patience, true))
-            }
+            Some(rival) if rival.stage == Stage::Arriving => (stalls_at(rival), false).min((since + patience, true)),
             Some(_) => (since + patience, true),
             None => (since, false),
         })
@@ -197,6 +193,10 @@ impl Drop for Inflow {
             (self.replica.wake)();
         }
     }
+}
+
+fn stalls_at(entry: &Entry) -> Instant {
+    entry.last_touched + STALL.max(5 * entry.pace)
 }
 
 /// Positions a second.

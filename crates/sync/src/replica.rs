@@ -29,18 +29,18 @@ pub struct Config {
     pub staging_bytes_per_peer: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
-    /// The rows in a chunk. More compress better; fewer lose less when a link breaks.
+    /// The most rows in a chunk. More compress better; fewer lose less when a link breaks.
     pub chunk_positions: u64,
 }
 
 impl Config {
     pub fn new(staging_folder: PathBuf) -> Self {
-        Self { staging_folder, staging_bytes_per_peer: 32 << 30, chunk_cache_bytes: 0, chunk_positions: 1 << 14 }
+        Self { staging_folder, staging_bytes_per_peer: 32 << 30, chunk_cache_bytes: 0, chunk_positions: 1 << 15 }
     }
 
     /// The first chunk is small, so that the link does not wait for it. A batch that fits in it skips the disk.
     pub(crate) fn first_chunk_positions(&self) -> u64 {
-        self.chunk_positions.div_ceil(8)
+        self.chunk_positions.div_ceil(16)
     }
 }
 

@@ -19,6 +19,9 @@ use crate::replica::Replica;
 /// Each head in a frame costs a signature check, and about 110 bytes.
 const MAX_SPANS_IN_A_JOB: usize = 1024;
 
+/// A stretch of one lane that is longer than this share of a chunk goes alone, and is cached.
+const LONG_STRETCH_SHARE: u64 = 8;
+
 /// What all jobs of one batch share.
 pub(crate) struct Source {
     pub replica: Arc<Replica>,
@@ -58,7 +61,8 @@ impl Upload {
 
     pub fn next_job(&mut self) -> Job {
         let config = self.source.replica.config();
-        let size = if self.has_begun { config.chunk_positions } else { config.first_chunk_positions() };
+        // Chunks grow, so that a link that stays up only for moments still gets somewhere.
+        let size = self.progress.done.saturating_mul(3).clamp(config.first_chunk_positions(), config.chunk_positions);
         let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
         let start = self.cursor;
         self.progress.done += self.advance(size) + points.len() as u64;
@@ -73,7 +77,7 @@ impl Upload {
         while let Some(span) = self.source.manifest.spans.get(self.cursor.span) {
             let from = span.from + self.cursor.positions;
             let stretch = (span.to.min((from / block + 1) * block) - from).min(size);
-            let is_long = stretch > block / 4;
+            let is_long = stretch > block / LONG_STRETCH_SHARE;
             if taken > 0 && (is_long || taken + stretch > size || self.cursor.span - first >= MAX_SPANS_IN_A_JOB) {
                 break;
             }
@@ -105,7 +109,7 @@ impl Job {
         let parts = Vec::from_iter(manifest.between(self.start, self.end).map(|(_, part)| part).take(2));
         let encoded = match parts[..] {
             _ if manifest.mends.is_some() => self.encode_points()?,
-            [part] if part.len() > replica.config().chunk_positions / 4 => {
+            [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => {
                 replica.chunks.get(part, snapshot.sequence(), || self.encode_spans())?
             }
             _ => self.encode_spans()?,

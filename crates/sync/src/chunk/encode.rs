@@ -37,6 +37,16 @@ enum Kind {
     Delete,
 }
 
+fn group_key(item: &Item) -> (TableId, Kind) {
+    let has = |column| item.cells.iter().take(2).any(|cell| cell.column == column);
+    let kind = match (has(ColumnId::DELETED), has(ColumnId::LOCATION)) {
+        (true, _) => Kind::Delete,
+        (false, true) => Kind::Insert,
+        (false, false) => Kind::Update,
+    };
+    (item.key.table, kind)
+}
+
 impl Builder {
     pub fn len(&self) -> usize {
         self.gaps.len()
@@ -45,9 +55,18 @@ impl Builder {
     /// Whether `item` fits. The first always does.
     pub fn has_room_for(&self, item: &Item) -> bool {
         // At worst each cell starts a column in a group of all items so far, and the item lengthens all other columns.
-        let growth = (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
-        let is_roomy = self.slots + growth <= MAX_SLOTS;
-        self.len() == 0 || (self.len() < MAX_ITEMS && self.value_bytes < FULL_VALUE_BYTES && is_roomy)
+        let most_growth = (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
+        let is_roomy = || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
+        self.len() == 0 || (self.len() < MAX_ITEMS && self.value_bytes < FULL_VALUE_BYTES && is_roomy())
+    }
+
+    /// The slots that `item` would add.
+    fn growth(&self, item: &Item) -> usize {
+        let (number, empty) = (self.group_keys.numbers.get(&group_key(item)), Group::default());
+        let group = number.map_or(&empty, |number| &self.groups[*number]);
+        let is_new = |cell: &&Cell| group.columns.binary_search_by_key(&cell.column.0, |column| column.id).is_err();
+        let columns = group.columns.len() + item.cells.iter().filter(is_new).count();
+        (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns - group.slots()
     }
 
     pub fn push(&mut self, item: &Item) {
@@ -67,13 +86,7 @@ impl Builder {
         self.newest.push(before, newest, &mut self.names);
         self.last_version = Some(newest);
 
-        let has = |column| item.cells.iter().take(2).any(|cell| cell.column == column);
-        let kind = match (has(ColumnId::DELETED), has(ColumnId::LOCATION)) {
-            (true, _) => Kind::Delete,
-            (false, true) => Kind::Insert,
-            (false, false) => Kind::Update,
-        };
-        let number = self.group_keys.number((item.key.table, kind));
+        let number = self.group_keys.number(group_key(item));
         self.group_numbers.push(number as u64);
         self.groups.resize_with(self.group_keys.values.len(), Group::default);
         let group = &mut self.groups[number];

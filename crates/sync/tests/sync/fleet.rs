@@ -46,7 +46,7 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    pub const REAL: Self = Self { chunk_positions: 1 << 14, small_rows: 512, staging_bytes_per_peer: 1 << 30 };
+    pub const REAL: Self = Self { chunk_positions: 1 << 15, small_rows: 512, staging_bytes_per_peer: 1 << 30 };
     /// Makes a thousand rows a large transfer.
     pub const SMALL: Self = Self { chunk_positions: 64, ..Self::REAL };
 }
