@@ -14,5 +14,19 @@ The rule needs only each peer's list of neighbours, and provably keeps connected
 checks. It also covers a tablet with two depots. A test of six real depots checks that each row arrives exactly once on each, and that
 sync goes on when the centre is lost.
 
-The rank is by key, not by the quality of links, so the centre may be the depot with the worst line. Resting links still sync about every
-ten seconds, which bounds the harm. Ranking by measured rate is the next thing to try.
+The rank is by key, not by the quality of links, so the centre may be the depot with the worst line. Ranking by measured rate is the next
+thing to try.
+
+## What forty real depots showed
+
+Forty processes on one busy machine, each given all the others, with 1,000 one-row transactions a second for 15 s. One run each.
+
+| | rows received / rows written: median, worst | CPU seconds: median, busiest |
+| --- | --- | --- |
+| Each resting link syncs every 10 s, in case the centre is stuck | 2.4, 25 | 2.4, 7.5 |
+| Each *node* syncs over one resting link every 10 s | 1.0, 1.0 | 5.5, 30 |
+| And resting links hear of changes only every 250 ms | 1.0, 1.06 | 2.8, 19 |
+
+The safety net was meant to be free, and was not: 780 links made 78 syncs a second, each of which brought again the rows that were just
+then on their way through the centre, and the receiver passed those on to the centre too. The first run's machine was also the most
+overloaded, so its CPU figures do not compare. The centre takes more than a core at this rate, and is what would give way first.

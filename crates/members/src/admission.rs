@@ -139,14 +139,16 @@ impl Roster {
         Ok((expired && !self.is_witnessed(credential)?).then_some(Refusal::InviteExpired))
     }
 
-    /// Follows `chain` from `issuer` until it comes to a node that the roster knows, or to the founder.
+    /// Follows `chain` from `issuer` until it comes to a node that the roster knows may invite, or to the founder.
     fn may_invite(&self, fleet: FleetId, mut issuer: NodeId, chain: &[Warrant]) -> Result<bool> {
         let mut warrants = chain.iter().take(LONGEST_CHAIN);
         loop {
-            if let Some(member) = self.member(issuer)? {
-                return Ok(member.rights.members && member.shut_out.is_none());
-            }
+            let known = self.member(issuer)?;
             if fleet_of(issuer) == fleet {
+                return Ok(known.is_none_or(|founder| founder.shut_out.is_none()));
+            }
+            // Otherwise the chain may know better: of a promotion, say, since this node last synced.
+            if known.is_some_and(|member| member.rights.members && member.shut_out.is_none()) {
                 return Ok(true);
             }
             match warrants.next() {

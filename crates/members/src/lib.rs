@@ -20,6 +20,8 @@ mod review;
 mod roster;
 mod slots;
 mod terms;
+#[cfg(test)]
+mod tests;
 
 pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;

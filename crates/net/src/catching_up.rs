@@ -15,13 +15,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use siding_store::{NodeId, Store};
+use siding_store::{Holdings, NodeId, Store};
 
 use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::greeting::Run;
 use crate::node::Node;
-use crate::peers::Peers;
+use crate::peers::{Dial, Peers};
 use crate::{Result, local};
 
 /// How long a peer has to answer a starting node.
@@ -65,8 +65,12 @@ struct State {
 }
 
 impl CatchUp {
-    /// Counts this start.
-    pub fn start(store: &Store, has_first_copy: bool) -> Result<Self> {
+    /// Counts this start. A node that the roster lists may still have had only part of its scopes from its first peer.
+    pub fn start(store: &Store, is_listed: bool) -> Result<Self> {
+        if !is_listed {
+            local::write(store, local::JOINING, &true)?;
+        }
+        let has_first_copy = local::read(store, local::JOINING)? != Some(true);
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
         local::write(store, local::SELF, &saved)?;
@@ -144,13 +148,13 @@ impl Node {
             return Ok(());
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
-        if !state.has_first_copy && connections.iter().any(|it| !it.peer_joining && it.status().caught_up) {
-            let has_copy = self.membership.roster().member(self.id)?.is_some();
-            if has_copy && self.store.needs_salvage() {
+        if !state.has_first_copy && self.has_whole_copy(&connections)? {
+            if self.store.needs_salvage() {
                 // Logins are turned away meanwhile, and should not have to wait to be told.
                 MutexGuard::unlocked(&mut state, || self.store.salvage())?;
             }
-            state.has_first_copy = has_copy;
+            local::write(&self.store, local::JOINING, &false)?;
+            state.has_first_copy = true;
         }
         let progress = state.follow_sources(&connections);
         if state.saved.behind != was_behind {
@@ -171,6 +175,16 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Whether the peers that this node has caught up with hold all of its scopes, or are all the peers that it has.
+    fn has_whole_copy(&self, connections: &[Arc<Connection>]) -> Result<bool> {
+        let done = connections.iter().filter(|connection| !connection.peer_joining && connection.status().caught_up);
+        let done = Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
+        let Some(own) = self.membership.roster().member(self.id)?.filter(|_| !done.is_empty()) else { return Ok(false) };
+        let offered = done.iter().fold(Holdings::only([]), |all, peer| all.union(&peer.holdings));
+        let is_done = |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
+        Ok(offered.union(&own.holdings) == offered || self.peers.lock().dials.iter().all(is_done))
     }
 
     fn describe_join(&self) -> String {

@@ -22,7 +22,6 @@ use crate::calls::say_last;
 use crate::error::Trouble;
 use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
 use crate::node::Node;
-use crate::partners::RESTING_INTERVAL;
 use crate::peers::Acquaintance;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
 use crate::{local, strict};
@@ -168,6 +167,10 @@ impl Connection {
         self.our_neighbours.send_if_modified(|told| std::mem::replace(told, neighbours) != *told);
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.is_resting.load(Ordering::Relaxed)
+    }
+
     pub fn set_resting(&self, rest: bool) {
         if self.is_resting.swap(rest, Ordering::Relaxed) != rest {
             self.session.follow(!rest);
@@ -237,7 +240,6 @@ impl Driver<'_> {
             ending = self.send_rows(&mut ours.bulk, encodings) => ending,
             ending = self.hear_rows(&mut theirs.bulk) => ending,
             ending = self.send_notices(&mut ours.greeting) => ending,
-            ending = self.sync_while_resting() => ending,
         }
     }
 
@@ -318,17 +320,6 @@ impl Driver<'_> {
         loop {
             told = neighbours.wait_for(|now| *now != told).await.map(|now| now.clone()).unwrap_or_default();
             lane.write(encode(&Notice::Neighbours(told.clone()))).await?;
-        }
-    }
-
-    async fn sync_while_resting(self) -> Ending {
-        loop {
-            tokio::time::sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-            if self.connection.line.dialled && self.connection.is_resting.load(Ordering::Relaxed) {
-                let connection = self.connection.clone();
-                tokio::task::spawn_blocking(move || connection.session.ask()).await?;
-                self.connection.wake();
-            }
         }
     }
 }

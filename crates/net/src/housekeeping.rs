@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::node::Node;
+use crate::partners::RESTING_INTERVAL;
 use crate::{Result, local};
 
 /// The pause after passing a change on, for each connection. One peer hears of a commit at once; a hundred peers hear of
 /// many commits together, rather than costing a hundred exchanges for each.
 const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
+/// A link that rests and is in sync seldom has anything to do about a change, so it is told of them only this often.
+const RESTING_DELAY: Duration = Duration::from_millis(250);
 /// How often a node with nothing to do looks for abandoned staging.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -22,16 +25,30 @@ pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(wake_sessions(node.clone()));
     tokio::spawn(publish(node.clone()));
     tokio::spawn(review(node.clone()));
+    tokio::spawn(visit_resting_links(node.clone()));
     tokio::spawn(scrub(node.clone()));
 }
 
 async fn wake_sessions(node: Arc<Node>) {
+    // When the connections that were passed over are to be woken after all.
+    let mut overdue_at = None;
     loop {
-        node.wakers.sessions.notified().await;
-        let connections = node.connections();
-        connections.iter().for_each(|connection| connection.wake());
-        let count = connections.len() as u32;
-        drop(connections);
+        let woken = node.wakers.sessions.notified();
+        match overdue_at {
+            Some(deadline) => _ = timeout_at(deadline, woken).await,
+            None => woken.await,
+        }
+        let now = tokio::time::Instant::now();
+        let wakes_all = overdue_at.take_if(|deadline| *deadline <= now).is_some();
+        let mut count = 0;
+        for connection in node.connections() {
+            if wakes_all || !connection.is_resting() || !connection.status().in_sync {
+                connection.wake();
+                count += 1;
+            } else {
+                overdue_at.get_or_insert(now + RESTING_DELAY);
+            }
+        }
         if count > 4 {
             sleep(PAUSE_PER_CONNECTION * count).await;
         }
@@ -69,6 +86,16 @@ async fn review(node: Arc<Node>) {
         };
         sleep(Duration::from_millis(20) + 2 * PAUSE_PER_CONNECTION * connections.unwrap_or(0) as u32).await;
         _ = timeout(interval, node.wakers.review.notified()).await;
+    }
+}
+
+async fn visit_resting_links(node: Arc<Node>) {
+    loop {
+        sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        if node.connections().iter().any(|connection| connection.is_resting()) {
+            let node = node.clone();
+            _ = tokio::task::spawn_blocking(move || node.sync_over_a_resting_link()).await;
+        }
     }
 }
 

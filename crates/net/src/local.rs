@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! net/self                 what this node knows of its own state        catching_up::Saved
+//! net/joining              whether the first copy is still to come       bool
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
@@ -16,6 +17,7 @@ use crate::Result;
 use crate::greeting::encode;
 
 pub(crate) const SELF: &[u8] = b"net/self";
+pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const DOUBT: &[u8] = b"net/doubt/";
 

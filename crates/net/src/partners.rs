@@ -7,19 +7,21 @@
 //! Each rested link is replaced by two of higher rank, so nodes that were connected stay connected, whatever the shape
 //! of the network. A full mesh becomes a star, in which each change crosses each link once and takes two hops. When the
 //! centre falls silent, its neighbours say so within a second or two and the next in rank takes over. In case the way
-//! round is connected but stuck, a resting link still syncs now and then.
+//! round is connected but stuck, each node now and then syncs over one of its resting links.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use siding_store::Holdings;
 
 use crate::connection::Connection;
 use crate::greeting::short_id;
 use crate::node::Node;
 
-/// How often a resting link syncs, on average.
+/// How often a node syncs over one of its resting links, on average. Each such sync brings again whatever is just then
+/// on its way round, so it is once for the node and not once for each link.
 pub(crate) const RESTING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One end of a link.
@@ -37,6 +39,14 @@ fn may_rest(ours: &End, theirs: &End) -> bool {
 }
 
 impl Node {
+    pub fn sync_over_a_resting_link(&self) {
+        let resting = self.connections().into_iter().filter(|connection| connection.is_resting());
+        if let Some(connection) = resting.choose(&mut rand::rng()) {
+            connection.session.ask();
+            connection.wake();
+        }
+    }
+
     /// Tells each peer who our neighbours are, if that has changed, and decides which links rest.
     pub fn choose_partners(&self, connections: &[Arc<Connection>]) {
         let holds_everything = |node| self.authority.member(node).is_some_and(|it| it.holdings == Holdings::Everything);

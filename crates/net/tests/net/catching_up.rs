@@ -64,6 +64,23 @@ fn a_folder_and_its_clone_both_keep_what_they_write() {
 }
 
 #[test]
+fn a_copy_of_some_of_a_newcomers_scopes_is_not_enough_even_after_a_restart() {
+    let depot = Node::founder();
+    depot.put(1, "3", "text");
+    depot.put(2, "4", "text");
+    let (regional, link) = (depot.tablet("regional", &["3"]).listening().ready(), depot.link());
+    link.cut();
+    let newcomer = depot.depot("newcomer").peers(&[regional.address(), link.address()]).start();
+    eventually("it has what the regional depot has", || newcomer.has(1));
+    let newcomer = newcomer.stop().start();
+    newcomer.reports_error("does not answer");
+    assert!(newcomer.network.readiness().unwrap_err().contains("joining"));
+    link.heal();
+    eventually("it answers", || newcomer.network.readiness().is_ok());
+    assert!(newcomer.has(2));
+}
+
+#[test]
 fn a_strict_node_waits_for_its_peers() {
     let depot = Node::founder();
     let link = depot.link();

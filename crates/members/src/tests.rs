@@ -1,0 +1,119 @@
+//! What needs a forger's access to the statements, or a clock that can be moved. The tests of `net` cover the rest.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use siding_store::{Item, Location, Options, Place, ScopeId, Store, Unindexed};
+use tempfile::TempDir;
+
+use crate::certificate::{Certificate, Offer, encode};
+use crate::layout::{Kind, node_row};
+use crate::{Caller, Invite, Membership, Refusal, Review, Rights, Scopes, Terms};
+
+const DAY: u64 = 86_400_000_000;
+
+struct Node {
+    membership: Membership,
+    store: Arc<Store>,
+    clock: Arc<AtomicU64>,
+    _folder: TempDir,
+}
+
+impl Node {
+    fn empty() -> Self {
+        let (folder, clock) = (TempDir::new().unwrap(), Arc::new(AtomicU64::new(20_000 * DAY)));
+        let reading = clock.clone();
+        let options = Options { clock: Arc::new(move || reading.load(Ordering::Relaxed)), ..Options::default() };
+        let store = Arc::new(Store::open(folder.path(), options, Arc::new(Unindexed)).unwrap());
+        Self { membership: Membership::new(store.clone()), store, clock, _folder: folder }
+    }
+
+    fn founder() -> Self {
+        let node = Self::empty();
+        node.membership.found("founder").unwrap();
+        node
+    }
+
+    fn with(invite: &Invite) -> Self {
+        let node = Self::empty();
+        node.membership.join(invite, "tablet").unwrap();
+        node
+    }
+
+    fn invite(&self) -> Invite {
+        self.membership.create_invites(&Terms::new(Scopes::only(["3"])), 1).unwrap().remove(0)
+    }
+
+    fn admit(&self, other: &Self) -> Result<(), Refusal> {
+        let credential = other.membership.roster().credential().unwrap();
+        self.membership.admit(other.store.node(), &credential, Caller::Peer).unwrap().map(drop)
+    }
+
+    /// An invite that this node signs, whether or not it may.
+    fn forge_invite(&self) -> Invite {
+        let (fleet, issuer, scopes) = (self.store.fleet(), self.store.node(), Scopes::Everything);
+        let offer = Offer { fleet, issuer, slot: 9, scopes, rights: Rights::ALL, issued_at: 0, expires_at: u64::MAX };
+        Invite::issue(offer, self.store.key()).unwrap().0
+    }
+
+    /// Whether `judge` would accept this node's record of a certificate.
+    fn may_record(&self, judge: &Self, kind: Kind, certificate: &Certificate) -> bool {
+        let (key, column) = (node_row(certificate.claim.node), kind.column(&certificate.claim.invite));
+        let mut draft = self.store.draft(&self.store.snapshot());
+        draft.insert(key, Location::GLOBAL, [(column, encode(certificate))]).unwrap();
+        self.store.commit(draft).unwrap();
+        let cells = Vec::from_iter(self.store.snapshot().document(key).unwrap().cell(column).cloned());
+        let item = Item { key, scope: ScopeId::GLOBAL, place: Place::MIN, cells };
+        Review::new(judge.store.fleet(), judge.membership.roster(), &[&item]).unwrap().check_item(&item).is_ok()
+    }
+}
+
+#[test]
+fn an_invite_with_any_character_changed_or_missing_is_refused() {
+    let text = Node::founder().invite().to_string();
+    assert!(format!(" {text}\n").parse::<Invite>().is_ok());
+    for index in 0..text.len() {
+        let other = if &text[index..=index] == "A" { "B" } else { "A" };
+        assert!([&text[..index], other, &text[index + 1..]].concat().parse::<Invite>().is_err());
+        assert!(text[..index].parse::<Invite>().is_err());
+    }
+}
+
+#[test]
+fn a_tablet_can_record_a_true_certificate_but_cannot_issue_one() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+
+    let forged = tablet.forge_invite();
+    assert_eq!(founder.admit(&Node::with(&forged)), Err(Refusal::UnknownIssuer));
+    let promotion = forged.certify(tablet.store.key(), "tablet").unwrap();
+    assert!(!tablet.may_record(&founder, Kind::Witnessed, &promotion));
+
+    let mates = founder.invite().certify(Node::empty().store.key(), "mate").unwrap();
+    assert!(tablet.may_record(&founder, Kind::Witnessed, &mates));
+    assert!(!tablet.may_record(&founder, Kind::Vouched, &mates));
+}
+
+#[test]
+fn an_expired_invite_still_lets_in_a_node_that_a_member_saw_use_it_in_time() {
+    let founder = Node::founder();
+    let mate = Node::with(&founder.invite());
+    founder.admit(&mate).unwrap();
+    let tablet = Node::with(&founder.invite());
+    founder.clock.fetch_add(8 * DAY, Ordering::Relaxed);
+    assert_eq!(founder.admit(&tablet), Err(Refusal::InviteExpired));
+
+    let claim = tablet.membership.roster().enrolment().unwrap().unwrap().certificate.claim;
+    let stranger = Node::with(&founder.forge_invite());
+    let with_witness = |witness: &Node| {
+        let mut enrolment = tablet.membership.roster().enrolment().unwrap().unwrap();
+        enrolment.witness = Some(crate::Witness::new(&claim, witness.store.key()));
+        let mut draft = tablet.store.draft(&tablet.store.snapshot());
+        draft.put_local(crate::layout::ENROLMENT_KEY, &encode(&enrolment));
+        tablet.store.commit(draft).unwrap();
+        founder.admit(&tablet)
+    };
+    assert_eq!(with_witness(&stranger), Err(Refusal::InviteExpired));
+    assert_eq!(with_witness(&mate), Ok(()));
+}
