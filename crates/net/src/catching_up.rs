@@ -67,10 +67,11 @@ struct State {
 impl CatchUp {
     /// Counts this start. A node that the roster lists may still have had only part of its scopes from its first peer.
     pub fn start(store: &Store, is_listed: bool) -> Result<Self> {
-        if !is_listed {
+        // A damaged folder can also be made whole while the node is stopped, so that state is not recorded here.
+        if !is_listed && !store.needs_salvage() {
             local::write(store, local::JOINING, &true)?;
         }
-        let has_first_copy = local::read(store, local::JOINING)? != Some(true);
+        let has_first_copy = local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
         local::write(store, local::SELF, &saved)?;
@@ -181,7 +182,9 @@ impl Node {
     fn has_whole_copy(&self, connections: &[Arc<Connection>]) -> Result<bool> {
         let done = connections.iter().filter(|connection| !connection.peer_joining && connection.status().caught_up);
         let done = Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
-        let Some(own) = self.membership.roster().member(self.id)?.filter(|_| !done.is_empty()) else { return Ok(false) };
+        let Some(own) = self.membership.roster().member(self.id)?.filter(|_| !done.is_empty()) else {
+            return Ok(false);
+        };
         let offered = done.iter().fold(Holdings::only([]), |all, peer| all.union(&peer.holdings));
         let is_done = |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
         Ok(offered.union(&own.holdings) == offered || self.peers.lock().dials.iter().all(is_done))

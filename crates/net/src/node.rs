@@ -68,8 +68,7 @@ impl Node {
     pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
-        let catch_up =
-            CatchUp::start(&store, membership.roster().member(store.node())?.is_some() && !store.needs_salvage())?;
+        let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
         let mut peers = Peers::new(store.node());
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
