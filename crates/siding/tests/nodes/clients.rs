@@ -116,6 +116,11 @@ fn sqlalchemy_and_alembic() {
 }
 
 #[test]
+fn django() {
+    compare(|server| run(server, PYTHON, &["with_django.py"]));
+}
+
+#[test]
 fn node_postgres() {
     compare(|server| run(server, "node", &["with_node.js"]));
 }
