@@ -317,6 +317,5 @@ impl Runner {
 }
 
 /// PostgreSQL's types that Siding lacks. Naming one is 0A000, not a misspelling.
-const MISSING_TYPES: &str = "box circle datemultirange daterange int4multirange int4range int8multirange int8range \
-    jsonpath line lseg macaddr8 money nummultirange numrange path pg_snapshot point polygon tsmultirange tsquery \
-    tsrange tstzmultirange tstzrange tsvector txid_snapshot xml";
+const MISSING_TYPES: &str = "box circle datemultirange int4multirange int8multirange line lseg macaddr8 money \
+    nummultirange path pg_snapshot point polygon tsmultirange tsquery tstzmultirange tsvector txid_snapshot xml";

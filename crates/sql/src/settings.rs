@@ -12,7 +12,9 @@ use std::time::Duration;
 use siding_syntax::ast::IsolationLevel;
 use siding_syntax::ast::{SetValue, TransactionModes};
 use siding_tables::Isolation;
-use siding_values::{DateOrder, Error, IntervalStyle, Result, bail, error, parse_time_zone, quote_identifier};
+use siding_values::{
+    DateOrder, DateStyle, Error, IntervalStyle, Result, bail, error, parse_time_zone, quote_identifier,
+};
 pub use table::{DEFINITIONS, Kind, REPORTED, on_or_off, parse_boolean};
 use table::{Definition, LEVELS};
 
@@ -157,17 +159,23 @@ impl Values {
     }
 
     fn set_date_style(&mut self, setting: &Definition, text: &str) -> Result<String> {
+        let (mut style, mut order) = (self.formats.date_style, None);
         for word in text.to_ascii_lowercase().split(',') {
-            Rc::make_mut(&mut self.formats).date_order = match word.trim() {
-                "iso" => continue,
-                "mdy" | "us" | "noneuropean" | "default" => DateOrder::MonthDayYear,
-                "dmy" | "euro" | "european" => DateOrder::DayMonthYear,
-                "ymd" => DateOrder::YearMonthDay,
-                "sql" | "postgres" | "german" => return Err(Error::unsupported("a date style other than ISO")),
+            match word.trim() {
+                "iso" => style = DateStyle::Iso,
+                "sql" => style = DateStyle::Sql,
+                "postgres" => style = DateStyle::Postgres,
+                "german" => (style, order) = (DateStyle::German, order.or(Some(DateOrder::DayMonthYear))),
+                "mdy" | "us" | "noneuropean" | "default" => order = Some(DateOrder::MonthDayYear),
+                "dmy" | "euro" | "european" => order = Some(DateOrder::DayMonthYear),
+                "ymd" => order = Some(DateOrder::YearMonthDay),
                 _ => return Err(setting.invalid(text)),
-            };
+            }
         }
-        Ok(format!("ISO, {}", ["MDY", "DMY", "YMD"][self.formats.date_order as usize]))
+        let formats = Rc::make_mut(&mut self.formats);
+        (formats.date_style, formats.date_order) = (style, order.unwrap_or(formats.date_order));
+        let style = ["ISO", "SQL", "Postgres", "German"][style as usize];
+        Ok(format!("{style}, {}", ["MDY", "DMY", "YMD"][formats.date_order as usize]))
     }
 
     /// Whether the client wants notices of this severity.

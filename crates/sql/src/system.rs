@@ -108,6 +108,7 @@ impl Reader<'_> {
             "pg_attrdef" => self.pg_attrdef(rows),
             "pg_attribute" => self.pg_attribute(rows),
             "pg_cast" => pg_types::pg_cast(rows),
+            "pg_range" => pg_types::pg_range(rows),
             "pg_class" => self.pg_class(rows),
             "pg_collation" => pg_objects::pg_collation(rows),
             "pg_constraint" => self.pg_constraint(rows),

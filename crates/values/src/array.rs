@@ -1,6 +1,7 @@
 //! Arrays: up to six dimensions, each with its own lower bound, over a flat list of elements in row order.
 
 use std::cmp::Ordering;
+use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
@@ -15,6 +16,8 @@ pub struct Array {
     /// None if there are no elements.
     dimensions: SmallVec<[Dimension; 1]>,
     elements: Vec<Value>,
+    /// The positions of the elements in their sorted order, once [`Array::search`] has needed them.
+    sorted: OnceLock<Box<[u32]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +57,7 @@ impl Array {
 
     fn starting_at(lower: i32, elements: Vec<Value>) -> Self {
         let dimension = (!elements.is_empty()).then_some(Dimension { lower, length: elements.len() });
-        Self { dimensions: dimension.into_iter().collect(), elements }
+        Self { dimensions: dimension.into_iter().collect(), elements, ..Self::default() }
     }
 
     /// The number of elements in an array of these dimensions, if such an array is allowed.
@@ -78,7 +81,7 @@ impl Array {
         match Self::size(dimensions)? {
             size if size != elements.len() => Err(bad_subscript("array dimensions do not match its elements")),
             0 => Ok(Self::default()),
-            _ => Ok(Self { dimensions: dimensions.into(), elements }),
+            _ => Ok(Self { dimensions: dimensions.into(), elements, ..Self::default() }),
         }
     }
 
@@ -111,7 +114,19 @@ impl Array {
         Ok(Self {
             dimensions: self.dimensions.clone(),
             elements: self.elements.iter().map(convert).collect::<Result<_>>()?,
+            ..Self::default()
         })
+    }
+
+    /// Whether an element equals `value`, in logarithmic time after the first search.
+    pub(crate) fn search(&self, value: &Value) -> bool {
+        let element = |position: &u32| &self.elements[*position as usize];
+        let sorted = self.sorted.get_or_init(|| {
+            let mut positions: Box<[u32]> = (0..self.elements.len() as u32).collect();
+            positions.sort_unstable_by_key(element);
+            positions
+        });
+        sorted.binary_search_by_key(&value, element).is_ok()
     }
 
     fn position(&self, subscripts: &[i64]) -> Option<usize> {
@@ -177,6 +192,7 @@ impl Array {
         if source.len() < Self::size(&part)? {
             return Err(bad_subscript("source array too small"));
         }
+        self.sorted.take();
         self.grow(&part)?;
         for (position, value) in self.positions(&part).into_iter().zip(source) {
             self.elements[position] = value.clone();

@@ -14,6 +14,7 @@ mod json;
 mod maths;
 mod network;
 mod pattern;
+mod range;
 mod statistics;
 mod string;
 mod template;
@@ -38,6 +39,7 @@ pub(crate) fn declare(library: &mut Library) {
     maths::declare(library);
     network::declare(library);
     pattern::declare(library);
+    range::declare(library);
     statistics::declare(library);
     string::declare(library);
     template::declare(library);

@@ -131,6 +131,7 @@ pub(crate) fn volatility(from: &Type, to: &Type) -> Volatility {
     let text_varies = |ty: &Type| {
         ty.is_object_name()
             || ty.is_array()
+            || ty.subtype().is_some()
             || ty.definition().is_some()
             || matches!(ty.oid(), DATE | TIMESTAMP..=INTERVAL)
     };

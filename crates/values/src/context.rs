@@ -13,6 +13,7 @@ use crate::{Call, Error, Result, Type, Value, timestamp_now};
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub time_zone: TimeZone,
+    pub date_style: DateStyle,
     pub date_order: DateOrder,
     pub interval_style: IntervalStyle,
     /// Above zero, floats are written in their shortest exact form.
@@ -21,7 +22,16 @@ pub struct Settings {
     pub escape_bytea: bool,
 }
 
-/// The second half of `DateStyle`: how `01/02/03` is read. Dates are always written in ISO style.
+/// The first half of `DateStyle`: how dates are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateStyle {
+    Iso,
+    Sql,
+    Postgres,
+    German,
+}
+
+/// The second half of `DateStyle`: how `01/02/03` is read, and the order of day and month outside ISO style.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DateOrder {
     MonthDayYear,
@@ -39,6 +49,7 @@ pub enum IntervalStyle {
 
 static DEFAULT_SETTINGS: Settings = Settings {
     time_zone: TimeZone::UTC,
+    date_style: DateStyle::Iso,
     date_order: DateOrder::MonthDayYear,
     interval_style: IntervalStyle::Postgres,
     extra_float_digits: 1,

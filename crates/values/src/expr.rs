@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Function, Type, Value};
 
+/// From this length on, a list of constants is sorted once and then searched.
+const LONG_LIST: usize = 32;
+
 /// A typed expression. `==` is structural, as `GROUP BY` and expression indexes need.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expr {

@@ -4,6 +4,7 @@ mod convert;
 mod edit;
 mod node;
 mod parse;
+mod path;
 
 use std::cmp::Ordering;
 use std::fmt::{self, Write};
@@ -12,6 +13,7 @@ pub(crate) use convert::write_json;
 pub(crate) use edit::Edit;
 pub(crate) use node::{Node, Shape};
 pub(crate) use parse::validate;
+pub(crate) use path::Path;
 
 use crate::value::{check_depth, check_length};
 use crate::{Numeric, Result, Text, Value};

@@ -19,12 +19,14 @@ mod json;
 mod network;
 mod numeric;
 mod quote;
+mod range;
+mod regex;
 mod types;
 mod value;
 
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
-pub use context::{Context, DateOrder, IntervalStyle, NoSession, Settings, TimeZone};
+pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
 pub use datetime::{Interval, TimeTz, parse_time_zone, timestamp_from_unix_micros, timestamp_now};
 pub use encoding::{cell, key, row};
 pub use error::{Error, ErrorFields, Result, SqlState};
@@ -37,6 +39,7 @@ pub use json::Json;
 pub use network::Inet;
 pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};
+pub use range::Range;
 pub use types::{
     BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field, RecordType, Type,
     TypeName, oid,

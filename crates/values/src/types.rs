@@ -98,6 +98,7 @@ pub enum Category {
     Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
@@ -234,6 +235,19 @@ impl Type {
         }
     }
 
+    /// The type of a range's ends. Looks through domains.
+    pub fn subtype(&self) -> Option<Type> {
+        Some(match self.base().oid {
+            oid::INT4RANGE => Self::INT4,
+            oid::INT8RANGE => Self::INT8,
+            oid::NUMRANGE => Self::NUMERIC,
+            oid::DATERANGE => Self::DATE,
+            oid::TSRANGE => Self::TIMESTAMP,
+            oid::TSTZRANGE => Self::TIMESTAMPTZ,
+            _ => return None,
+        })
+    }
+
     /// Whether this is a true array: not a vector, and not a domain over an array.
     pub fn is_array(&self) -> bool {
         match self.definition() {
@@ -265,7 +279,10 @@ impl Type {
     /// Whether this stands for other types in a function's signature.
     pub fn is_polymorphic(&self) -> bool {
         use oid::*;
-        matches!(self.oid, ANYELEMENT | ANYARRAY | ANYNONARRAY | ANYENUM | ANYCOMPATIBLE | ANYCOMPATIBLEARRAY)
+        matches!(
+            self.oid,
+            ANYELEMENT | ANYARRAY | ANYNONARRAY | ANYENUM | ANYRANGE | ANYCOMPATIBLE | ANYCOMPATIBLEARRAY
+        )
     }
 
     /// Whether values can be sorted, grouped and indexed. Those of `json`, for one, cannot.
@@ -273,7 +290,7 @@ impl Type {
         match (self.element(), self.fields()) {
             (Some(element), _) => element.is_comparable(),
             (_, Some(fields)) => fields.iter().all(|field| field.ty.is_comparable()),
-            _ => !matches!(self.base().oid, oid::JSON | oid::VOID | oid::REFCURSOR),
+            _ => !matches!(self.base().oid, oid::JSON | oid::JSONPATH | oid::VOID | oid::REFCURSOR),
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
-use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Result, TimeTz, Type, bail};
+use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Range, Result, TimeTz, Type, bail};
 
 /// A string that is stored inline up to 23 bytes, and shared beyond that.
 pub type Text = SmolStr;
@@ -28,7 +28,7 @@ pub enum Value {
     Float4(f32),
     Float8(f64),
     Numeric(Numeric),
-    /// `text`, `varchar`, `name`, `"char"`, `json`, `unknown`, `pg_node_tree`, `aclitem` and `void`. Bit strings
+    /// `text`, `varchar`, `name`, `"char"`, `json`, `jsonpath`, `unknown`, `pg_node_tree`, `aclitem` and `void`. Bit strings
     /// too, as the characters 0 and 1.
     Text(Text),
     /// `character(n)`, whose trailing spaces do not count in comparisons.
@@ -56,6 +56,7 @@ pub enum Value {
     Enum(Arc<EnumLabel>),
     /// `inet` and `cidr`.
     Inet(Inet),
+    Range(Arc<Range>),
 }
 
 /// The most bytes in one value. Functions that can make much from little check it before they allocate.
@@ -177,6 +178,7 @@ impl Value {
                 Self::Jsonb(json) => json.memory_size(),
                 Self::Array(array) => all(array.elements()),
                 Self::Record(record) => all(&record.values),
+                Self::Range(_) => 16 + size_of::<Range>(),
                 _ => 0,
             }
     }
@@ -211,6 +213,7 @@ conversions! {
     Interval => |value| Self::Interval(value),
     TimeTz => |value| Self::TimeTz(value),
     Inet => |value| Self::Inet(value),
+    Range => |value| Self::Range(Arc::new(value)),
     Json => |value| Self::Jsonb(Arc::new(value)),
     Array => |value| Self::Array(Arc::new(value)),
 }

@@ -17,6 +17,12 @@ impl Statement {
         self.text.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword))
     }
 
+    /// Whether it has an ORDER BY outside all brackets.
+    pub fn is_ordered(&self) -> bool {
+        let text = self.text.to_ascii_lowercase();
+        text.match_indices("order by").any(|(at, _)| text[..at].matches('(').count() == text[..at].matches(')').count())
+    }
+
     pub fn has(&self, words: &str) -> bool {
         self.text.to_ascii_lowercase().contains(words)
     }

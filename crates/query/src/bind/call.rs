@@ -21,7 +21,10 @@ impl Binder<'_> {
         let references = self.references();
         let mut arguments = self.arguments(call)?;
         let order = self.sort_keys(&call.order_by)?;
-        if call.within_group {
+        if call.within_group && ["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.name.name.as_str()) {
+            let keys = order.iter().map(|key| (key.expr.clone(), key.order)).collect();
+            arguments = Arguments::hypothetical(arguments.values, keys, self)?;
+        } else if call.within_group {
             arguments.values.extend(order.iter().map(|key| key.expr.clone()));
         }
         let filter = call.filter.as_ref().map(|filter| self.condition(Place::plain("FILTER"), filter)).transpose()?;

@@ -163,7 +163,12 @@ impl Planner<'_> {
             ExprKind::Compare { comparison: Comparison::NotEqual, .. } | ExprKind::Distinct { .. } => 0.9,
             ExprKind::Compare { .. } => range_share(1),
             ExprKind::InList { operand, list } => (list.len() as f64 * self.equal_share(operand)).min(1.0),
-            ExprKind::Quantified { all: false, operand, .. } => (UNKNOWN_ELEMENTS * self.equal_share(operand)).min(0.5),
+            ExprKind::Quantified { all: false, operand, array, .. } => {
+                match array.as_constant().and_then(|array| array.as_array()) {
+                    Some(array) => (array.elements().len() as f64 * self.equal_share(operand)).min(1.0),
+                    None => (UNKNOWN_ELEMENTS * self.equal_share(operand)).min(0.5),
+                }
+            }
             ExprKind::Is { test: Test::Null, .. } => NULL_SHARE,
             ExprKind::Is { test: Test::NotNull, .. } => 1.0 - NULL_SHARE,
             ExprKind::And(parts) => self.selectivity(parts, is_local),

@@ -49,10 +49,12 @@ pub fn codec_prefix(ty: &Type) -> String {
         (Some(Definition::Enum(_)), _) => "enum_".into(),
         (Some(Definition::Domain(_)), _) => "domain_".into(),
         (Some(_), _) => "record_".into(),
+        _ if ty.subtype().is_some() => "range_".into(),
         (None, REFCURSOR) => "text".into(),
         (
             None,
-            JSON | JSONB | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN | HSTORE,
+            JSON | JSONB | JSONPATH | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN
+            | HSTORE,
         ) => ty.name() + "_",
         _ if matches!(ty.category(), Category::DateTime | Category::Timespan | Category::Pseudo) => ty.name() + "_",
         _ => ty.name(),
@@ -120,6 +122,7 @@ fn add_type(rows: &mut Rows, ty: &Type, schema: Oid) {
         Some(Definition::Domain(_)) => 'd',
         Some(Definition::Record(_)) => 'c',
         _ if matches!(ty.category(), Category::Pseudo | Category::Unknown) => 'p',
+        _ if ty.subtype().is_some() => 'r',
         _ => 'b',
     };
     let element = if ty.is(&Type::NAME) { Some(Type::CHAR) } else { ty.element().filter(|_| kind != 'd') };
@@ -139,6 +142,12 @@ fn add_type(rows: &mut Rows, ty: &Type, schema: Oid) {
 /// The OIDs that are made up for casts and operator classes start here, beyond those of the built-in functions.
 const FIRST_CAST: Oid = 14_000;
 const FIRST_OPERATOR_CLASS: Oid = 14_800;
+
+pub fn pg_range(rows: &mut Rows) {
+    for (ty, subtype) in built_in_types().filter_map(|ty| Some((ty.oid(), ty.subtype()?))) {
+        row!(rows, rngtypid: ty, rngsubtype: subtype.oid(), rngsubopc: operator_class(&subtype, None));
+    }
+}
 
 pub fn pg_cast(rows: &mut Rows) {
     for (oid, cast) in (FIRST_CAST..).zip(builtin_casts()) {

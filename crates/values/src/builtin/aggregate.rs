@@ -39,6 +39,16 @@ pub(super) fn declare(library: &mut Library) {
     library
         .aggregate("bit_xor(T) -> T for int2 int4 int8", || Fold::start(|all, next, _| bits(all, next, |a, b| a ^ b)));
 
+    library.aggregate("bit_and(bit) -> bit", || {
+        Fold::start(|all, next, _| super::bits::combine(all, next, "AND", |a, b| a && b))
+    });
+    library.aggregate("bit_or(bit) -> bit", || {
+        Fold::start(|all, next, _| super::bits::combine(all, next, "OR", |a, b| a || b))
+    });
+    library.aggregate("bit_xor(bit) -> bit", || {
+        Fold::start(|all, next, _| super::bits::combine(all, next, "XOR", |a, b| a != b))
+    });
+
     library.aggregate("string_agg(T, T) -> T for text bytea", || Box::new(Concatenation(None))).accepts_null();
     library.aggregate("array_agg(anynonarray) -> anyarray", || Collection::start(array)).accepts_null();
     library.aggregate("array_agg(anyarray) -> anyarray", || Collection::start(stacked_array)).accepts_null();

@@ -69,9 +69,7 @@ fn dimension(call: &Call) -> Option<Dimension> {
 
 /// For each wanted element, whether the array has it. NULL is never found.
 fn found_in<'a>(wanted: &'a Array, array: &'a Array) -> impl Iterator<Item = bool> + 'a {
-    let mut sorted: Vec<&Value> = array.elements().iter().collect();
-    sorted.sort_unstable();
-    wanted.elements().iter().map(move |element| !element.is_null() && sorted.binary_search(&element).is_ok())
+    wanted.elements().iter().map(|element| !element.is_null() && array.search(element))
 }
 
 /// The lower bound of an array that has one dimension at most.

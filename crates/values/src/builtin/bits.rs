@@ -2,13 +2,16 @@
 
 use super::bytes::{index, new_bit};
 use super::string::{concatenate, overlay, position, substring};
-use crate::{Call, Library, Result, Value, bail};
+use crate::{Library, Result, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("||(varbit, varbit) -> varbit", |call| concatenate(&[call.text(0), call.text(1)]));
-    library.scalar("&(bit, bit) -> bit", |call| combine(call, "AND", |left, right| left && right));
-    library.scalar("|(bit, bit) -> bit", |call| combine(call, "OR", |left, right| left || right));
-    library.scalar("#(bit, bit) -> bit", |call| combine(call, "XOR", |left, right| left != right));
+    library
+        .scalar("&(bit, bit) -> bit", |call| combine(call.value(0), call.value(1), "AND", |left, right| left && right));
+    library
+        .scalar("|(bit, bit) -> bit", |call| combine(call.value(0), call.value(1), "OR", |left, right| left || right));
+    library
+        .scalar("#(bit, bit) -> bit", |call| combine(call.value(0), call.value(1), "XOR", |left, right| left != right));
     library.scalar("~(bit) -> bit", |call| Ok(collect(bits(call.text(0)).map(|bit| !bit))));
     library.scalar("<<(bit, int4) -> bit", |call| Ok(shift_left(call.text(0), call.int(1))));
     library.scalar(">>(bit, int4) -> bit", |call| Ok(shift_left(call.text(0), -call.int(1))));
@@ -40,11 +43,12 @@ fn collect(bits: impl Iterator<Item = bool>) -> Value {
     bits.map(|bit| if bit { '1' } else { '0' }).collect::<String>().into()
 }
 
-fn combine(call: &Call, name: &str, operation: fn(bool, bool) -> bool) -> Result<Value> {
-    if call.text(0).len() != call.text(1).len() {
+pub(super) fn combine(left: &Value, right: &Value, name: &str, operation: fn(bool, bool) -> bool) -> Result<Value> {
+    let [left, right] = [left, right].map(|bits| bits.as_str().unwrap_or_default());
+    if left.len() != right.len() {
         bail!(STRING_DATA_LENGTH_MISMATCH, "cannot {name} bit strings of different sizes");
     }
-    Ok(collect(bits(call.text(0)).zip(bits(call.text(1))).map(|(left, right)| operation(left, right))))
+    Ok(collect(bits(left).zip(bits(right)).map(|(left, right)| operation(left, right))))
 }
 
 fn shift_left(text: &str, count: i64) -> Value {

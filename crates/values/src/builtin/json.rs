@@ -1,6 +1,7 @@
 //! Functions and operators that read `json` and `jsonb`. Those that make and change them are in `json/build.rs`.
 
 mod build;
+mod path;
 mod populate;
 
 use std::borrow::Cow;
@@ -15,8 +16,9 @@ pub(super) fn declare(library: &mut Library) {
         populate::declare(library, ty);
     }
     build::declare_edits(library);
-    library.scalar("@>(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(0).contains(call.jsonb(1)).into()));
-    library.scalar("<@(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(1).contains(call.jsonb(0)).into()));
+    path::declare(library);
+    library.scalar("@> jsonb_contains(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(0).contains(call.jsonb(1)).into()));
+    library.scalar("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(1).contains(call.jsonb(0)).into()));
     library.scalar("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has_key(call.jsonb(0), call.text(1)).into()));
     library.scalar("?| jsonb_exists_any(jsonb, text[]) -> bool", |call| {
         Ok(keys(call).any(|key| has_key(call.jsonb(0), key)).into())

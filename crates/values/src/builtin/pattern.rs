@@ -1,13 +1,11 @@
 //! Pattern matching: `LIKE`, `SIMILAR TO` and the functions of regular expressions.
 
 mod like;
-mod regex;
-mod translate;
 
 use std::rc::Rc;
 
-use self::regex::{Match, Regex};
 use super::string::{bounded, byte_offset};
+use crate::regex::{Match, Regex};
 use crate::value::check_length;
 use crate::{Call, Library, Result, Value, bail};
 

@@ -1,7 +1,10 @@
-//! Statistical aggregates, and those that are given their rows in order: percentiles and the mode.
+//! Statistical aggregates, and those that are given their rows in order: percentiles, ranks and the mode.
+
+use std::cmp::Ordering;
 
 use super::aggregate::Collection;
 use crate::cast::fit_float;
+use crate::key::Order;
 use crate::{Accumulator, Body, Call, Library, Numeric, Result, Type, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
@@ -29,7 +32,10 @@ pub(super) fn declare(library: &mut Library) {
         "regr_intercept" => |sums| (sums.xx != 0.0).then(|| (sums.y - sums.x * sums.xy / sums.xx) / sums.count),
     }
 
-    let mut ordered = |signature, start| drop(library.declare(signature, Body::OrderedAggregate(start)));
+    let mut ordered = |signature: &str, start| {
+        let declaration = library.declare(signature, Body::OrderedAggregate(start));
+        signature.contains("variadic").then(|| declaration.accepts_null());
+    };
     ordered("percentile_cont(float8, T) -> T for float8 interval", || {
         Collection::start(|rows, _| percentiles(rows, continuous))
     });
@@ -41,6 +47,14 @@ pub(super) fn declare(library: &mut Library) {
     });
     ordered("percentile_disc(float8[], anyelement) -> anyarray", || {
         Collection::start(|rows, _| percentiles(rows, discrete))
+    });
+    ordered("rank(variadic any) -> int8", || Hypothetical::start(|place| (place.before + 1).into()));
+    ordered("dense_rank(variadic any) -> int8", || Hypothetical::start(|place| (place.groups_before + 1).into()));
+    ordered("percent_rank(variadic any) -> float8", || {
+        Hypothetical::start(|place| (place.before as f64 / place.rows.max(1) as f64).into())
+    });
+    ordered("cume_dist(variadic any) -> float8", || {
+        Hypothetical::start(|place| ((place.not_after + 1) as f64 / (place.rows + 1) as f64).into())
     });
     // Of runs of one length, the first wins.
     ordered("mode(anyelement) -> anyelement", || {
@@ -137,6 +151,43 @@ impl Accumulator for Moments {
 
     fn finish(&self, _: &Call) -> Result<Value> {
         Ok(Some(&self.sums).filter(|sums| sums.count > 0.0).and_then(self.result).into())
+    }
+}
+
+/// Where a row would come among the rows of a group. Its arguments are made by [`Arguments::hypothetical`].
+///
+/// [`Arguments::hypothetical`]: crate::Arguments::hypothetical
+struct Hypothetical {
+    rows: i64,
+    before: i64,
+    not_after: i64,
+    groups_before: i64,
+    previous: Vec<Value>,
+    result: fn(&Self) -> Value,
+}
+
+impl Hypothetical {
+    fn start(result: fn(&Self) -> Value) -> Box<dyn Accumulator> {
+        Box::new(Self { rows: 0, before: 0, not_after: 0, groups_before: 0, previous: Vec::new(), result })
+    }
+}
+
+impl Accumulator for Hypothetical {
+    fn add(&mut self, call: &Call) -> Result<()> {
+        let compare = |[key, imagined, descending, nulls_first]: &[Value; 4]| {
+            Order { descending: descending.is_true(), nulls_first: nulls_first.is_true() }.compare(key, imagined)
+        };
+        let ordering = call.values.as_chunks().0.iter().map(compare).fold(Ordering::Equal, Ordering::then);
+        self.rows += 1;
+        self.before += i64::from(ordering.is_lt());
+        self.not_after += i64::from(ordering.is_le());
+        self.groups_before += i64::from(ordering.is_lt() && self.previous != call.values);
+        call.values.clone_into(&mut self.previous);
+        Ok(())
+    }
+
+    fn finish(&self, _: &Call) -> Result<Value> {
+        Ok((self.result)(self))
     }
 }
 

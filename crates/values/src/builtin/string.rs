@@ -27,6 +27,7 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("to_hex(int4) -> text", |call| Ok(format!("{:x}", call.int(0) as u32).into()));
     library.scalar("to_hex(int8) -> text", |call| Ok(format!("{:x}", call.int(0)).into()));
     library.scalar("quote_ident(text) -> text", |call| Ok(quote_identifier(call.text(0)).into()));
+    library.scalar("unistr(text) -> text", unescape_unicode);
     declare_parts(library);
     declare_edits(library);
 }
@@ -114,6 +115,34 @@ fn character(call: &Call) -> Result<Value> {
             .map(Value::from)
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: {code}")),
     }
+}
+
+/// Reads `\\`, `\XXXX`, `\uXXXX`, `\+XXXXXX` and `\UXXXXXXXX`. Surrogates pair up as they do in UTF-16.
+fn unescape_unicode(call: &Call) -> Result<Value> {
+    let (mut units, mut rest) = (Vec::new(), call.text(0));
+    while let Some((plain, escape)) = rest.split_once('\\') {
+        let (start, end) = match escape.bytes().next() {
+            Some(b'\\') => (1, 1),
+            Some(b'u') => (1, 5),
+            Some(b'+') => (1, 7),
+            Some(b'U') => (1, 9),
+            _ => (0, 4),
+        };
+        let code = escape
+            .get(start..end)
+            .and_then(|digits| if start == end { Some('\\'.into()) } else { u32::from_str_radix(digits, 16).ok() });
+        units.extend(plain.encode_utf16());
+        match code.ok_or_else(|| error!(SYNTAX_ERROR, "invalid Unicode escape"))? {
+            unit @ 1..=0xffff => units.push(unit as u16),
+            code @ 1.. if let Some(character) = char::from_u32(code) => {
+                units.extend(character.encode_utf16(&mut [0; 2]).iter())
+            }
+            code => bail!(INVALID_PARAMETER_VALUE, "invalid Unicode code point: {code:04X}"),
+        }
+        rest = &escape[end..];
+    }
+    units.extend(rest.encode_utf16());
+    String::from_utf16(&units).map(Value::from).map_err(|_| error!(SYNTAX_ERROR, "invalid Unicode surrogate pair"))
 }
 
 /// Where the character after the first `count` starts, or the end.

@@ -51,9 +51,16 @@ fn declare_operators(library: &mut Library) {
     library.scalar("+(date, int4) -> date", |call| add_days(call.date(0), call.int(1)));
     library.scalar("+(int4, date) -> date", |call| add_days(call.date(1), call.int(0)));
     library.scalar("-(date, int4) -> date", |call| add_days(call.date(0), -call.int(1)));
-    library.scalar("+(date, time) -> timestamp", |call| on_date(call.date(0), call.micros(1)).map(Value::Timestamp));
+    library.scalar("+ timestamp(date, time) -> timestamp", |call| {
+        on_date(call.date(0), call.micros(1)).map(Value::Timestamp)
+    });
+    library
+        .scalar("timestamptz(date, time) -> timestamptz", |call| {
+            to_utc(on_date(call.date(0), call.micros(1))?, call.time_zone()).map(Value::TimestampTz)
+        })
+        .stable();
     library.scalar("+(time, date) -> timestamp", |call| on_date(call.date(1), call.micros(0)).map(Value::Timestamp));
-    library.scalar("+(date, timetz) -> timestamptz", |call| {
+    library.scalar("+ timestamptz(date, timetz) -> timestamptz", |call| {
         on_date(call.date(0), call.time_tz(1).utc_micros()).map(Value::TimestampTz)
     });
     library.scalar("+(timetz, date) -> timestamptz", |call| {
@@ -121,7 +128,8 @@ fn declare_constructors(library: &mut Library) {
         if !call.text(6).starts_with(['+', '-']) {
             return to_utc(make_timestamp(call, &TimeZone::UTC)?, &find_zone(call.text(6))?).map(Value::TimestampTz);
         }
-        let local = Value::Timestamp(make_timestamp(call, &TimeZone::UTC)?).to_text(&Type::TIMESTAMP, call.context);
+        let local =
+            Value::Timestamp(make_timestamp(call, &TimeZone::UTC)?).to_text(&Type::TIMESTAMP, &crate::NoSession);
         Value::parse(&format!("{local} {}", call.text(6)), call.result, call.context)
     });
     library.scalar(

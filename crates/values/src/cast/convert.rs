@@ -75,7 +75,7 @@ fn change(value: Value, from: &Type, to: &Type, explicit: bool, context: &dyn Co
         (Text(bits), oid::INT4 | oid::INT8) if from.category() == Category::BitString => bits_to_integer(bits, to)?,
         (Text(text), _) => Value::parse(text, to, context)?,
         (Padded(text) | Caseless(text), _) => Value::parse(text, to, context)?,
-        (Bytes(_) | Uuid(_) | Enum(_) | Record(_), _) => return Err(cannot_cast(from, to)),
+        (Bytes(_) | Uuid(_) | Enum(_) | Record(_) | Range(_), _) => return Err(cannot_cast(from, to)),
     })
 }
 
@@ -202,7 +202,7 @@ pub(crate) fn constrain(value: Value, ty: &Type, explicit: bool, context: &dyn C
     Ok(match (&value, ty.max_length(), ty.precision_and_scale()) {
         (Value::Text(bits), Some(length), _) if !ty.is(&Type::VARCHAR) => fit_bits(bits, length, ty, explicit)?,
         (Value::Text(text), Some(length), _) if text.len() > length => fit_string(text, length, ty, explicit)?.into(),
-        (Value::Padded(text), Some(length), _) => {
+        (Value::Padded(text), Some(length), _) if text.chars().count() != length => {
             let text = fit_string(text, length, ty, explicit)?;
             Value::Padded((text.to_owned() + &" ".repeat(length - text.chars().count())).into())
         }

@@ -48,7 +48,7 @@ impl Unit {
             "y" | "yr" | "yrs" | "year" | "years" => Self::Year,
             "dec" | "decs" | "decade" | "decades" => Self::Decade,
             "c" | "cent" | "century" | "centuries" => Self::Century,
-            "mil" | "mils" | "millennium" | "millennia" => Self::Millennium,
+            "mil" | "mils" | "millennium" | "millenniums" | "millennia" => Self::Millennium,
             "dow" => Self::DayOfWeek,
             "isodow" => Self::IsoDayOfWeek,
             "doy" => Self::DayOfYear,

@@ -1,24 +1,35 @@
 //! Time zones. The rules are compiled into the binary, so that all nodes of one version agree on them.
 
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
 use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::{DAY, ERA, SECOND, UNIX_EPOCH_DATE, checked_timestamp, is_finite};
 use crate::{Interval, Result, error};
 
-/// Abbreviations, each with its minutes east of Greenwich.
-#[rustfmt::skip]
-const ABBREVIATIONS: &[(&str, i32)] = &[
-    ("z", 0), ("zulu", 0), ("utc", 0), ("ut", 0), ("uct", 0), ("gmt", 0), ("wet", 0), ("wetdst", 60), ("bst", 60),
-    ("cet", 60), ("cest", 120), ("cetdst", 120), ("met", 60), ("mest", 120), ("metdst", 120), ("mez", 60),
-    ("mesz", 120), ("eet", 120), ("eest", 180), ("eetdst", 180), ("msk", 180), ("msd", 240), ("wat", 60),
-    ("sast", 120), ("eat", 180), ("ist", 120), ("idt", 180), ("pkt", 300), ("npt", 345), ("mmt", 390), ("ict", 420),
-    ("hkt", 480), ("sgt", 480), ("pht", 480), ("awst", 480), ("jst", 540), ("kst", 540), ("acst", 570),
-    ("acdt", 630), ("aest", 600), ("aedt", 660), ("nzst", 720), ("nzdt", 780), ("brt", -180), ("art", -180),
-    ("nst", -210), ("ndt", -150), ("ast", -240), ("adt", -180), ("est", -300), ("edt", -240), ("cst", -360),
-    ("cdt", -300), ("mst", -420), ("mdt", -360), ("pst", -480), ("pdt", -420), ("akst", -540), ("akdt", -480),
-    ("hst", -600),
-];
+/// Abbreviations, with their minutes east of Greenwich, or with a zone if their meaning has changed over the years.
+const ABBREVIATIONS: &str = "\
+    HST,TAHT=-600 MART=-570 AKST,GAMT=-540 AKDT,PST=-480 MST,PDT=-420 CST,GALT,MDT=-360 ACT,CDT,COT,EST,PET=-300 \
+    AMT,AST,BOT,EDT=-240 NFT,NST=-210 ADT,BRA,BRT,CLST,GFT,PMST,PYST,UYT,WGT=-180 NDT=-150 \
+    BRST,FNT,PMDT,UYST,WGST=-120 AZOT,EGT,FNST=-60 AZOST,EGST,GMT,UCT,UT,UTC,WET,Z,ZULU=0 \
+    BST,CET,MET,MEZ,WAT,WETDST=60 BDST,CEST,CETDST,EET,IST,MEST,MESZ,METDST,SAST=120 EAT,EEST,EETDST,FET,IDT=180 \
+    IRT=210 MSD,MUT,RET,SCT=240 AFT=270 MUST,MVT,PKT,TFT,TJT,UZT=300 NPT=345 \
+    ALMT,BDT,BTT,KGST,PKST,UZST,XJT,YEKST=360 MMT=390 ALMST,CXT,ICT,WAST=420 AWST,BNT,BORT,CCT,HKT,MYT,PHT,WADT=480 \
+    ACWST=525 AWSST,JAYT,JST,KST,PWT,ULAST,WDT=540 ACST,CAST=570 AEST,CHUT,DDUT,KDT,LIGT,MPT,PGT,TRUT,YAPT=600 \
+    ACDT,ACSST,CADT,LHST,SADT=630 AEDT,AESST,PONT,VUT=660 FJT,GILT,MHT,NZST,NZT,TVT,WAKT,WFT=720 CHAST=765 \
+    FJST,NZDT,TOT=780 CHADT=825 AMST=Asia/Yerevan ANAST=Asia/Anadyr ANAT=Asia/Anadyr \
+    ARST=America/Argentina/Buenos_Aires ART=America/Argentina/Buenos_Aires AZST=Asia/Baku AZT=Asia/Baku \
+    CKT=Pacific/Rarotonga CLT=America/Santiago DAVT=Antarctica/Davis EASST=Pacific/Easter EAST=Pacific/Easter \
+    FKST=Atlantic/Stanley FKT=Atlantic/Stanley GEST=Asia/Tbilisi GET=Asia/Tbilisi GYT=America/Guyana \
+    IOT=Indian/Chagos IRKST=Asia/Irkutsk IRKT=Asia/Irkutsk KGT=Asia/Bishkek KOST=Pacific/Kosrae \
+    KRAST=Asia/Krasnoyarsk KRAT=Asia/Krasnoyarsk LHDT=Australia/Lord_Howe LINT=Pacific/Kiritimati LKT=Asia/Colombo \
+    MAGST=Asia/Magadan MAGT=Asia/Magadan MAWT=Antarctica/Mawson MSK=Europe/Moscow NOVST=Asia/Novosibirsk \
+    NOVT=Asia/Novosibirsk NUT=Pacific/Niue OMSST=Asia/Omsk OMST=Asia/Omsk PETST=Asia/Kamchatka PETT=Asia/Kamchatka \
+    PYT=America/Asuncion SGT=Asia/Singapore TKT=Pacific/Fakaofo TMT=Asia/Ashgabat ULAT=Asia/Ulaanbaatar \
+    VET=America/Caracas VLAST=Asia/Vladivostok VLAT=Asia/Vladivostok VOLT=Europe/Volgograd YAKST=Asia/Yakutsk \
+    YAKT=Asia/Yakutsk YEKT=Asia/Yekaterinburg";
 
 pub(super) fn fixed(seconds_east: i32) -> Option<TimeZone> {
     Offset::from_seconds(seconds_east).ok().map(TimeZone::fixed)
@@ -26,10 +37,13 @@ pub(super) fn fixed(seconds_east: i32) -> Option<TimeZone> {
 
 /// A zone as it is named in a timestamp or after `AT TIME ZONE`, where abbreviations come first.
 pub(crate) fn find_zone(name: &str) -> Result<TimeZone> {
-    let abbreviation = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-    abbreviation
-        .and_then(|(_, minutes)| fixed(minutes * 60))
-        .or_else(|| named_zone(name))
+    static MEANINGS: LazyLock<BTreeMap<&str, &str>> = LazyLock::new(|| {
+        let entries = ABBREVIATIONS.split(' ').filter_map(|entry| entry.split_once('='));
+        entries.flat_map(|(names, meaning)| names.split(',').map(move |name| (name, meaning))).collect()
+    });
+    let meaning = MEANINGS.get(name.to_ascii_uppercase().as_str());
+    (meaning.and_then(|minutes| fixed(minutes.parse::<i32>().ok()? * 60)))
+        .or_else(|| named_zone(meaning.unwrap_or(&name)))
         .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
 }
 

@@ -14,6 +14,7 @@
 //! INET                                             prefix u8 | address
 //! ARRAY                                            dimensions | (lower | length) for each | (length | cell) ...
 //! RECORD                                           (length | cell) for each field
+//! RANGE                                            as a record of each end and whether it is included; empty has none
 //! ```
 
 use std::sync::Arc;
@@ -23,8 +24,8 @@ pub use super::view::View;
 use crate::datetime::{DAY, checked_date, checked_timestamp, is_finite, is_finite_date};
 use crate::value::MAX_DEPTH;
 use crate::{
-    Array, Coercion, Dimension, Error, Field, Inet, Interval, NoSession, Numeric, Result, TimeTz, Type, Value, cast,
-    error, oid,
+    Array, Coercion, Dimension, Error, Field, Inet, Interval, NoSession, Numeric, Range, Result, TimeTz, Type, Value,
+    cast, error, oid,
 };
 
 pub(super) mod tag {
@@ -45,6 +46,7 @@ pub(super) mod tag {
     pub const ARRAY: u8 = 14;
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
+    pub const RANGE: u8 = 17;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;
     pub const WHOLE_RECORD: u8 = 31;
@@ -140,13 +142,22 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
 fn represents(value: &Value, ty: &Type) -> bool {
     use oid::*;
     match (value, ty.oid()) {
-        (Value::Text(_), TEXT | VARCHAR | CHAR | JSON | PG_NODE_TREE | ACLITEM | REFCURSOR) => true,
+        (Value::Text(_), TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR) => true,
         (Value::Text(bits), BIT | VARBIT) => bits.bytes().all(|bit| bit == b'0' || bit == b'1'),
         (Value::Int(_), XID | XID8 | CID | TID | PG_LSN) => true,
         (Value::Jsonb(_), HSTORE) => true,
+        (Value::Range(range), _) => fits_range(range, ty),
         (Value::Bytes(bytes), MACADDR) => bytes.len() == 6,
         _ => natural_type(value).is(ty),
     }
+}
+
+fn fits_range(range: &Range, ty: &Type) -> bool {
+    let fits = |value: &Value, subtype: &Type| match value {
+        Value::Int(number) => subtype.is_integer() && cast::fit_integer(Some(*number), subtype).is_ok(),
+        _ => value.is_null() || natural_type(value).is(subtype),
+    };
+    ty.subtype().is_some_and(|subtype| range.0.iter().flatten().all(|end| fits(end.value(), &subtype)))
 }
 
 fn natural_type(value: &Value) -> Type {
@@ -170,6 +181,10 @@ fn natural_type(value: &Value) -> Type {
         Value::Jsonb(_) => Type::JSONB,
         Value::Inet(_) => Type::INET,
         Value::Record(record) => record.ty.clone(),
+        Value::Range(range) => {
+            let types = [Type::INT8RANGE, Type::NUMRANGE, Type::DATERANGE, Type::TSRANGE, Type::TSTZRANGE];
+            types.into_iter().find(|ty| fits_range(range, ty)).unwrap_or(Type::TEXT)
+        }
         Value::Array(array) => {
             let element = array.elements().iter().find(|element| !element.is_null()).map(natural_type);
             element.and_then(|element| element.array().ok()).unwrap_or(Type::TEXT_ARRAY)
@@ -229,6 +244,10 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
                 array.dimensions().iter().flat_map(|dimension| [dimension.lower.into(), dimension.length as i64]);
             write_parts(tag::ARRAY, [array.dimensions().len() as i64].into_iter().chain(bounds), out);
             write_cells(array.elements(), detail, out);
+        }
+        Value::Range(range) => {
+            put(View::Tag(tag::RANGE));
+            write_cells(&range.to_parts(), detail, out);
         }
         Value::Record(record) => {
             put(View::Tag(if detail == Detail::Stored { tag::RECORD } else { tag::WHOLE_RECORD }));
@@ -317,6 +336,7 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
             let dimensions = read_dimensions(&mut payload)?;
             Array::with_dimensions(&dimensions, read_cells(payload, detail, depth)?).ok()?.into()
         }
+        tag::RANGE => Range::from_parts(&read_cells(payload, detail, depth)?)?.into(),
         tag::RECORD => {
             let values = read_cells(payload, detail, depth)?;
             Value::record(Type::of_row(values.iter().map(natural_type)), values)

@@ -87,6 +87,7 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         }
         Value::Array(array) => write_array(array, out),
         Value::Record(record) => write_list(&record.values, out),
+        Value::Range(range) => write_list(&range.sort_key(), out),
         Value::Enum(label) => {
             write_float(label.order.into(), out);
             write_integer(label.oid.into(), out);

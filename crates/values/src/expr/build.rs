@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Comparison, Constant, Expr, ExprKind, Test};
+use super::{Comparison, Constant, Expr, ExprKind, LONG_LIST, Test};
 use crate::{Coercion, Context, Result, Type, Value, bail, builtins, common_type, error, resolve};
 
 impl Expr {
@@ -51,11 +51,11 @@ impl Expr {
 
     /// A binary operator. Comparisons become [`ExprKind::Compare`], and two `Row`s are compared field by field.
     pub fn binary(symbol: &str, left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
-        match (Comparison::from_symbol(symbol), &left.kind, &right.kind) {
-            (Some(comparison), ExprKind::Row(_), ExprKind::Row(_)) => {
+        match Comparison::from_symbol(symbol) {
+            Some(comparison) if left.is_row() && right.is_row() => {
                 compare_rows(comparison, pair_up(left, right)?, context)
             }
-            (Some(_), ..) if left.ty.is_record() && right.ty.is_unknown() => {
+            Some(_) if left.ty.is_record() && right.ty.is_unknown() => {
                 let right = right.coerce(&left.ty, Coercion::Implicit, context)?;
                 Self::call(symbol, vec![left, right], context)
             }
@@ -77,9 +77,9 @@ impl Expr {
         if let Some(ty) = [&left.ty, &right.ty].into_iter().find(|ty| !ty.is_comparable()) {
             bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
         }
-        match (&left.kind, &right.kind) {
-            (_, ExprKind::Row(_)) => right = right.coerce(&left.ty, Coercion::Implicit, context)?,
-            (ExprKind::Row(_), _) => left = left.coerce(&right.ty, Coercion::Implicit, context)?,
+        match (left.is_row(), right.is_row()) {
+            (_, true) => right = right.coerce(&left.ty, Coercion::Implicit, context)?,
+            (true, _) => left = left.coerce(&right.ty, Coercion::Implicit, context)?,
             _ => {}
         }
         if let (Some(left), Some(right)) = (left.ty.fields(), right.ty.fields()) {
@@ -125,7 +125,7 @@ impl Expr {
 
     /// `IS DISTINCT FROM`.
     pub fn distinct(left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
-        if let (ExprKind::Row(_), ExprKind::Row(_)) = (&left.kind, &right.kind) {
+        if left.is_row() && right.is_row() {
             let fields = pair_up(left, right)?.into_iter().map(|(left, right)| Self::distinct(left, right, context));
             return fields.collect::<Result<_>>().map(Self::or);
         }
@@ -147,7 +147,19 @@ impl Expr {
         let cast = |item: Expr| {
             item.coerce(&common, Coercion::Implicit, context)?.coerce(&sample.ty, Coercion::Implicit, context)
         };
-        let list = list.into_iter().map(cast).collect::<Result<_>>()?;
+        let list: Vec<Expr> = list.into_iter().map(cast).collect::<Result<_>>()?;
+        if list.len() >= LONG_LIST
+            && !sample.ty.is_array()
+            && let Some(values) = list.iter().map(|item| item.as_constant().cloned()).collect::<Option<Vec<_>>>()
+        {
+            return Self::quantified(
+                "=",
+                false,
+                operand,
+                Self::constant(Value::array(values), sample.ty.array()?),
+                context,
+            );
+        }
         Ok(Self::new(ExprKind::InList { operand: Box::new(operand), list }, Type::BOOL))
     }
 
@@ -239,6 +251,11 @@ impl Expr {
     pub fn row(items: Vec<Expr>) -> Self {
         let ty = Type::of_row(items.iter().map(|item| item.ty.clone()));
         Self::new(ExprKind::Row(items), ty)
+    }
+
+    /// Whether this is `ROW(...)`, and has not been cast to a composite type.
+    fn is_row(&self) -> bool {
+        matches!(self.kind, ExprKind::Row(_)) && self.ty.is(&Type::RECORD)
     }
 
     pub fn field(self, name: &str) -> Result<Self> {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use super::{Expr, ExprKind, Test, subscript};
+use super::{Comparison, Expr, ExprKind, LONG_LIST, Test, subscript};
 use crate::value::check_depth;
 use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast};
 
@@ -112,8 +112,14 @@ impl Expr {
                 )?
             }
             ExprKind::Quantified { all, operand, array, test } => {
+                let lasts = matches!(array.peel().kind, ExprKind::Constant(_) | ExprKind::Parameter(_));
                 let (operand, array) = (operand.borrow(row, context)?, array.borrow(row, context)?);
                 let Some(array) = array.as_array() else { return Ok(None) };
+                let membership = if *all { Comparison::NotEqual } else { Comparison::Equal };
+                if lasts && array.elements().len() >= LONG_LIST && test.as_pair_comparison() == Some(membership) {
+                    let found = !operand.is_null() && array.search(&operand);
+                    return Ok((found || !(operand.is_null() || array.search(&Value::Null))).then_some(found != *all));
+                }
                 decide(!all, array.elements().iter().map(|element| test.truth_of_pair(&operand, element, context)))?
             }
             _ => self.borrow(row, context)?.as_bool(),
@@ -122,14 +128,16 @@ impl Expr {
 
     /// Evaluates the test of a `Quantified` or a `Switch`.
     fn truth_of_pair(&self, first: &Value, second: &Value, context: &dyn Context) -> Result<Option<bool>> {
-        match &self.kind {
-            ExprKind::Compare { comparison, left, right }
-                if (left.as_column(), right.as_column()) == (Some(0), Some(1)) =>
-            {
-                Ok(compare(first, second).map(|ordering| comparison.holds(ordering)))
-            }
-            _ => self.truth(&[first.clone(), second.clone()], context),
+        match self.as_pair_comparison() {
+            Some(comparison) => Ok(compare(first, second).map(|ordering| comparison.holds(ordering))),
+            None => self.truth(&[first.clone(), second.clone()], context),
         }
+    }
+
+    /// If this test just compares its two columns, how.
+    fn as_pair_comparison(&self) -> Option<Comparison> {
+        let ExprKind::Compare { comparison, left, right } = &self.kind else { return None };
+        ((left.as_column(), right.as_column()) == (Some(0), Some(1))).then_some(*comparison)
     }
 
     /// The rest, kept apart so that the frame of `eval` stays small.

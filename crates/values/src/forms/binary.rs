@@ -3,6 +3,7 @@
 //! ```text
 //! array   dimensions i32 | has nulls i32 | element OID | (length i32 | lower i32) for each dimension | items
 //! record  fields i32 | (OID | item) for each field
+//! range   flags u8 | an item for each end that is bounded
 //! item    length i32, or -1 for NULL | bytes
 //! inet    family u8 | prefix u8 | is cidr u8 | length u8 | address
 //! bits    length i32 | bytes, with the first bit highest
@@ -10,9 +11,16 @@
 
 use super::{Reader, validate_utf8};
 use crate::datetime::{DAY, checked_date, checked_timestamp, is_finite, is_finite_date, out_of_range};
-use crate::{Array, Context, Dimension, Inet, Interval, Numeric, Result, TimeTz, Type, Value, bail, cast, error, oid};
+use crate::range::End;
+use crate::{
+    Array, Context, Dimension, Inet, Interval, Numeric, Range, Result, TimeTz, Type, Value, bail, cast, error, oid,
+};
 
 const JSONB_VERSION: u8 = 1;
+/// The flags of a range. Those of the upper end are these shifted left by one.
+const EMPTY: u8 = 0x01;
+const LOWER_INCLUDED: u8 = 0x02;
+const LOWER_UNBOUNDED: u8 = 0x08;
 const FAMILY_V4: u8 = 2;
 const FAMILY_V6: u8 = 3;
 
@@ -44,6 +52,7 @@ impl Value {
             Self::Text(text) => match ty.oid() {
                 oid::CHAR => out.push(cast::byte_of(text)),
                 oid::BIT | oid::VARBIT => write_bits(text, out),
+                oid::JSONPATH => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
                 oid::ACLITEM => bail!(UNDEFINED_FUNCTION, "no binary output function available for type {ty}"),
                 _ => out.extend_from_slice(text.as_bytes()),
             },
@@ -75,6 +84,7 @@ impl Value {
                 out.extend(inet.octets());
             }
             Self::Array(array) => write_array(array, &ty.element().unwrap_or(Type::TEXT), context, out)?,
+            Self::Range(range) => write_range(range, &ty.subtype().unwrap_or(Type::TEXT), context, out)?,
             Self::Record(record) => {
                 out.extend((record.values.len() as u32).to_be_bytes());
                 for (field, value) in record.fields().iter().zip(&record.values) {
@@ -140,7 +150,7 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
         oid::TIMESTAMP => Value::Timestamp(read_timestamp(reader)?),
         oid::TIMESTAMPTZ => Value::TimestampTz(read_timestamp(reader)?),
         oid::INTERVAL => Interval { micros: reader.i64()?, days: reader.i32()?, months: reader.i32()? }.into(),
-        oid::JSONB => match reader.array()? {
+        oid::JSONB | oid::JSONPATH => match reader.array()? {
             [JSONB_VERSION] => Value::parse(validate_utf8(reader.rest())?, ty, context)?,
             [version] => bail!(INTERNAL_ERROR, "unsupported jsonb version number {version}"),
         },
@@ -158,6 +168,7 @@ fn read(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<Value> 
             bits[..length].into()
         }
         _ if ty.is_object_name() => reader.u32()?.into(),
+        _ if let Some(subtype) = ty.subtype() => read_range(reader, ty, &subtype, context)?.into(),
         _ if ty.fields().is_some() => read_record(reader, ty, context)?,
         _ => match ty.element() {
             Some(element) => read_array(reader, &element, context)?.into(),
@@ -221,4 +232,21 @@ fn read_record(reader: &mut Reader, ty: &Type, context: &dyn Context) -> Result<
     let values =
         fields.iter().map(|field| read_type(reader, &field.ty).and_then(|()| read_item(reader, &field.ty, context)));
     Ok(Value::record(ty.clone(), values.collect::<Result<_>>()?))
+}
+
+fn write_range(range: &Range, subtype: &Type, context: &dyn Context, out: &mut Vec<u8>) -> Result<()> {
+    let flags =
+        |end: &End| u8::from(end.is_inclusive()) * LOWER_INCLUDED + u8::from(end.value().is_null()) * LOWER_UNBOUNDED;
+    out.push(range.0.as_ref().map_or(EMPTY, |[lower, upper]| flags(lower) | flags(upper) << 1));
+    let mut values = range.0.iter().flatten().map(End::value).filter(|value| !value.is_null());
+    values.try_for_each(|value| write_item(value, subtype, context, out))
+}
+
+fn read_range(reader: &mut Reader, ty: &Type, subtype: &Type, context: &dyn Context) -> Result<Range> {
+    let [flags] = reader.array()?;
+    let mut bound = |flags: u8| {
+        let value = if flags & LOWER_UNBOUNDED == 0 { read_item(reader, subtype, context) } else { Ok(Value::Null) };
+        value.map(|value| (value, flags & LOWER_INCLUDED != 0))
+    };
+    if flags & EMPTY == 0 { Range::new([bound(flags)?, bound(flags >> 1)?], ty) } else { Ok(Range::default()) }
 }

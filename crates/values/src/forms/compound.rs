@@ -1,9 +1,9 @@
-//! The text forms of arrays, `{1,NULL,"a b"}`, and of records, `(1,,"a b")`.
+//! The text forms of arrays, `{1,NULL,"a b"}`, of records, `(1,,"a b")`, and of ranges, `[1,5)`.
 
 use super::{is_space, trim};
 use crate::array::MAX_DIMENSIONS;
 use crate::value::MAX_LENGTH;
-use crate::{Array, Context, Dimension, Error, Record, Result, Type, Value, error};
+use crate::{Array, Context, Dimension, Error, Range, Record, Result, Type, Value, error};
 
 pub(super) fn write_array(array: &Array, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
     let element = ty.element().unwrap_or(Type::TEXT);
@@ -24,7 +24,7 @@ fn write_elements(elements: &[Value], dimensions: &[Dimension], ty: &Type, conte
             out.extend((index > 0).then_some(b','));
             match (inner, &part[0]) {
                 ([], Value::Null) => out.extend_from_slice(b"NULL"),
-                ([], value) => write_item(value, ty, true, context, out),
+                ([], value) => write_item(value, ty, *b"{}", context, out),
                 _ => write_elements(part, inner, ty, context, out),
             }
         }
@@ -37,19 +37,19 @@ pub(super) fn write_record(record: &Record, context: &dyn Context, out: &mut Vec
     for (index, (field, value)) in record.fields().iter().zip(&record.values).enumerate() {
         out.extend((index > 0).then_some(b','));
         if !value.is_null() {
-            write_item(value, &field.ty, false, context, out);
+            write_item(value, &field.ty, *b"()", context, out);
         }
     }
     out.push(b')');
 }
 
 /// Writes an element or a field, in quotes if it could be mistaken for anything else.
-fn write_item(value: &Value, ty: &Type, in_array: bool, context: &dyn Context, out: &mut Vec<u8>) {
+fn write_item(value: &Value, ty: &Type, brackets: [u8; 2], context: &dyn Context, out: &mut Vec<u8>) {
     let start = out.len();
     value.write_text(ty, context, out);
-    let (text, punctuation) = (&out[start..], if in_array { b"{},\"\\" } else { b"(),\"\\" });
+    let (text, in_array) = (&out[start..], brackets == *b"{}");
     let ambiguous = text.is_empty()
-        || text.iter().any(|byte| punctuation.contains(byte) || is_space(char::from(*byte)))
+        || text.iter().any(|byte| brackets.contains(byte) || b",\"\\".contains(byte) || is_space(char::from(*byte)))
         || (in_array && text.eq_ignore_ascii_case(b"null"));
     // Each level of nesting doubles the quotes within. Stopping here leaves a result that is too long to be sent.
     if ambiguous && text.len() <= MAX_LENGTH {
@@ -147,6 +147,9 @@ impl ArrayParser<'_> {
             return Array::size(&[Dimension::spanning(1, 1); MAX_DIMENSIONS + 1]).map(drop);
         }
         let mut length = 0;
+        if depth > 0 && self.next_is('}') {
+            return Err(self.malformed());
+        }
         while !self.take('}') {
             if length > 0 {
                 self.expect(',')?;
@@ -202,13 +205,14 @@ pub(super) fn parse_record(text: &str, ty: &Type, context: &dyn Context) -> Resu
         }
         values.push(match rest.starts_with([',', ')']) {
             true => crate::cast::constrain(Value::Null, &field.ty, false, context)?,
-            false => Value::from_text(&record_field(&mut rest).ok_or_else(malformed)?, &field.ty, context)?,
+            false => Value::from_text(&read_field(&mut rest, ",)").ok_or_else(malformed)?, &field.ty, context)?,
         });
     }
     if rest == ")" { Ok(Value::record(ty.without_typmod(), values)) } else { Err(malformed()) }
 }
 
-fn record_field(rest: &mut &str) -> Option<String> {
+/// Reads up to one of `ends` that is not in quotes.
+fn read_field(rest: &mut &str, ends: &str) -> Option<String> {
     let (mut field, mut quoted, mut characters) = (String::new(), false, rest.chars());
     loop {
         *rest = characters.as_str();
@@ -216,8 +220,43 @@ fn record_field(rest: &mut &str) -> Option<String> {
             '\\' => field.push(characters.next()?),
             '"' if quoted && characters.as_str().starts_with('"') => field.push(characters.next()?),
             '"' => quoted = !quoted,
-            ',' | ')' if !quoted => return Some(field),
+            end if !quoted && ends.contains(end) => return Some(field),
             character => field.push(character),
         }
     }
+}
+
+pub(super) fn write_range(range: &Range, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
+    let Some([lower, upper]) = &range.0 else { return out.extend_from_slice(b"empty") };
+    let before = [if lower.is_inclusive() { b'[' } else { b'(' }, b','];
+    for (punctuation, value) in before.into_iter().zip([lower.value(), upper.value()]) {
+        out.push(punctuation);
+        if !value.is_null() {
+            write_item(value, &ty.subtype().unwrap_or(Type::TEXT), *b"()", context, out);
+        }
+    }
+    out.push(if upper.is_inclusive() { b']' } else { b')' });
+}
+
+pub(super) fn parse_range(text: &str, ty: &Type, context: &dyn Context) -> Result<Range> {
+    if trim(text).eq_ignore_ascii_case("empty") {
+        return Ok(Range::default());
+    }
+    let end = |rest: &mut &str| {
+        if rest.starts_with([',', ')', ']']) { Some(None) } else { read_field(rest, ",)]").map(Some) }
+    };
+    let split = || {
+        let mut rest = trim(text).strip_prefix(['[', '('])?;
+        let lower = end(&mut rest)?;
+        rest = rest.strip_prefix(',')?;
+        let upper = end(&mut rest)?;
+        matches!(rest, "]" | ")").then(|| [(lower, trim(text).starts_with('[')), (upper, rest == "]")])
+    };
+    let [lower, upper] =
+        split().ok_or_else(|| error!(INVALID_TEXT_REPRESENTATION, "malformed range literal: \"{text}\""))?;
+    let subtype = ty.subtype().unwrap_or(Type::TEXT);
+    let bound = |(text, inclusive): (Option<String>, bool)| {
+        text.map(|text| Value::parse(&text, &subtype, context)).transpose().map(|value| (value.into(), inclusive))
+    };
+    Range::new([bound(lower)?, bound(upper)?], ty)
 }

@@ -62,6 +62,7 @@ impl Value {
                 Interval::parse(text, ty.interval_fields(), standard)?.into()
             }
             oid::JSON => json::validate(text).map(|()| text.into())?,
+            oid::JSONPATH => text.parse::<json::Path>()?.to_string().into(),
             oid::JSONB => text.parse::<Json>()?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
             oid::MACADDR => parse_mac_address(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
@@ -74,6 +75,7 @@ impl Value {
                 Value::vector(elements.collect::<Result<Vec<_>>>()?)
             }
             oid::RECORD => bail!(FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented"),
+            _ if ty.subtype().is_some() => compound::parse_range(text, ty, context)?.into(),
             _ if ty.is_object_name() => match text.parse::<u32>() {
                 Ok(number) => number.into(),
                 Err(_) if text == "-" => Value::Int(0),

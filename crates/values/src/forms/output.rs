@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 
 use super::{compound, float};
-use crate::datetime::{Style, write_date, write_offset, write_time, write_timestamp};
+use crate::datetime::{write_date, write_offset, write_time, write_timestamp};
 use crate::{Context, Type, Value, oid};
 
 fn put(out: &mut Vec<u8>, text: impl Display) {
@@ -36,19 +36,22 @@ impl Value {
                 write_hex(bytes, out);
             }
             Self::Uuid(bytes) => put(out, uuid::Uuid::from_bytes(*bytes)),
-            Self::Date(date) => write_date(*date, out),
+            Self::Date(date) => write_date(*date, context.settings().into(), out),
             Self::Time(micros) => write_time(*micros, out),
             Self::TimeTz(time) => {
                 write_time(time.micros, out);
                 write_offset(time.offset, false, out);
             }
-            Self::Timestamp(micros) => write_timestamp(*micros, None, Style::Sql, out),
-            Self::TimestampTz(micros) => write_timestamp(*micros, Some(&context.settings().time_zone), Style::Sql, out),
+            Self::Timestamp(micros) => write_timestamp(*micros, None, context.settings().into(), out),
+            Self::TimestampTz(micros) => {
+                write_timestamp(*micros, Some(&context.settings().time_zone), context.settings().into(), out)
+            }
             Self::Interval(interval) => interval.write(context.settings().interval_style, out),
             Self::Jsonb(store) if ty.is(&Type::HSTORE) => crate::hstore::write(store, out),
             Self::Jsonb(json) => put(out, json),
             Self::Array(array) => compound::write_array(array, ty, context, out),
             Self::Record(record) => compound::write_record(record, context, out),
+            Self::Range(range) => compound::write_range(range, ty, context, out),
             Self::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
             Self::Inet(inet) => put(out, inet.to_text(ty.is(&Type::CIDR))),
         }

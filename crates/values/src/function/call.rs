@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use super::{Body, Function};
-use crate::{Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Result, TimeTz, TimeZone, Type, Value};
+use crate::{Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Range, Result, TimeTz, TimeZone, Type, Value};
 
 /// The rows of a set-returning function. Rows of several columns are [`Value::Record`]s.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send>;
@@ -50,6 +50,7 @@ impl<'a> Call<'a> {
         jsonb -> &'a Json: Value::Jsonb(value) => value;
         array -> &'a Array: Value::Array(value) => value;
         inet -> Inet: Value::Inet(value) => *value;
+        range -> &'a Range: Value::Range(value) => value;
     }
 
     #[inline]

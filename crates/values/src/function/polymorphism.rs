@@ -8,6 +8,7 @@ use crate::{Field, Result, Type, common_type, error, oid};
 pub(super) struct Bindings {
     element: Option<Type>,
     array: Option<Type>,
+    range: Option<Type>,
     compatible: Option<Type>,
 }
 
@@ -28,6 +29,9 @@ impl Bindings {
                 oid::ANYCOMPATIBLEARRAY if !actual.is_unknown() => compatibles.push(actual.element()?),
                 oid::ANYCOMPATIBLE | oid::ANYCOMPATIBLEARRAY => compatibles.push(actual.clone()),
                 _ if actual.is_unknown() => {}
+                oid::ANYRANGE => {
+                    agree(&mut bindings.range, actual.base()).and(agree(&mut bindings.element, &actual.subtype()?))?
+                }
                 oid::ANYARRAY => {
                     agree(&mut bindings.array, actual.base()).and(agree(&mut bindings.element, &actual.element()?))?
                 }
@@ -57,6 +61,7 @@ impl Bindings {
         match (declared.oid(), declared.fields()) {
             (oid::ANYELEMENT | oid::ANYNONARRAY | oid::ANYENUM, _) => known(&self.element),
             (oid::ANYARRAY, _) => self.array.clone().map_or_else(|| array_of(known(&self.element)?), Ok),
+            (oid::ANYRANGE, _) => known(&self.range),
             (oid::ANYCOMPATIBLE, _) => known(&self.compatible),
             (oid::ANYCOMPATIBLEARRAY, _) => array_of(known(&self.compatible)?),
             (oid::RECORD, Some(fields)) => {

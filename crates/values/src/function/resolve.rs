@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::polymorphism::Bindings;
 use super::{Body, Function};
+use crate::key::Order;
 use crate::{Category, Coercion, Context, Error, Expr, ExprKind, Result, Type, can_coerce, error};
 
 /// The arguments of a call as they were written.
@@ -24,6 +25,25 @@ pub struct Arguments {
 impl From<Vec<Expr>> for Arguments {
     fn from(values: Vec<Expr>) -> Self {
         Self { values, ..Self::default() }
+    }
+}
+
+impl Arguments {
+    /// For `rank(values) WITHIN GROUP (ORDER BY keys)` and its kin: each key, its value in the imagined row, and the
+    /// two halves of its order.
+    pub fn hypothetical(values: Vec<Expr>, keys: Vec<(Expr, Order)>, context: &dyn Context) -> Result<Self> {
+        if values.len() != keys.len() {
+            return Err(error!(
+                UNDEFINED_FUNCTION,
+                "a hypothetical-set aggregate needs one argument for each ordering column"
+            ));
+        }
+        let mut arguments = Vec::new();
+        for (value, (key, order)) in values.into_iter().zip(keys) {
+            arguments.extend(Expr::unify(vec![key, value], "WITHIN GROUP", context)?.0);
+            arguments.extend([order.descending, order.nulls_first].map(Expr::boolean));
+        }
+        Ok(arguments.into())
     }
 }
 
@@ -78,6 +98,7 @@ pub fn resolve<'a>(
     let found = !usable.is_empty();
     match choose(without_hidden(usable), &actual) {
         Some(candidate) => candidate.bind(arguments, context),
+        None if !found && is_missing(name) => Err(Error::unsupported(format_args!("the function {name}"))),
         None => Err(failure(name, &arguments, found)),
     }
 }
@@ -146,6 +167,16 @@ fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
     if candidates.iter().any(fits) {
         candidates.retain(fits);
     }
+}
+
+/// Whether the function is one of PostgreSQL's that belongs to a feature that we lack.
+fn is_missing(name: &str) -> bool {
+    let patterns = "*tsvector *tsquery ts_* tsvector_* setweight xml* *_to_xml xpath* *multirange range_agg range_intersect_agg \
+        lo_* point lseg box circle polygon normalize is_normalized to_ascii";
+    patterns.split_whitespace().any(|pattern| match pattern.split_once('*') {
+        Some((start, end)) => name.starts_with(start) && name.ends_with(end),
+        None => name == pattern,
+    })
 }
 
 fn failure(name: &str, arguments: &Arguments, ambiguous: bool) -> Error {

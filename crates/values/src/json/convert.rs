@@ -16,6 +16,7 @@ fn scalar_text(value: &Value, ty: &Type, context: &dyn Context) -> (String, bool
     match (value, ty.base().oid()) {
         (Value::Null, _) => ("null".to_owned(), false),
         (Value::Bool(value), _) => (value.to_string(), false),
+        (Value::Date(_), _) => (value.to_text(ty, &crate::NoSession), true),
         (Value::Timestamp(value), _) => timestamp(*value, None),
         (Value::TimestampTz(value), _) => timestamp(*value, Some(&context.settings().time_zone)),
         (Value::Jsonb(store), oid::HSTORE) => (store.to_string(), false),

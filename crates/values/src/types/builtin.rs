@@ -103,6 +103,14 @@ builtin_types! {
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
     REGCONFIG 3734 3735 "regconfig" "regconfig" 4 Numeric;
     JSONB 3802 3807 "jsonb" "jsonb" -1 User;
+    ANYRANGE 3831 0 "anyrange" "anyrange" -1 Pseudo;
+    INT4RANGE 3904 3905 "int4range" "int4range" -1 Range;
+    NUMRANGE 3906 3907 "numrange" "numrange" -1 Range;
+    TSRANGE 3908 3909 "tsrange" "tsrange" -1 Range;
+    TSTZRANGE 3910 3911 "tstzrange" "tstzrange" -1 Range;
+    DATERANGE 3912 3913 "daterange" "daterange" -1 Range;
+    INT8RANGE 3926 3927 "int8range" "int8range" -1 Range;
+    JSONPATH 4072 4073 "jsonpath" "jsonpath" -1 User;
     REGNAMESPACE 4089 4090 "regnamespace" "regnamespace" 4 Numeric;
     REGROLE 4096 4097 "regrole" "regrole" 4 Numeric;
     REGCOLLATION 4191 4192 "regcollation" "regcollation" 4 Numeric;

@@ -29,6 +29,7 @@ impl Value {
                 left.dimensions() == right.dimensions() && all(left.elements(), right.elements())
             }
             (Self::Record(left), Self::Record(right)) => all(&left.values, &right.values),
+            (Self::Range(left), Self::Range(right)) => all(&left.to_parts(), &right.to_parts()),
             _ => self == other,
         }
     }
@@ -55,6 +56,7 @@ impl Value {
             Self::Record(_) => 16,
             Self::Enum(_) => 17,
             Self::Inet(_) => 18,
+            Self::Range(_) => 19,
             Self::Caseless(_) => 19,
             Self::Null => u8::MAX,
         }
@@ -79,6 +81,7 @@ impl Value {
             (Record(left), Record(right)) => left.values.cmp(&right.values),
             (Enum(left), Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
             (Inet(left), Inet(right)) => left.cmp(right),
+            (Range(left), Range(right)) => left.cmp(right),
             _ => match (self.as_float(), other.as_float()) {
                 (Some(left), Some(right)) => compare_floats(left, right),
                 _ => self.rank().cmp(&other.rank()),

@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use siding_fleet::Postgres;
 use siding_values::{
-    Aggregate, Body, Coercion, Expr, ExprKind, Function, IntervalStyle, Result, Settings, Type, Value, Volatility,
-    builtins, oid, parse_time_zone, quote_literal,
+    Aggregate, Body, Coercion, DateStyle, Expr, ExprKind, Function, IntervalStyle, Result, Settings, Type, Value,
+    Volatility, builtins, oid, parse_time_zone, quote_literal,
 };
 
 use crate::samples;
@@ -163,6 +163,7 @@ fn samples_for(function: &Function, position: usize) -> Vec<Sample> {
             return texts.into_iter().map(|text| (declared.clone(), Some(text))).collect();
         }
         (oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) => vec![Type::INT4_ARRAY],
+        (oid::ANYRANGE, _) => vec![Type::INT4RANGE, Type::NUMRANGE],
         (oid::ANYCOMPATIBLE, _) => vec![Type::INT4],
         (oid::ANY | oid::ANYELEMENT | oid::ANYNONARRAY, _) => {
             vec![Type::BOOL, Type::TEXT, Type::NUMERIC, Type::TIMESTAMPTZ, Type::JSONB, Type::INT4_ARRAY]
@@ -293,7 +294,10 @@ fn text_forms_agree() {
         ("sql_standard", IntervalStyle::SqlStandard, -3),
         ("iso_8601", IntervalStyle::Iso8601, 3),
     ];
-    for (name, style, digits) in styles {
+    let date_styles = [DateStyle::Iso, DateStyle::Postgres, DateStyle::Sql, DateStyle::German];
+    for ((name, style, digits), date_style) in styles.into_iter().zip(date_styles) {
+        oracle.client.batch_execute(&format!("SET datestyle = '{date_style:?}, MDY'")).unwrap();
+        oracle.settings.date_style = date_style;
         oracle.client.batch_execute(&format!("SET intervalstyle = {name}; SET extra_float_digits = {digits}")).unwrap();
         (oracle.settings.interval_style, oracle.settings.extra_float_digits) = (style, digits);
         for ty in samples::types() {

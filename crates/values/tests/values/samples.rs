@@ -56,6 +56,15 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
         oid::INET | oid::CIDR => {
             "192.168.1.5; 192.168.1.0/24; 192.168.1.5/24; 10/8; 0.0.0.0/0; ::1; 2001:db8::/32; 255.255.255.255; 1.2.3.256; 1.2.3.4/33"
         }
+        oid::INT4RANGE | oid::INT8RANGE | oid::NUMRANGE => {
+            "empty; [1,3); (1,3]; [3,5]; (,2); [2,); (,); [1,1); (1,2); [2,1]; [1,2147483647]; [1.5,2.50); [1,2; 1"
+        }
+        oid::DATERANGE | oid::TSRANGE | oid::TSTZRANGE => {
+            r#"empty; [2024-01-01,2024-02-01]; ("2024-02-01 10:00",); (-infinity,infinity]; [2024-02-01,2024-02-01]"#
+        }
+        oid::JSONPATH => {
+            r#"$; $.a.b[*]; strict $.a; $[0 to 1, last]; $.*; $.**; $.**{2}; $[*] ? (@ > 0 || @ == "a"); $.size() + 1 * -2; -$[0].abs(); $.b == 2; $ like_regex "^A" flag "i"; exists($.a.c) && !($.ab starts with "y"); strict ($[*] > 0) is unknown; $.type(); $x; @; $.; 1 && 2"#
+        }
         oid::MACADDR => "08:00:2b:01:02:03; 0800.2b01.0204; 08:00",
         oid::BIT | oid::VARBIT => "; 1; 0101; 1100; x1F; 101010101; 2",
         oid::TID => "(0,1); (4294967295,65535); (1)",

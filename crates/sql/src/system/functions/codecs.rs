@@ -6,17 +6,22 @@ use crate::system::pg_types::codec_prefix;
 
 pub fn declare(library: &mut Library) {
     let types = BUILTIN_TYPES.iter().filter_map(|built_in| Type::from_oid(built_in.oid));
-    for ty in
-        types.filter(|ty| !matches!(ty.category(), Category::Pseudo | Category::Unknown) && *ty != Type::REFCURSOR)
-    {
+    for ty in types.filter(|ty| {
+        !matches!(ty.category(), Category::Pseudo | Category::Range | Category::Unknown) && *ty != Type::REFCURSOR
+    }) {
         declare_four(library, &codec_prefix(&ty), &ty.name(), |call| {
             Value::from_text(call.text(0), call.result, call.context)
         });
     }
     // These would have to be told which type to make.
-    for (prefix, ty) in
-        [("array_", "anyarray"), ("enum_", "anyenum"), ("record_", "record"), ("domain_", "any"), ("void_", "void")]
-    {
+    for (prefix, ty) in [
+        ("array_", "anyarray"),
+        ("enum_", "anyenum"),
+        ("range_", "anyrange"),
+        ("record_", "record"),
+        ("domain_", "any"),
+        ("void_", "void"),
+    ] {
         declare_four(library, prefix, ty, uncallable);
     }
 }

@@ -42,13 +42,13 @@ pub(super) fn declare_edits(library: &mut Library) {
     library.scalar("row_to_json(record, bool = false) -> json", convert).stable();
     library.scalar("array_to_json(anyarray, bool = false) -> json", convert).stable();
     library.scalar("|| jsonb_concat(jsonb, jsonb) -> jsonb", concatenate);
-    library.scalar("-(jsonb, text) -> jsonb", |call| delete_keys(call.jsonb(0), &[call.text(1)]));
+    library.scalar("- jsonb_delete(jsonb, text) -> jsonb", |call| delete_keys(call.jsonb(0), &[call.text(1)]));
     library.scalar("-(jsonb, text[]) -> jsonb", |call| delete_keys(call.jsonb(0), &keys(call).collect::<Vec<_>>()));
-    library.scalar("-(jsonb, int4) -> jsonb", |call| match call.jsonb(0) {
+    library.scalar("- jsonb_delete(jsonb, int4) -> jsonb", |call| match call.jsonb(0) {
         Json::Object(_) => bail!(INVALID_PARAMETER_VALUE, "cannot delete from object using integer index"),
         json => edit(json, &call.values[1..], Edit::Delete),
     });
-    library.scalar("#-(jsonb, text[]) -> jsonb", |call| edit_path(call, Edit::Delete));
+    library.scalar("#- jsonb_delete_path(jsonb, text[]) -> jsonb", |call| edit_path(call, Edit::Delete));
     const TARGET: &str = "jsonb_in jsonb, path text[], replacement jsonb";
     library.scalar(&format!("jsonb_set({TARGET}, create_if_missing bool = true) -> jsonb"), |call| {
         set(call, call.jsonb(2))

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use super::write_time::KEYWORDS;
 use super::{Item, parse, roman};
 use crate::datetime::{
-    Civil, DAY_NAMES, FIRST_DATE, HOUR, MINUTE, MONTH_NAMES, SECOND, checked_date, checked_timestamp, monday_of, to_utc,
+    Civil, DAY_NAMES, FIRST_DATE, HOUR, MINUTE, MONTH_NAMES, SECOND, checked_date, checked_timestamp, monday_of,
+    round_micros, to_utc,
 };
 use crate::{Call, Error, Result, Value, bail, error};
 
@@ -186,7 +187,10 @@ impl<'a> Fields<'a> {
             "HH24" => ("HH", number),
             "SSSSS" => ("SSSS", number),
             "MS" => (keyword, number * 10i64.pow(3 - length.min(3) as u32)),
-            _ if keyword == "US" || keyword.starts_with("FF") => ("US", number * 10i64.pow(6 - length.min(6) as u32)),
+            _ if keyword == "US" || keyword.starts_with("FF") => {
+                self.set("precision", width as i64)?;
+                ("US", number * 10i64.pow(6 - length.min(6) as u32))
+            }
             "YYYY" | "IYYY" => ("YYYY", number),
             // A year that lacks digits is the one nearest to 2020.
             "YYY" | "YY" | "Y" | "IYY" | "IY" | "I" => match number {
@@ -210,7 +214,8 @@ impl<'a> Fields<'a> {
         }
         match (hour, minute, second, seconds, millis * 1000 + micros) {
             (0..24, 0..60, 0..60, 0..86_400, fraction @ 0..SECOND) => {
-                Ok((hour * HOUR + minute * MINUTE + second * SECOND).max(seconds * SECOND) + fraction)
+                Ok((hour * HOUR + minute * MINUTE + second * SECOND).max(seconds * SECOND)
+                    + round_micros(fraction, self.get("precision").unwrap_or(6) as u32))
             }
             _ => Err(self.out_of_range()),
         }

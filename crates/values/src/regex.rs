@@ -4,14 +4,16 @@
 //! shortest if the pattern's first quantifier is lazy. Where the two can differ, an automaton finds the right end, and
 //! the groups are then found within exactly that text.
 
+mod translate;
+
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use regex_automata::{Anchored, Input, MatchKind, meta};
 
-use super::translate::{Translation, invalid, translate};
 use crate::Result;
+use translate::{Translation, invalid, translate};
 
 const CACHE_SIZE: usize = 32;
 
@@ -20,7 +22,7 @@ thread_local! {
     static CACHE: RefCell<Vec<(String, String, Rc<Regex>)>> = const { RefCell::new(Vec::new()) };
 }
 
-pub(super) struct Regex {
+pub(crate) struct Regex {
     search: fancy_regex::Regex,
     extent: Option<Extent>,
 }
@@ -33,7 +35,7 @@ struct Extent {
 }
 
 /// Where a match and its groups are, in bytes.
-pub(super) struct Match {
+pub(crate) struct Match {
     pub whole: Range<usize>,
     pub groups: Vec<Option<Range<usize>>>,
 }

@@ -34,7 +34,9 @@ struct Translator<'a> {
     anchor_at_newline: bool,
     expanded: bool,
     literal: bool,
-    depth: usize,
+    /// Where in `out` each open group starts, and the last thing written if that is a group.
+    open: Vec<usize>,
+    last_group: Option<usize>,
     groups: u32,
     /// Whether the last thing written can take a quantifier.
     repeatable: bool,
@@ -59,7 +61,7 @@ pub(super) fn translate(pattern: &str, flags: &str) -> Result<Translation> {
     while let Some(character) = translator.next() {
         translator.step(character)?;
     }
-    if translator.depth > 0 {
+    if !translator.open.is_empty() {
         return Err(invalid("parentheses () not balanced"));
     }
     let source = format!("{}{}", if translator.ignore_case { "(?i)" } else { "" }, translator.out);
@@ -126,7 +128,7 @@ impl<'a> Translator<'a> {
 
     fn write(&mut self, text: impl Display, repeatable: bool) {
         write!(self.out, "{text}").expect("writing to memory cannot fail");
-        self.repeatable = repeatable;
+        (self.repeatable, self.last_group) = (repeatable, None);
     }
 
     fn write_literal(&mut self, character: char) {
@@ -147,13 +149,14 @@ impl<'a> Translator<'a> {
             '$' => self.write(if self.anchor_at_newline { "(?m:$)" } else { r"\z" }, false),
             '|' => {
                 self.has_choices = true;
-                self.shortest = self.shortest.filter(|_| self.depth > 0).or(Some(false));
+                self.shortest = self.shortest.filter(|_| !self.open.is_empty()).or(Some(false));
                 self.write('|', false);
             }
             '(' => self.open_group(),
             ')' => {
-                self.depth = self.depth.checked_sub(1).ok_or_else(|| invalid("parentheses () not balanced"))?;
+                let start = self.open.pop().ok_or_else(|| invalid("parentheses () not balanced"))?;
                 self.write(')', true);
+                self.last_group = Some(start);
             }
             '*' | '+' | '?' => self.quantify(&character.to_string(), false)?,
             '{' if self.rest.starts_with(|first: char| first.is_ascii_digit()) => self.bound()?,
@@ -178,7 +181,7 @@ impl<'a> Translator<'a> {
         }
         let kind = ["?:", "?=", "?!", "?<=", "?<!"].into_iter().find(|kind| self.take(kind));
         self.groups += u32::from(kind.is_none());
-        self.depth += 1;
+        self.open.push(self.out.len());
         self.write(format_args!("({}", kind.unwrap_or_default()), false);
     }
 
@@ -199,9 +202,22 @@ impl<'a> Translator<'a> {
             return Err(invalid("quantifier operand invalid"));
         }
         let lazy = self.take("?");
-        self.has_choices |= lazy || self.out.ends_with(')') && !self.out.ends_with("(?s:.)");
+        self.has_choices |= lazy || self.last_group.is_some();
         self.shortest = self.shortest.or((!exact).then_some(lazy));
-        self.write(format_args!("{quantifier}{}", if lazy { "?" } else { "" }), false);
+        let empty = self.out.ends_with("(?:)") || self.out.ends_with("()");
+        match quantifier {
+            // This is how a whole group is asked to be as short as it can.
+            "{1,1}"
+                if lazy
+                    && !empty
+                    && let Some(start) = self.last_group =>
+            {
+                self.out.insert_str(start, "(?U:");
+                self.write(')', false);
+            }
+            _ if empty || quantifier == "{1,1}" => self.repeatable = false,
+            _ => self.write(format_args!("{quantifier}{}", if lazy { "?" } else { "" }), false),
+        }
         Ok(())
     }
 
