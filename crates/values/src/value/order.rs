@@ -56,7 +56,7 @@ impl Value {
             Self::Record(_) => 16,
             Self::Enum(_) => 17,
             Self::Inet(_) => 18,
-            Self::Range(_) => 19,
+            Self::Range(_) => 20,
             Self::Caseless(_) => 19,
             Self::Null => u8::MAX,
         }

@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use siding_fleet::Postgres;
 use siding_values::{
-    Aggregate, Body, Coercion, DateStyle, Expr, ExprKind, Function, IntervalStyle, Result, Settings, Type, Value,
-    Volatility, builtins, oid, parse_time_zone, quote_literal,
+    Aggregate, Body, Category, Coercion, DateStyle, Expr, ExprKind, Function, IntervalStyle, Result, Settings, Type,
+    Value, Volatility, builtins, oid, parse_time_zone, quote_literal,
 };
 
 use crate::samples;
@@ -37,7 +37,7 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "width_bucket & 1e23|1e308|9223372036854775807",
     "\"age\"|\"timezone\" & infinity",
     " - & 294276-12-31|::inet - '-9223372036854775808'",
-    "::xid|::cid & ::text)|::name)|::bpchar)|varying)",
+    "::xid|::cid & ::text)|::name)|::bpchar)|::citext)|varying)",
     // PostgreSQL overflows on the way to an answer, and we give the answer.
     "date_bin & 294276-12-31",
     "date_part & 5874897-12-31",
@@ -49,13 +49,18 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "('42'|B c & )::date|)::time",
     "array_agg & NULL::",
     "NULL @> ",
+    ")::hstore",
+    // Refused as unsupported.
+    "::citext & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
+    // PostgreSQL finds a literal ambiguous because of overloads that we lack, or shows its own cast functions.
+    "\"age\"(NULL)|\"trunc\"(NULL)|\"timestamp\"(NULL|\"timestamptz\"(NULL",
     // Corners that are not worth their code.
     "pg_lsn & + | - ",
     "::\"char\")::bpchar|::\"char\")::character(",
     "\"timezone\"('100:00:01'",
     "array_position & NULL::integer)",
     "date_trunc & infinity & Mars",
-    "_to_recordset & NULL",
+    "_to_recordset|\"hstore\" & NULL",
     "to_char & '.999'|EEEE & e6|e15|e23|e38|e308|nf|NaN|-0|123456|3355",
     "date_part & epoch & time with time zone",
     "'-Infinity'::numeric & 9223372036854775807",
@@ -63,7 +68,7 @@ const KNOWN_DIFFERENCES: &[&str] = &[
 ];
 
 /// The type and the text of each row, or the SQLSTATE.
-type Outcome = std::result::Result<Vec<(u32, Option<String>)>, String>;
+type Outcome = std::result::Result<Vec<(String, Option<String>)>, String>;
 
 struct Oracle {
     client: Client,
@@ -77,18 +82,20 @@ impl Oracle {
     fn start() -> Self {
         let server = Postgres::start(&["fsync=off", "timezone=Europe/London", "log_min_messages=fatal"]).unwrap();
         let settings = Settings { time_zone: parse_time_zone("Europe/London").unwrap().0, ..Settings::default() };
-        Self { client: server.connect().unwrap(), settings, differences: BTreeMap::new(), _server: server }
+        let mut client = server.connect().unwrap();
+        client.batch_execute("CREATE EXTENSION citext; CREATE EXTENSION hstore").unwrap();
+        Self { client, settings, differences: BTreeMap::new(), _server: server }
     }
 
     fn ask(&mut self, expression: &str) -> Outcome {
-        let query = format!("SELECT pg_typeof(x)::oid, x FROM (SELECT {expression} AS x LIMIT {MOST_ROWS}) AS result");
+        let query = format!("SELECT pg_typeof(x), x FROM (SELECT {expression} AS x LIMIT {MOST_ROWS}) AS result");
         let messages = self
             .client
             .simple_query(&query)
             .map_err(|error| error.code().expect("the server is up").code().to_owned())?;
         let row = |message| match message {
             SimpleQueryMessage::Row(row) => {
-                Some((row.get(0)?.parse().ok()?, row.try_get(1).unwrap_or(Some("(not UTF-8)")).map(str::to_owned)))
+                Some((row.get(0)?.to_owned(), row.try_get(1).unwrap_or(Some("(not UTF-8)")).map(str::to_owned)))
             }
             _ => None,
         };
@@ -99,7 +106,7 @@ impl Oracle {
         let (ty, rows) = rows.map_err(|error| error.state.to_string())?;
         Ok(rows
             .iter()
-            .map(|value| (ty.oid(), (!value.is_null()).then(|| value.to_text(&ty, &self.settings))))
+            .map(|value| (ty.to_string(), (!value.is_null()).then(|| value.to_text(&ty, &self.settings))))
             .collect())
     }
 
@@ -117,7 +124,7 @@ impl Oracle {
         }
         let (mut ours, mut theirs) = (self.outcome(rows), self.ask(sql));
         if APPROXIMATE.split(' ').any(|name| subject.starts_with(&format!("{name}["))) {
-            for (_, text) in ours.iter_mut().chain(&mut theirs).flatten().filter(|(ty, _)| *ty == oid::FLOAT8) {
+            for (_, text) in ours.iter_mut().chain(&mut theirs).flatten().filter(|(ty, _)| ty == "double precision") {
                 *text = text.take().map(|text| format!("{:.13e}", text.parse::<f64>().unwrap()));
             }
         }
@@ -339,13 +346,9 @@ fn casts_agree() {
 #[test]
 fn resolution_agrees() {
     let mut oracle = Oracle::start();
-    let types = || samples::types().into_iter().map(Some).chain([None]);
-    let operand = |ty: &Option<Type>| match ty {
-        Some(ty) => (format!("NULL::{ty:?}"), Expr::null(ty.clone())),
-        None => ("NULL".to_owned(), Expr::null(Type::UNKNOWN)),
-    };
+    let types = || samples::types().into_iter().chain([Type::UNKNOWN]);
     for (left, right) in types().flat_map(|left| types().map(move |right| (left.clone(), right))) {
-        let ((left_sql, left), (right_sql, right)) = (operand(&left), operand(&right));
+        let ((left_sql, left), (right_sql, right)) = (null_of(&left), null_of(&right));
         for symbol in ["=", "<", "+", "-", "*", "/", "%", "^", "||", "~~", "@>"] {
             let expr = Expr::binary(symbol, left.clone(), right.clone(), &oracle.settings);
             oracle.compare(&format!("{symbol} of {left_sql}"), &format!("{left_sql} {symbol} {right_sql}"), expr);
@@ -354,6 +357,40 @@ fn resolution_agrees() {
         oracle.compare("coalesce", &format!("coalesce({left_sql}, {right_sql})"), expr);
     }
     oracle.finish();
+}
+
+/// Each function must resolve as in PostgreSQL when any one argument, or all of them, is of another type.
+#[test]
+fn overloads_agree() {
+    let mut oracle = Oracle::start();
+    let others =
+        [Type::UNKNOWN, Type::INT2, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::VARCHAR, Type::BPCHAR, Type::DATE];
+    let plain = |function: &&Arc<Function>| {
+        let concrete = function.arguments.iter().all(|ty| ty.category() != Category::Pseudo);
+        concrete
+            && function.strict
+            && !function.is_operator()
+            && matches!(function.body, Body::Scalar(_) | Body::Set(_))
+    };
+    for function in
+        builtins().iter().filter(plain).filter(|function| !INCOMPARABLE.split(' ').any(|name| name == function.name))
+    {
+        let count = function.arguments.len();
+        for (changed, other) in
+            (0..=count).flat_map(|changed| others.iter().map(move |other| (changed, other))).take(count * 16)
+        {
+            let types = (0..count)
+                .map(|index| if [index, count].contains(&changed) { other } else { &function.arguments[index] });
+            let (texts, exprs): (Vec<_>, Vec<_>) = types.map(null_of).unzip();
+            let call = Expr::call(&function.name, exprs, &oracle.settings);
+            oracle.compare(&function.name, &call_text(function, &texts), call);
+        }
+    }
+    oracle.finish();
+}
+
+fn null_of(ty: &Type) -> (String, Expr) {
+    (if ty.is_unknown() { "NULL".to_owned() } else { format!("NULL::{ty:?}") }, Expr::null(ty.clone()))
 }
 
 /// The binary form of any type.

@@ -65,6 +65,8 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
         oid::JSONPATH => {
             r#"$; $.a.b[*]; strict $.a; $[0 to 1, last]; $.*; $.**; $.**{2}; $[*] ? (@ > 0 || @ == "a"); $.size() + 1 * -2; -$[0].abs(); $.b == 2; $ like_regex "^A" flag "i"; exists($.a.c) && !($.ab starts with "y"); strict ($[*] > 0) is unknown; $.type(); $x; @; $.; 1 && 2"#
         }
+        oid::HSTORE => r#"; a=>1; "b c"=>"d\"", a=>NULL, ab=>b"#,
+        oid::CITEXT => "; a; A; Hello wOrld; é",
         oid::MACADDR => "08:00:2b:01:02:03; 0800.2b01.0204; 08:00",
         oid::BIT | oid::VARBIT => "; 1; 0101; 1100; x1F; 101010101; 2",
         oid::TID => "(0,1); (4294967295,65535); (1)",

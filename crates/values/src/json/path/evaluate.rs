@@ -19,8 +19,17 @@ impl Path {
         variables: Option<&'a Json>,
         context: &'a dyn Context,
     ) -> Result<Vec<Item<'a>>> {
-        Scope { root, variables, context, lax: !self.strict, forgiving: !self.strict, current: root, last: 0 }
-            .items(&self.term)
+        Scope {
+            root,
+            variables,
+            context,
+            lax: !self.strict,
+            forgiving: !self.strict,
+            current: root,
+            last: 0,
+            ordinal: 0,
+        }
+        .items(&self.term)
     }
 
     /// Whether an error is about the data, so that a predicate takes it as unknown and a silent call hides it.
@@ -39,6 +48,8 @@ struct Scope<'a> {
     forgiving: bool,
     current: &'a Json,
     last: i64,
+    /// The number of the item that a step is working on.
+    ordinal: i64,
 }
 
 fn number<'a>(number: impl Into<Numeric>) -> Item<'a> {
@@ -82,12 +93,9 @@ impl<'a> Scope<'a> {
             Term::Current => Cow::Borrowed(self.current),
             Term::Last => number(self.last),
             Term::Literal(json) => Cow::Borrowed(json),
-            Term::Variable(name) => match self.variables {
-                Some(variables) => variables
-                    .get(name)
-                    .map(Cow::Borrowed)
-                    .ok_or_else(|| error!(UNDEFINED_OBJECT, "could not find jsonpath variable \"{name}\""))?,
-                None => Cow::Owned(Json::Null),
+            Term::Variable(name) => match self.variables.and_then(|variables| variables.get(name)) {
+                Some(value) => Cow::Borrowed(value),
+                None => bail!(UNDEFINED_OBJECT, "could not find jsonpath variable \"{name}\""),
             },
             Term::Chain(head, steps) => return self.follow(self.items(head)?, steps),
             Term::Sign(sign, operand) => {
@@ -136,8 +144,8 @@ impl<'a> Scope<'a> {
             let keeps_arrays =
                 matches!(step, Step::AnyIndex | Step::Indexes(_) | Step::Descend(..) | Step::Method("type" | "size"));
             let mut next = Vec::new();
-            for item in if keeps_arrays { items } else { self.unwrapped(items) } {
-                next.extend(self.step(item, step)?);
+            for (ordinal, item) in (0..).zip(if keeps_arrays { items } else { self.unwrapped(items) }) {
+                next.extend(Self { ordinal, ..self }.step(item, step)?);
                 check_length(next.len() * size_of::<Item>()).and(self.context.check_interrupt())?;
             }
             self.forgiving |= matches!(step, Step::Descend(..));
@@ -218,12 +226,12 @@ impl<'a> Scope<'a> {
                 ));
             }
             ("keyvalue", Json::Object(members)) => {
-                // PostgreSQL's id is where the object lies in its own format. Ours is that of the first object.
+                // An id only has to tell objects apart. PostgreSQL's is an offset into its own format.
                 let pair = |(key, value): &(crate::Text, Json)| {
                     Json::object([
                         ("key", Json::String(key.clone())),
                         ("value", value.clone()),
-                        ("id", Json::Number(Numeric::ZERO)),
+                        ("id", Json::Number(self.ordinal.into())),
                     ])
                 };
                 return Ok(members.iter().map(pair).map(Cow::Owned).collect());
