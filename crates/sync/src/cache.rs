@@ -35,6 +35,8 @@ struct Contents {
     /// The oldest first, with their sizes.
     order: VecDeque<(Span, usize)>,
     bytes: usize,
+    /// Chunks of earlier snapshots, which jobs may still be making, stand in for none.
+    oldest_sequence: u64,
 }
 
 /// What a slot costs besides its chunk.
@@ -47,9 +49,11 @@ impl ChunkCache {
 
     /// The chunk of `span` for the snapshot numbered `sequence`.
     pub fn get(&self, span: Span, sequence: u64, encode: impl FnOnce() -> Result<Encoded>) -> Result<Encoded> {
-        let slot = self.contents.lock().slots.entry(span).or_default().clone();
+        let mut contents = self.contents.lock();
+        let (slot, usable) = (contents.slots.entry(span).or_default().clone(), contents.oldest_sequence..=sequence);
+        drop(contents);
         let mut slot = slot.lock();
-        if let Some((_, encoded)) = slot.as_ref().filter(|(made_at, _)| *made_at <= sequence) {
+        if let Some((_, encoded)) = slot.as_ref().filter(|(made_at, _)| usable.contains(made_at)) {
             return Ok(encoded.clone());
         }
         let encoded = encode();
@@ -59,9 +63,9 @@ impl ChunkCache {
         encoded
     }
 
-    /// For when rows have changed behind the heads.
-    pub fn clear(&self) {
-        *self.contents.lock() = Contents::default();
+    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes dropped.
+    pub fn clear(&self, sequence: u64) {
+        *self.contents.lock() = Contents { oldest_sequence: sequence, ..Contents::default() };
     }
 
     fn account(&self, span: Span, bytes: usize) {

@@ -20,6 +20,8 @@ const ABANDON_AFTER: Duration = Duration::from_secs(24 * 3600);
 const MAX_PIECES_PER_PEER: usize = 192;
 /// How many of them then stay. The oldest do, since theirs are the conditions that will be met first.
 const PIECES_KEPT: usize = 32;
+/// For one peer's manifests, heads and catalog rows. It is enough for a first copy with three million heads.
+const MAX_MEMORY_PER_PEER: usize = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -42,7 +44,8 @@ pub(crate) struct Entry {
     pub is_claimed: bool,
     pub positions_done: u64,
     pub positions: u64,
-    pub bytes: u64,
+    bytes: u64,
+    memory: usize,
     pub began: Instant,
     pub last_touched: Instant,
     /// The time between the last two frames.
@@ -54,6 +57,7 @@ impl Entry {
         Self {
             positions: piece.manifest.positions(),
             scopes: Holdings::only(piece.manifest.spans.iter().map(|span| span.lane.0)),
+            memory: size_of_val(&piece.manifest.spans[..]) + size_of_val(&piece.conditions[..]),
             piece,
             stage: Stage::Arriving,
             cursor: Cursor::default(),
@@ -77,6 +81,7 @@ impl Entry {
             self.positions += addition.items;
         }
         self.bytes += addition.bytes;
+        self.memory += addition.memory;
         self.pace = now.saturating_duration_since(std::mem::replace(&mut self.last_touched, now));
         if addition.is_last {
             self.stage = Stage::Complete;
@@ -169,13 +174,18 @@ impl Inbox {
     pub fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
         /// What a piece counts as however little it holds, so that they cannot be without number.
         const LEAST_BYTES: u64 = 64 << 10;
-        let is_over =
-            |inbox: &Self| inbox.unclaimed_of(peer).map(|entry| entry.bytes.max(LEAST_BYTES)).sum::<u64>() > limit;
-        if is_over(self) {
+        let check = |inbox: &Self| {
+            if inbox.unclaimed_of(peer).map(|entry| entry.memory).sum::<usize>() > MAX_MEMORY_PER_PEER {
+                return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
+            }
+            let bytes: u64 = inbox.unclaimed_of(peer).map(|entry| entry.bytes.max(LEAST_BYTES)).sum();
+            if bytes > limit { Err(Error::StagingFull(limit)) } else { Ok(()) }
+        };
+        check(self).or_else(|_| {
             let broken = self.unclaimed_of(peer).filter(|entry| entry.stage == Stage::Broken);
             self.discard(broken.map(|entry| entry.piece.number).collect());
-        }
-        if is_over(self) { Err(Error::StagingFull(limit)) } else { Ok(()) }
+            check(self)
+        })
     }
 
     pub fn tidy(&mut self, now: Instant) {

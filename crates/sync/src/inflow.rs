@@ -71,7 +71,7 @@ impl Inflow {
     }
 
     pub fn begin(&mut self, mut manifest: Manifest, now: Instant) -> Result<()> {
-        // The sender abandons a batch once it hears that it is shown.
+        // The sender abandons a batch once it hears that it is shown, which it can be if the rest came from elsewhere.
         if self.current.take().is_some_and(|piece| piece.fate.get().is_none()) {
             return Err(Error::Malformed("a batch begins inside another"));
         }

@@ -16,8 +16,8 @@ use crate::manifest::{Cursor, Manifest, Span};
 use crate::sets::position;
 use crate::staging::StagingFile;
 
-/// The schema and the membership are kept in memory until they have been reviewed.
-const MAX_CATALOG_BYTES: usize = 256 << 20;
+/// About what a head, or a cell of the catalog, takes in memory while it waits.
+const KEPT_BYTES: usize = 256;
 
 /// How a piece left the inbox.
 #[derive(Clone, Debug)]
@@ -50,7 +50,6 @@ pub(crate) struct Contents {
     cursor: Cursor,
     pub heads: Heads,
     pub catalog: Vec<Arc<Item>>,
-    catalog_bytes: usize,
     /// `None` while the items are only in the file.
     items: Option<Batch>,
     pub file: Option<StagingFile>,
@@ -67,6 +66,8 @@ pub(crate) struct Addition {
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
+    /// The part that stays in memory.
+    pub memory: usize,
 }
 
 impl Piece {
@@ -79,19 +80,15 @@ impl Piece {
         self.manifest.spans.iter().rev().map(Span::need).chain(self.conditions.iter().copied())
     }
 
-    /// Checks a frame and stages it. `None` if the piece has left the inbox. After an error it must be thrown away.
+    /// Checks a frame and stages it. `None` if the contents have been taken, after which no frame may be added. After an
+    /// error they are gone, since they may hold part of the frame.
     pub fn add(&self, store: &Store, frame: Frame, bytes: &[u8]) -> Result<Option<Addition>> {
         let mut contents = self.contents.lock();
-        let Some(contents) = contents.as_mut() else { return Ok(None) };
-        let mut addition = contents.add(store, &self.manifest, frame, Trust::None)?;
-        addition.bytes += bytes.len() as u64;
-        if let Some(file) = &mut contents.file {
-            file.append(bytes, !addition.catalog.is_empty())?;
-            if addition.is_last {
-                file.close();
-            }
+        let added = contents.as_mut().map(|contents| contents.receive(store, &self.manifest, frame, bytes)).transpose();
+        if let Some(file) = contents.take_if(|_| added.is_err()).and_then(|contents| contents.file) {
+            file.remove();
         }
-        Ok(Some(addition))
+        added
     }
 }
 
@@ -105,6 +102,18 @@ enum Trust {
 impl Contents {
     pub fn new(store: &Store, file: Option<StagingFile>) -> Self {
         Self { items: Some(store.batch()), file, ..Self::default() }
+    }
+
+    fn receive(&mut self, store: &Store, manifest: &Manifest, frame: Frame, bytes: &[u8]) -> Result<Addition> {
+        let mut addition = self.add(store, manifest, frame, Trust::None)?;
+        addition.bytes += bytes.len() as u64;
+        if let Some(file) = &mut self.file {
+            file.append(bytes, !addition.catalog.is_empty())?;
+            if addition.is_last {
+                file.close();
+            }
+        }
+        Ok(addition)
     }
 
     /// Takes in a frame from a staging file at the start, leaving its rows there unless they are the catalog's.
@@ -158,6 +167,7 @@ impl Contents {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
+            addition.memory += KEPT_BYTES + 2 * size_of_val(&head.needs[..]);
 
             self.heads.insert(span.lane, head);
         }
@@ -181,10 +191,7 @@ impl Contents {
             if trust == Trust::None && !item.cells.iter().all(is_sealed) {
                 return Err(Error::Forbidden("a change to the schema or the membership has no good signature".into()));
             }
-            self.catalog_bytes += bytes + 256 * item.cells.len();
-            if self.catalog_bytes > MAX_CATALOG_BYTES {
-                return Err(Error::Malformed("its schema and membership are too large"));
-            }
+            addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.catalog.push(Arc::new(item.clone()));
             self.catalog.extend(addition.catalog.last().cloned());
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use siding_store::{Heads, Holdings, Item, Snapshot};
 
 use crate::error::{Error, Result};
+use crate::inbox::Stage;
 use crate::outflow::Opening;
 use crate::piece::{Contents, Fate, Piece};
 use crate::replica::Replica;
@@ -123,7 +124,7 @@ impl Publication {
         }
         store.publish(publication).map_err(|error| (numbers.clone(), error.into()))?;
         if taken.iter().any(|(piece, _)| piece.manifest.mends.is_some()) {
-            chunks.clear();
+            chunks.clear(store.snapshot().sequence());
         }
         Ok(numbers)
     }
@@ -137,7 +138,7 @@ impl Publication {
         drop(inbox);
         let dropped = StagingFile::remove_all(&replica.config().staging_folder)
             .and_then(|()| Ok(replica.store.drop_scopes(keep, delivered)?));
-        replica.chunks.clear();
+        replica.chunks.clear(replica.store.snapshot().sequence());
         let mut inbox = replica.inbox.lock();
         (inbox.is_dropping, inbox.epoch) = (false, inbox.epoch + 1);
         match dropped {
@@ -153,7 +154,11 @@ impl Drop for Publication {
         let (mut schedule, mut inbox) = (self.replica.schedule.lock(), self.replica.inbox.lock());
         if let Task::Merge(Merge { pieces, .. }) = &self.task {
             for piece in pieces {
-                inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = false);
+                match inbox.entries.get_mut(&piece.number) {
+                    Some(entry) if entry.stage == Stage::Complete => entry.is_claimed = false,
+                    // It may have missed frames while its contents were away.
+                    _ => inbox.resolve(piece.number, Fate::Discarded),
+                }
             }
         }
         let (is_small, is_large) = self.task.occupies();

@@ -128,16 +128,17 @@ impl Session {
     }
 
     fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
-        let is_last = frame.reach.is_none();
-        let addition = piece.add(&self.replica.store, frame, bytes)?.unwrap_or_default();
+        let addition = piece.add(&self.replica.store, frame, bytes)?;
+        let is_over = addition.as_ref().is_none_or(|addition| addition.is_last);
         let mut state = self.state.lock();
-        state.status.rows_received += addition.items;
-        let mut inbox = self.replica.inbox.lock();
-        inbox.record(piece.number, addition, now);
-        inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
-        drop(inbox);
+        if let Some(addition) = addition {
+            state.status.rows_received += addition.items;
+            let mut inbox = self.replica.inbox.lock();
+            inbox.record(piece.number, addition, now);
+            inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
+        }
         if let Some(round) = &mut state.round {
-            round.inflow.current.take_if(|current| is_last && Arc::ptr_eq(current, piece));
+            round.inflow.current.take_if(|current| is_over && Arc::ptr_eq(current, piece));
         }
         state.give_way(now);
         Ok(())
