@@ -1,0 +1,67 @@
+# One rule for publishing, and one way to recover
+
+The starting design had five rules against torn transactions (whole batches, resume only if covered, wait for other scopes, publish together,
+new writers) and a list of further traps. Each could have been its own mechanism, and the bugs would have lived where they met. The options
+below were reasoned about, and only the chosen ones built.
+
+## Pieces
+
+| option | against it |
+| --- | --- |
+| One staging area for each peer, which a later transfer adopts if its snapshot covers the old one | Adoption moves the conditions of a finished batch, cannot use another peer's rows, and puts safety in the cover check. |
+| **A batch's manifest is its condition, and any set of pieces that meets all of its members' conditions may be published** | Chosen. |
+
+A broken transfer is then just a piece whose condition is not met. Resuming, resuming from another depot, and holding back are one piece of code,
+`readiness.rs`. The sender's check that it covers a staged piece only saves time: with that check removed, no simulated run shows a torn
+transaction.
+
+## Who decides what is sent
+
+| option | against it |
+| --- | --- |
+| The sender offers and the receiver asks | Half a round trip to a whole one on every transfer, for the sake of the rare case of two senders. |
+| A comparison for each direction | The second direction ends at 3.5 round trips with the handshake, and the target is 3. |
+| **One comparison; both send at once; a receiver may say stop** | Chosen. A stopped sender wastes what it had on its way. |
+
+Stopping, changed rights, lost pieces and lazy partners could each have had messages to rewind the sender. Instead each opens a new round,
+which is the code that every connection runs anyway. It costs a comparison, and the frames of the other direction that were on their way.
+
+## Guesses
+
+Descent over 100,000 heads takes about five turns. Nearly always the heads that differ are among the few that one side changed last, so the
+opener sends 32 of those and a fingerprint of the rest. In the tests, with 20,000 past writers, nodes that agree settle in under 1,000 bytes; one
+row crosses in 2 to 4 flights and under 2,000 bytes; a head that nobody guesses is found in under 4,000 bytes.
+
+## Can the simulation fail?
+
+It passed at its first run, which proved nothing. So rules were removed one at a time, and the 48 seeds that CI runs were run again:
+
+| removed | seeds that fail |
+| --- | --- |
+| needs in other scopes | 48 |
+| a piece's own manifest as a condition | 48 |
+| gaps between spans count | 38 |
+| an answer waits for the batches that it names | 32 |
+| a new scope meets the needs of what is published | 14 |
+| a scope is dropped only once delivered | 8 |
+| the cache gives no chunk of a newer snapshot | 5 |
+| pieces are thrown away when a scope is dropped | 4 |
+| a piece on disk keeps its predecessor's heads | 3 |
+| a piece in memory waits for its predecessor | 1 |
+| the sender's cover check | 0, as above; `transfers.rs` has a test for it |
+
+## Bugs
+
+None that the simulation found tore or lost anything. Both left a node stuck, which is the commonest complaint about other systems too.
+
+- **A stale offer of scopes blocked a good one** (4 seeds in 1,500). A node's rights grew and shrank again, and a held piece still offered the
+  wider scopes. Gaining them made more needs count, which shut out the depot's batch. Such pieces are now discarded, and offers are also tried singly.
+- **A release could have nothing to release** (2 seeds in 4,000). A broken piece from a restored node had the very positions that were awaited, and
+  could never be completed. Only pieces that could be published now count as meeting a need.
+
+Found by reading, since the simulation has one thread and these need two, or a rare order:
+
+- A node that heard of its new rights between proposing scopes and getting the counter-proposal kept the narrower scopes for ever.
+- A piece that was claimed for publishing while still arriving skipped frames, and would have had a hole if that publish was called off.
+- A job from before a scope was dropped could put its chunk in the cache afterwards.
+- Dropping a scope waited for the peer to show the *newest* state, which under steady writes it never does.
