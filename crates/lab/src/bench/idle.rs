@@ -20,24 +20,24 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 
 /// Runs `idle`.
 pub fn idle(options: &Options) -> Result<Report> {
-    let site = Site::start(options, 1, Profile::PERFECT)?;
-    let (tablet, writers) = (&site.tablets[0], options.scaled(PAST_WRITERS));
+    let mut site = Site::start(options, 1, Profile::PERFECT)?;
+    let (region, writers) = (site.tablets[0].region, options.scaled(PAST_WRITERS));
     let mut record = make_history(&site, writers)?;
-    tablet.node.wait_for_sync()?;
-    tablet.link.set_profile(LINK);
+    site.tablets[0].node.wait_for_sync()?;
+    site.tablets[0].link.set_profile(LINK);
 
     let mut report = Report::new(format!("idle, seed {}", options.seed));
-    report.count("tablet rows", site.dataset.size(&[tablet.region]));
+    report.count("tablet rows", site.dataset.size(&[region]));
     report.count("past writers", writers);
 
     site.go_offline()?;
     let in_sync = "SELECT count(*) FROM siding.peers WHERE connected AND in_sync";
-    reconnect(&site, &mut tablet.node.connect()?, in_sync, "agreeing (by siding.peers)", &mut report)?;
+    reconnect(&site, &mut site.tablets[0].node.connect()?, in_sync, "agreeing (by siding.peers)", &mut report)?;
 
     site.go_offline()?;
-    let mut crew = Crew::new(&site.dataset, 0, tablet.region, Lane::ONLY);
+    let mut crew = Crew::new(&site.dataset, 0, region, Lane::ONLY);
     crew.plan_insert();
-    crew.commit(&mut tablet.node.connect()?)?;
+    crew.commit(&mut site.tablets[0].node.connect()?)?;
     let arrived = crew.latest_insert_query().context("a row was inserted")?;
     reconnect(&site, &mut site.depot.connect()?, &arrived, "one row", &mut report)?;
 

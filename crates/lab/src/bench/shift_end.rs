@@ -36,9 +36,9 @@ pub fn week_end(options: &Options, group: &GroupOptions) -> Result<Report> {
 }
 
 fn run(name: &str, options: &Options, group: &GroupOptions, rows_each: u64) -> Result<Report> {
-    let site = Site::start(options, group.tablets.into(), group.link)?;
-    let (dataset, depot, tablets) = (&site.dataset, &site.depot, &site.tablets);
+    let mut site = Site::start(options, group.tablets.into(), group.link)?;
     site.go_offline()?;
+    let (dataset, depot, tablets) = (&site.dataset, &site.depot, &site.tablets);
     let mut record = work_offline(&site, rows_each)?;
     parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
 

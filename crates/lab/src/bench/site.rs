@@ -76,16 +76,16 @@ impl Site {
         pinned(&self.options, tablet_settings(&self.fleet, number), own)
     }
 
-    /// Cuts every link, and waits until all nodes have noticed, as they would have after a week.
-    pub(super) fn go_offline(&self) -> Result<()> {
+    /// Cuts every link. A connection can outlive a short cut and spare the tablet its handshake, which none would after
+    /// a week, so the tablets are restarted too.
+    pub(super) fn go_offline(&mut self) -> Result<()> {
         self.tablets.iter().for_each(|tablet| tablet.link.cut());
-        for node in self.tablets.iter().map(|tablet| &tablet.node).chain([&self.depot]) {
-            let mut client = node.connect()?;
-            wait_until("the node notices that it is offline", PATIENCE, || {
-                Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
-            })?;
-        }
-        Ok(())
+        let threads = self.tablets.len();
+        parallel::map(&mut self.tablets, threads, |tablet| tablet.node.stop().and_then(|()| tablet.node.restart()))?;
+        let mut client = self.depot.connect()?;
+        wait_until("the depot notices that its tablets are gone", PATIENCE, || {
+            Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
+        })
     }
 
     /// Checks every row of every node, and that merging has broken no constraint.

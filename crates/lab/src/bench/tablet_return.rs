@@ -59,10 +59,10 @@ fn turns(options: &Options) -> [u64; 2] {
 }
 
 fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
-    let site = Site::start(options, 1, variant.link)?;
+    let mut site = Site::start(options, 1, variant.link)?;
+    site.go_offline()?;
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
-    site.go_offline()?;
     let [owed_rows, brought_rows] = turns(options);
     let owed = site::work(dataset, depot, 0, region, owed_rows)?;
     let brought = site::work(dataset, &tablet.node, 1, region, brought_rows)?;
