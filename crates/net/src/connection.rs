@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -55,6 +55,8 @@ pub(crate) struct Connection {
     pub line: Line,
     pub session: Session,
     pub strict: strict::Channel,
+    /// What the peer has said, besides its batches, to find and confirm the difference.
+    pub control_bytes_received: AtomicU64,
     started: Instant,
     large_frame: Arc<tokio::sync::Mutex<()>>,
     woken: Notify,
@@ -88,6 +90,7 @@ impl Connection {
             line,
             session,
             strict: strict::Channel::default(),
+            control_bytes_received: AtomicU64::new(0),
             started,
             large_frame: node.peers.lock().met.entry(peer).or_default().large_frame.clone(),
             woken: Notify::new(),
@@ -278,6 +281,7 @@ impl Driver<'_> {
         loop {
             let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
             let connection = self.connection.clone();
+            connection.control_bytes_received.fetch_add(frame.len() as u64, Ordering::Relaxed);
             self.node.blocking(move |_| connection.session.receive_control(&frame, Instant::now())).await?;
             self.follow_up();
         }

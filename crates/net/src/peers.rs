@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,7 @@ pub(crate) struct Acquaintance {
 pub(crate) struct Totals {
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    pub control_bytes_received: u64,
     pub rows_sent: u64,
     pub rows_received: u64,
 }
@@ -52,6 +54,7 @@ impl Totals {
         let reading = connection.line.reading();
         self.bytes_sent += reading.bytes_sent;
         self.bytes_received += reading.bytes_received;
+        self.control_bytes_received += connection.control_bytes_received.load(Ordering::Relaxed);
         self.rows_sent = self.rows_sent.saturating_add(status.rows_sent);
         self.rows_received = self.rows_received.saturating_add(status.rows_received);
     }

@@ -22,6 +22,8 @@ pub struct PeerReport {
     /// UDP payload, QUIC's overhead included.
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// The part of that which was not batches: finding the difference, and confirming it.
+    pub control_bytes_received: u64,
     pub rows_sent: u64,
     pub rows_received: u64,
     pub last_error: Option<String>,
@@ -83,6 +85,7 @@ impl Node {
             last_synced_at: synced.chain([synced_now]).fold(peer.last_synced_at, Option::max),
             bytes_sent: totals.bytes_sent,
             bytes_received: totals.bytes_received,
+            control_bytes_received: totals.control_bytes_received,
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
             last_error: waiting.map(str::to_owned).or(trouble.map(|trouble| trouble.to_string())),

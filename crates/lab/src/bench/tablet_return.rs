@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use siding_fleet::{Direction, Profile, Traffic, Usage};
+use siding_fleet::{Direction, Node, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
 use super::site::{self, CREWS, Site};
@@ -33,6 +33,7 @@ struct Resync {
     traffic: [Traffic; 2],
     before: [Usage; 2],
     after: [Usage; 2],
+    control_bytes: Option<i64>,
 }
 
 /// Runs `return`.
@@ -82,11 +83,13 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
         vec![Watcher::new(nodes[0], vec![region], &record)?, Watcher::new(depot, vec![region], &record)?];
     let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
         let before = [nodes[0].usage()?, depot.usage()?];
+        let control_before = control_bytes(nodes);
         tablet.link.reset_traffic();
         tablet.link.heal();
         let times = arrival::wait_for_all(&mut watchers, Instant::now())?;
         let traffic = [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
-        Ok(Resync { times, traffic, before, after: [nodes[0].usage()?, depot.usage()?] })
+        let control_bytes = control_bytes(nodes).zip(control_before).map(|(after, before)| after - before);
+        Ok(Resync { times, traffic, control_bytes, before, after: [nodes[0].usage()?, depot.usage()?] })
     })?;
     resync.report(variant.link, owed_rows + brought_rows + meanwhile.changed_rows(&[region]), &mut report);
 
@@ -95,6 +98,13 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     tablet.node.wait_for_sync()?;
     site.verify(&record)?;
     Ok(report)
+}
+
+/// What the nodes have said besides their batches. The link sees only ciphertext, so this is their own word, and the
+/// baseline did not yet give it.
+fn control_bytes(nodes: [&Node; 2]) -> Option<i64> {
+    let query = "SELECT coalesce(sum(control_bytes_received), 0)::bigint FROM siding.peers";
+    nodes.iter().map(|node| node.connect().ok()?.query_one(query, &[]).ok()?.try_get::<_, i64>(0).ok()).sum()
 }
 
 impl Resync {
@@ -110,6 +120,9 @@ impl Resync {
         report.count("bytes down", down.bytes);
         report.count("bytes refused by the link", up.refused_bytes + down.refused_bytes);
         report.count("bytes", up.bytes + down.bytes);
+        if let Some(bytes) = self.control_bytes {
+            report.add("bytes to find it (by siding.peers)", bytes as f64, "");
+        }
         report.add("bytes for each changed row", (up.bytes + down.bytes) as f64 / changed_rows as f64, "");
         report.seconds("tablet shows all", self.times[0]);
         report.seconds("depot shows all", self.times[1]);

@@ -23,7 +23,7 @@ const RELATIONS: [(&str, &str, Reader); 5] = [
         "name text, address text, connected bool, in_sync bool, last_synced_at timestamptz, bytes_sent int8, \
          bytes_received int8, rows_sent int8, rows_received int8, last_error text, sending_done int8, \
          sending_total int8, receiving_done int8, receiving_total int8, held_back bool, round_trip interval, \
-         clock_skew interval",
+         clock_skew interval, control_bytes_received int8",
         peers,
     ),
     (
@@ -85,6 +85,7 @@ fn peers(runner: &Runner, _: &Snapshot) -> Rows {
             row.extend(progress.map_or_else(Default::default, |progress| [progress.done, progress.total].map(count)));
         }
         row.extend([peer.held_back.into(), interval(peer.round_trip_micros), interval(peer.clock_skew_micros)]);
+        row.push(count(peer.control_bytes_received));
         row
     };
     Ok(runner.engine().network.peers().into_iter().map(row).collect())
