@@ -8,8 +8,6 @@ mod serve;
 mod settings;
 mod status;
 
-use std::process::ExitCode;
-
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
@@ -40,19 +38,16 @@ enum Command {
     LoseRows(lose_rows::Options),
 }
 
-fn main() -> ExitCode {
-    run().map_or_else(
-        |error| {
-            eprintln!("siding: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+fn main() {
+    let outcome = run().inspect_err(|error| eprintln!("siding: {error:#}"));
+    // An ordinary exit would destroy RocksDB's globals under any session that has not yet looked up from its work.
+    signal_hook::low_level::exit(outcome.is_err().into());
 }
 
 fn run() -> Result<()> {
     let matches = settings::with_file_defaults(Command::command())?.get_matches();
-    siding_fleet::raise_open_file_limit()?;
+    // A node works within the usual limit too, until it has very many clients or files.
+    let _ = siding_fleet::raise_open_file_limit();
     match Command::from_arg_matches(&matches)? {
         Command::Serve(settings) => serve::run(&settings),
         Command::Fleet(options) => fleet::run(&options),

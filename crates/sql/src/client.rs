@@ -11,7 +11,7 @@ pub trait Client {
     /// Queues one message. An error means that the connection is lost, and ends the statement.
     fn send(&mut self, reply: Reply<'_>) -> Result<()>;
 
-    /// Waits for the next piece of COPY data, after [`Reply::CopyIn`]. `None` is its end.
+    /// Waits for the next piece of COPY data, after [`Reply::CopyIn`]. `None` is its end, and a wake-up gives an empty piece.
     /// If the statement fails before the end, the client discards the rest.
     fn receive_copy_data(&mut self) -> Result<Option<Bytes>>;
 }

@@ -138,6 +138,7 @@ impl<'a> Import<'a> {
         let (mut record, mut values, mut line) = (Record::default(), Vec::new(), 1u64);
         loop {
             let piece = client.receive_copy_data()?;
+            self.runner.check_interrupt()?;
             reader.push(piece.as_deref())?;
             while reader.next(&mut record).map_err(|error| error.with_context(self.place(line)))? {
                 self.runner.check_interrupt()?;

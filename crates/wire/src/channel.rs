@@ -129,10 +129,14 @@ impl Client for Channel {
 
     fn receive_copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let (tag, body) = self.receive(Wait::default()).map_err(|silence| match silence {
-                Silence::Garbled(error) => self.break_with(error),
-                Silence::Interrupted(_) => self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY")),
-            })?;
+            let (tag, body) = match self.receive(Wait { deadline: None, wakeable: true }) {
+                Ok(message) => message,
+                Err(Silence::Interrupted(Interruption::Woken)) => return Ok(Some(Bytes::new())),
+                Err(Silence::Interrupted(_)) => {
+                    return Err(self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY")));
+                }
+                Err(Silence::Garbled(error)) => return Err(self.break_with(error)),
+            };
             match Request::read(tag, &body)? {
                 Request::CopyData => return Ok(Some(body)),
                 Request::CopyDone => return Ok(None),

@@ -24,7 +24,7 @@ impl Waker {
 }
 
 /// What may end a wait, besides input.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Wait {
     pub(crate) deadline: Option<Instant>,
     pub(crate) wakeable: bool,

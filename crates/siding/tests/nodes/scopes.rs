@@ -23,7 +23,7 @@ fn a_tablet_holds_its_scopes_and_the_unscoped_tables_and_writes_nowhere_else() {
     let depot = depot(&fleet);
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1", "3"]);
     tablet.expect(
-        "SELECT note, value, name FROM defects JOIN readings ON defect = defects.id, parts",
+        "SELECT note, value, name FROM defects JOIN readings ON defect = defects.id, parts ORDER BY 1",
         &["one|10|clip", "three|30|clip"],
     );
     tablet.expect("SELECT count(*) FROM readings", &["2"]);

@@ -126,7 +126,7 @@ fn sigterm_ends_every_kind_of_session_and_rolls_back() {
     not_reading.query("SELECT generate_series(1, 1000000000)");
     node.eventually("SELECT count(*) FROM pg_stat_activity WHERE state = 'active'", &["4"]);
     node.stop().unwrap();
-    for client in [&mut idle, &mut writing, &mut sleeping] {
+    for client in [&mut idle, &mut writing, &mut sleeping, &mut copying] {
         assert!(client.answers().ends_with("FATAL:57P01 closed"));
     }
     node.restart().unwrap();
