@@ -1,16 +1,16 @@
 //! Ports that stay free while their node is down.
 //!
 //! A port that the kernel picked may be given to any outgoing connection as soon as its node stops, and the restart
-//! would fail. So ports come from below the kernel's range, and a name in the abstract socket namespace claims each
+//! would fail. So ports come from outside the kernel's range, and a name in the abstract socket namespace claims each
 //! one against other processes of this kind. The kernel drops the claim when its holder ends.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
 
-const PORTS: Range<u16> = 12_000..32_000;
+const PORTS: Range<u16> = 12_000..u16::MAX;
 const ATTEMPTS: usize = 1000;
 
 /// A loopback port that is free for both TCP and UDP, claimed until this is dropped.
@@ -22,7 +22,9 @@ pub struct Port {
 impl Port {
     /// Claims any free port.
     pub fn claim() -> io::Result<Self> {
-        let claimed = (0..ATTEMPTS).find_map(|_| Self::claim_number(rand::random_range(PORTS)).ok());
+        let ephemeral = ephemeral_ports();
+        let mut candidates = (0..ATTEMPTS).map(|_| rand::random_range(PORTS)).filter(|number| !ephemeral.contains(number));
+        let claimed = candidates.find_map(|number| Self::claim_number(number).ok());
         claimed.map_or_else(|| Self::claim_number(PORTS.start), Ok)
     }
 
@@ -42,4 +44,11 @@ impl Port {
         crate::process::wait_for_forks();
         Ok(Self { address, _claim: claim })
     }
+}
+
+/// The ports that the kernel gives to outgoing connections.
+fn ephemeral_ports() -> RangeInclusive<u16> {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut bounds = setting.split_whitespace().filter_map(|bound| bound.parse().ok());
+    bounds.next().unwrap_or(32_768)..=bounds.next().unwrap_or(60_999)
 }
