@@ -23,7 +23,8 @@ impl Port {
     /// Claims any free port.
     pub fn claim() -> io::Result<Self> {
         let ephemeral = ephemeral_ports();
-        let mut candidates = (0..ATTEMPTS).map(|_| rand::random_range(PORTS)).filter(|number| !ephemeral.contains(number));
+        let mut candidates =
+            (0..ATTEMPTS).map(|_| rand::random_range(PORTS)).filter(|number| !ephemeral.contains(number));
         let claimed = candidates.find_map(|number| Self::claim_number(number).ok());
         claimed.map_or_else(|| Self::claim_number(PORTS.start), Ok)
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
+use rocksdb::{DBCompactionStyle, UniversalCompactOptions};
 use rocksdb::{DBRecoveryMode, ErrorKind, MergeOperands, SliceTransform, SstFileWriter, WriteBatch, WriteOptions};
 use tempfile::TempPath;
 
@@ -193,6 +194,16 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     options.set_max_background_jobs(settings.threads.clamp(2, 8) as i32);
     options.set_max_file_opening_threads(settings.threads.min(4) as i32);
     options.set_bytes_per_sync(1 << 20);
+
+    // Every publish scatters index entries over the whole key space, so levelled compaction would rewrite a whole level for
+    // each few. Merging runs of similar size rewrites far less.
+    let mut tiers = UniversalCompactOptions::default();
+    tiers.set_size_ratio(20);
+    tiers.set_max_size_amplification_percent(100);
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_universal_compaction_options(&tiers);
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_max_subcompactions((settings.threads / 2).clamp(1, 4) as u32);
 
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);

@@ -19,7 +19,7 @@ use crate::store::Shared;
 use crate::{Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId, prefix_end};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
-const FILE_BYTES_MIN: usize = 4 << 20;
+const FILE_BYTES_MIN: usize = 16 << 20;
 const FILE_BYTES_MAX: usize = 512 << 20;
 
 /// What a publish changes apart from merging rows.
