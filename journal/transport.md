@@ -57,5 +57,8 @@ QUIC backs off exponentially, and took up to 45 s to recover from a 20 s outage.
 On `poor` without loss, one row each way was visible 0.4-1.0 s after link-up, for outages of 0.3-7 s. An idle reconnection is 6.3 kB and
 three round trips, and an idle connection about 100 bytes a second.
 
+A connection that outlives a short outage used to queue each commit made meanwhile as a batch of its own. A small `return` then took
+50 kB or 112 kB, depending on whether the old connection or a new one answered first. No batch is now started while the peer is silent.
+
 A wrong guess: the greeting first had only the 5 s limit on silence. A dialler that reached a node in the last moment of its shutdown then
 sat out those 5 s, and missed the window in which a restored depot waits for callers. A test caught it one run in two.

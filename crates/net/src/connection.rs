@@ -31,6 +31,8 @@ const JOBS_AHEAD: usize = 3;
 /// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
 const SMALL_FRAME: usize = 8 << 10;
 const LARGE_FRAME: usize = 4 << 20;
+/// How soon sending goes on once a silent peer is heard again.
+const SILENT_INTERVAL: Duration = Duration::from_millis(25);
 /// Clocks further apart than this are worth a warning.
 const NOTABLE_SKEW: Duration = Duration::from_secs(5);
 const LONGEST_FAILURE: usize = 500;
@@ -249,7 +251,9 @@ impl Driver<'_> {
     /// Asks the session what it has to say whenever it may have something, and starts its jobs.
     async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<Encoding>) -> Ending {
         loop {
-            let (connection, room) = (self.connection.clone(), jobs.capacity());
+            // Commits made during an outage are better sent as one batch at its end than queued one by one.
+            let is_silent = self.connection.line.is_silent();
+            let (connection, room) = (self.connection.clone(), if is_silent { 0 } else { jobs.capacity() });
             let turn = self.node.blocking(move |node| take_turn(node, &connection, room)).await?;
             for job in turn.jobs {
                 _ = jobs.try_send(tokio::spawn(encode_rows(self.node.clone(), job)));
@@ -257,7 +261,7 @@ impl Driver<'_> {
             for frame in turn.frames {
                 lane.write(frame).await?;
             }
-            match turn.deadline {
+            match if is_silent { Some(Instant::now() + SILENT_INTERVAL) } else { turn.deadline } {
                 Some(deadline) => _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified()).await,
                 None => self.connection.woken.notified().await,
             }
