@@ -12,10 +12,11 @@ use std::sync::LazyLock;
 use siding_syntax::Brackets;
 use siding_tables::Oid;
 use siding_tables::catalog::{Constraint, ConstraintKind, Definition, KeySource};
-use siding_values::{Call, Declaration, Library, Result, SqlState, Value, bail};
+use siding_values::{Call, Declaration, Library, Result, SqlState, Type, Value, bail};
 
 use super::pg_relations::rule_oid;
-use super::{Reader, declaration, object_oid};
+use super::pg_objects::language_name;
+use super::{Reader, class, declaration, object_name, object_oid};
 use crate::names::parse_name;
 use crate::runner::Runner;
 
@@ -63,7 +64,7 @@ fn names(library: &mut Library) {
         Ok(reader.routine(call.oid(0)).map(|routine| reader.is_routine_visible(&routine)).into())
     });
     // There are none of these but the ones in pg_catalog, which is always searched.
-    for kind in ["collation", "conversion", "opclass", "operator", "opfamily", "statistics_obj"] {
+    for kind in "collation conversion opclass operator opfamily statistics_obj ts_config ts_dict ts_parser ts_template".split(' ') {
         library.scalar(&format!("pg_{kind}_is_visible(oid) -> bool"), |_| Ok(true.into())).stable();
     }
     stable(library, &["pg_get_userbyid(oid) -> name"], |call| {
@@ -238,6 +239,9 @@ fn descriptions(library: &mut Library) {
         let found = found.filter(|(class, _)| !call.has(1) || wanted(call.text(1)) == Some(*class));
         Ok(found.map(|(_, text)| text).into())
     });
+    stable(library, &["pg_describe_object(oid, oid, int4) -> text"], |call| {
+        Ok(describe_object(&reader(call)?, call.oid(0), call.oid(1), call.int(2))?.into())
+    });
     stable(library, &["col_description(oid, int4) -> text"], |call| {
         let (reader, object) = (reader(call)?, call.oid(0));
         let Ok(number) = i16::try_from(call.int(1)) else { return Ok(Value::Null) };
@@ -247,6 +251,23 @@ fn descriptions(library: &mut Library) {
             .map_or_else(|| reader.catalog.comment(object, number), |column| reader.catalog.comment(column.oid, 0))
             .into())
     });
+}
+
+/// An object in words, given as `pg_depend` gives it.
+fn describe_object(reader: &Reader, class: Oid, object: Oid, part: i64) -> Result<Option<String>> {
+    let named = |noun, ty| object_name(reader.runner, &ty, object).map(|name| format!("{noun} {name}"));
+    Ok(match class {
+        class::CLASS => reader.relation(object).and_then(|relation| {
+            let whole = named(relation.noun(), Type::REGCLASS)?;
+            let column = reader.attributes(&relation).into_iter().find(|column| i64::from(column.number) == part);
+            if part == 0 { Some(whole) } else { Some(format!("column {} of {whole}", column?.name)) }
+        }),
+        class::LANGUAGE => language_name(object).map(|name| format!("language {name}")),
+        class::NAMESPACE => named("schema", Type::REGNAMESPACE),
+        class::PROC => named("function", Type::REGPROCEDURE),
+        class::TYPE => named("type", Type::REGTYPE),
+        _ => bail!(FEATURE_NOT_SUPPORTED, "describing this kind of object is not supported"),
+    })
 }
 
 /// What tools ask about things that Siding does not have. Each answer is the true one for a database without them.
@@ -268,4 +289,6 @@ fn absent_features(library: &mut Library) {
         |_| Ok(false.into()),
     );
     library.set("pg_partition_ancestors(regclass) -> relid regclass", |call| call.rows(None::<Value>)).stable();
+    let tree = "pg_partition_tree(regclass) -> (relid regclass, parentrelid regclass, isleaf bool, level int4)";
+    library.set(tree, |call| call.rows(None::<Value>)).stable();
 }

@@ -39,6 +39,14 @@ fn oid_of(list: &[(Oid, &str)], name: &str) -> Option<Oid> {
     list.iter().find(|entry| entry.1 == name).map(|entry| entry.0)
 }
 
+fn name_of(list: &[(Oid, &'static str)], oid: Oid) -> Option<&'static str> {
+    list.iter().find(|entry| entry.0 == oid).map(|entry| entry.1)
+}
+
+pub fn language_name(oid: Oid) -> Option<&'static str> {
+    name_of(&LANGUAGES, oid)
+}
+
 pub fn access_method(name: &str) -> Oid {
     oid_of(&ACCESS_METHODS, name).unwrap_or(0)
 }
@@ -52,7 +60,7 @@ pub fn collation_oid(name: &str) -> Option<Oid> {
 }
 
 pub fn collation_name(oid: Oid) -> Option<&'static str> {
-    COLLATIONS.iter().find(|entry| entry.0 == oid).map(|entry| entry.1)
+    name_of(&COLLATIONS, oid)
 }
 
 /// The collation of something of this type, given the one that was chosen for it. 0 if the type has none.

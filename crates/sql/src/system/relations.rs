@@ -44,6 +44,17 @@ impl<'a> Listed<'a> {
         if let Origin::User(Relation::Table(table)) = self.origin { Some(table) } else { None }
     }
 
+    pub fn noun(&self) -> &'static str {
+        match self.kind {
+            'c' => "composite type",
+            'i' => "index",
+            'm' => "materialized view",
+            'S' => "sequence",
+            'v' => "view",
+            _ => "table",
+        }
+    }
+
     pub fn is_temporary(&self) -> bool {
         self.schema == TEMPORARY_SCHEMA
     }

@@ -12,6 +12,7 @@ impl Expr {
         let any_record = ty.is(&Type::RECORD) && ty.fields().is_none();
         match self.kind {
             _ if any_record && self.ty.is_record() => Ok(self),
+            _ if explicit && ty.is(&Type::ANYARRAY) && self.ty.is_array() => Ok(self),
             _ if self.ty.is(ty) && modifier_fits && (!ty.is(&Type::RECORD) || self.ty == *ty) => Ok(self),
             _ if !can_coerce(&self.ty, ty, coercion) => Err(cannot_cast(&self.ty, ty)),
             ExprKind::Constant(literal) if self.ty.is_unknown() => {

@@ -20,7 +20,7 @@ pub fn declare(library: &mut Library) {
     }
     library.scalar("pg_indexes_size(regclass) -> int8", |call| size(call, false, true)).volatile();
     library.scalar("pg_total_relation_size(regclass) -> int8", |call| size(call, true, true)).volatile();
-    library.scalar("pg_database_size(T) -> int8 for oid name", database_size).volatile();
+    library.scalar("pg_database_size pg_tablespace_size(T) -> int8 for oid name", database_size).volatile();
 }
 
 fn width<'a>(types: impl Iterator<Item = &'a Type>) -> i64 {
