@@ -30,7 +30,7 @@ SELECT * FROM pg_indexes WHERE schemaname IN :ours ORDER BY 1, 2, 3;
 SELECT * FROM pg_sequences ORDER BY 1, 2;
 SELECT name, setting, unit, vartype FROM pg_settings WHERE name IN ('statement_timeout', 'search_path') ORDER BY 1;
 
-SELECT * FROM information_schema.tables WHERE table_schema IN :ours AND table_type <> 'VIEW' ORDER BY 2, 3;
+SELECT * FROM information_schema.tables WHERE table_schema IN :ours ORDER BY 2, 3;
 SELECT * FROM information_schema.columns WHERE table_name IN ('routes', 'defects', 'repairs', 'worst') ORDER BY 2, 3, 5;
 SELECT * FROM information_schema.table_constraints WHERE table_schema IN :ours AND constraint_name !~ '^\d' ORDER BY 3;
 SELECT * FROM information_schema.check_constraints WHERE constraint_schema IN :ours AND constraint_name !~ '^\d' ORDER BY 3;

@@ -151,6 +151,23 @@ fn a_dump_goes_into_a_node_and_comes_out_whole() {
 }
 
 #[test]
+fn awkward_definitions_mean_the_same_after_a_dump_either_way() {
+    let (first, second) = (Servers::start(), Servers::start());
+    let file = first.fleet.folder().join("dump.sql");
+    let (node, postgres) = (first.node.sql_address(), first.postgres.address());
+    let copies = [(node, second.postgres.address()), (postgres, second.node.sql_address())];
+    for (original, copy) in copies {
+        psql(original, "awkward.sql");
+        std::fs::write(&file, dump(original)).unwrap();
+        psql(copy, file.to_str().unwrap());
+    }
+    let expected = psql(postgres, "awkward_queries.sql");
+    for server in [node, copies[0].1, copies[1].1] {
+        assert_same(&psql(server, "awkward_queries.sql"), &expected);
+    }
+}
+
+#[test]
 fn a_node_dumps_what_postgresql_would() {
     compare(dump);
 }

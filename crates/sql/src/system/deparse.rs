@@ -47,7 +47,7 @@ impl Reader<'_> {
 
     /// A default as PostgreSQL shows it, or as it was written if what it names is gone.
     pub(super) fn deparse_default(&self, sql: &str, ty: &Type, brackets: Brackets) -> String {
-        let deparse = |bound| Deparser { reader: self, columns: &[] }.outermost(&bound).to_sql(brackets);
+        let deparse = |bound| Deparser { reader: self, columns: &[] }.expression(&bound).to_sql(brackets);
         self.bind_default(sql, ty).map_or_else(|| sql.to_owned(), deparse)
     }
 
@@ -184,7 +184,9 @@ impl Deparser<'_> {
     }
 
     fn operator(&self, symbol: &str, left: &Expr, right: &Expr) -> ast::Expr {
-        ast::Expr::binary(self.expression(unwidened(left)), symbol, self.expression(unwidened(right)))
+        let is_shift = matches!(symbol, "<<" | ">>");
+        let operand = |own, other| self.expression(if is_shift { own } else { unwidened(own, other) });
+        ast::Expr::binary(operand(left, right), symbol, operand(right, left))
     }
 
     fn call(&self, function: &Function, arguments: &[Expr]) -> ast::Expr {
@@ -241,7 +243,9 @@ impl Deparser<'_> {
                 let items = texts.into_iter().map(|text| self.constant(text, &Type::VARCHAR)).collect();
                 (self.cast(self.expression(operand.peel()), &Type::TEXT), self.cast(array(items), &Type::TEXT_ARRAY))
             }
-            _ => (self.expression(unwidened(operand)), array(self.list(list))),
+            _ => {
+                (self.expression(list.first().map_or(operand, |item| unwidened(operand, item))), array(self.list(list)))
+            }
         };
         ast::Expr::QuantifiedArray {
             left: Box::new(left),
@@ -296,10 +300,14 @@ impl Deparser<'_> {
     }
 }
 
-/// PostgreSQL has operators for each pair of integer types, so it shows no cast where we widen one of them.
-fn unwidened(expr: &Expr) -> &Expr {
+/// PostgreSQL has operators for each pair of integer types, so it shows no cast where we widen one to match another.
+fn unwidened<'e>(expr: &'e Expr, other: &Expr) -> &'e Expr {
     match &expr.kind {
-        ExprKind::Relabel(operand) if expr.ty.is_integer() && operand.ty.is_integer() => operand,
+        ExprKind::Relabel(operand)
+            if operand.ty.is_integer() && expr.ty.is_integer() && other.peel().ty.is(&expr.ty) =>
+        {
+            operand
+        }
         _ => expr,
     }
 }

@@ -14,8 +14,8 @@ use siding_tables::Oid;
 use siding_tables::catalog::{Constraint, ConstraintKind, Definition, KeySource};
 use siding_values::{Call, Declaration, Library, Result, SqlState, Type, Value, bail};
 
-use super::pg_relations::rule_oid;
 use super::pg_objects::language_name;
+use super::pg_relations::rule_oid;
 use super::{Reader, class, declaration, object_name, object_oid};
 use crate::names::parse_name;
 use crate::runner::Runner;
@@ -64,7 +64,9 @@ fn names(library: &mut Library) {
         Ok(reader.routine(call.oid(0)).map(|routine| reader.is_routine_visible(&routine)).into())
     });
     // There are none of these but the ones in pg_catalog, which is always searched.
-    for kind in "collation conversion opclass operator opfamily statistics_obj ts_config ts_dict ts_parser ts_template".split(' ') {
+    for kind in "collation conversion opclass operator opfamily statistics_obj ts_config ts_dict ts_parser ts_template"
+        .split(' ')
+    {
         library.scalar(&format!("pg_{kind}_is_visible(oid) -> bool"), |_| Ok(true.into())).stable();
     }
     stable(library, &["pg_get_userbyid(oid) -> name"], |call| {

@@ -120,7 +120,7 @@ impl Reader<'_> {
             let kind = if relation.kind == 'v' { "VIEW" } else { "BASE TABLE" };
             set!(rows,
                 table_type: if relation.is_temporary() { "LOCAL TEMPORARY" } else { kind },
-                is_insertable_into: yes_or_no(relation.table().is_some()),
+                is_insertable_into: yes_or_no(self.is_updatable(&relation, None)),
             );
         }
     }
@@ -145,7 +145,7 @@ impl Reader<'_> {
                 set!(rows,
                     column_name: &attribute.name, ordinal_position: attribute.number, is_identity: "NO",
                     dtd_identifier: attribute.number.to_string(), identity_cycle: "NO", is_generated: "NEVER",
-                    is_updatable: yes_or_no(attribute.column.is_some()),
+                    is_updatable: yes_or_no(self.is_updatable(&relation, Some(&attribute.name))),
                 );
                 let domain = attribute.ty.as_domain();
                 if let Some((schema, name)) = domain.and_then(|_| self.user_type_name(attribute.ty.oid())) {
@@ -187,10 +187,12 @@ impl Reader<'_> {
             let triggers = self.catalog.triggers(view.oid).iter().filter(|trigger| trigger.for_each_row);
             let has =
                 |event| yes_or_no(triggers.clone().any(|found| event_names(found.events).any(|name| name == event)));
+            let updatable = yes_or_no(self.relation(view.oid).is_some_and(|view| self.is_updatable(&view, None)));
+            let check = view.options.iter().find(|(name, _)| name == "check_option");
             self.start(rows, "table", view.schema, &view.name);
             set!(rows,
-                view_definition: self.view_definition(view.oid, Brackets::All), is_updatable: "NO",
-                is_insertable_into: "NO",
+                view_definition: self.view_definition(view.oid, Brackets::All), is_updatable: updatable,
+                is_insertable_into: updatable, check_option: check.map_or("NONE".into(), |(_, how)| how.to_uppercase()),
                 is_trigger_updatable: has("UPDATE"), is_trigger_deletable: has("DELETE"),
                 is_trigger_insertable_into: has("INSERT"),
             );

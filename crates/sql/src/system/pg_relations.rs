@@ -23,6 +23,11 @@ pub fn rule_oid(view: Oid) -> Oid {
     view + 1
 }
 
+/// Likewise, that of the constraint that a constraint trigger would have.
+fn trigger_constraint_oid(trigger: &Trigger) -> Oid {
+    trigger.oid + 1
+}
+
 /// Column numbers, for positions in a table.
 pub fn numbers<'a>(table: &'a Table, positions: &'a [usize]) -> impl Iterator<Item = i16> + 'a {
     positions.iter().map(|position| table.columns[*position].number)
@@ -117,6 +122,14 @@ impl Reader<'_> {
         for table in self.catalog.tables() {
             table.constraints.iter().for_each(|constraint| self.add_constraint(rows, table, constraint));
         }
+        for trigger in self.triggers() {
+            let Some((deferral, table)) = trigger.deferral.zip(self.catalog.table(trigger.table)) else { continue };
+            row!(rows,
+                oid: trigger_constraint_oid(trigger), conname: &trigger.name, connamespace: table.schema, contype: 't',
+                conrelid: table.oid, condeferrable: deferral != Deferral::NotDeferrable,
+                condeferred: deferral == Deferral::InitiallyDeferred,
+            );
+        }
         for domain in self.domains() {
             for check in &domain.checks {
                 row!(rows,
@@ -182,6 +195,7 @@ impl Reader<'_> {
                 tgdeferrable: trigger.deferral.is_some_and(|deferral| deferral != Deferral::NotDeferrable),
                 tginitdeferred: trigger.deferral == Some(Deferral::InitiallyDeferred),
                 tgattr: Value::vector(table.into_iter().flat_map(|table| numbers(table, &trigger.columns))),
+                tgconstraint: trigger.deferral.map_or(0, |_| trigger_constraint_oid(trigger)),
                 tgnargs: trigger.arguments.len(),
                 tgargs: trigger.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect::<Vec<u8>>(),
                 tgqual: trigger.condition.as_ref().map(|_| node_tree("WHEN", trigger.oid)),

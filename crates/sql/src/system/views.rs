@@ -3,17 +3,15 @@
 //! A view is stored as it was written. To mean the same under any search path, and after columns have been added to
 //! its tables, the text has its names qualified, its stars expanded and each of its result columns named.
 
-use siding_syntax::ast::{
-    Alias, Expr, FromItem, JoinCondition, Name, Position, Query, QueryBody, Select, Target, TypeName,
-};
-use siding_syntax::ast::{DataStatement, Statement};
+use siding_query::{Parameters, Prepared};
+use siding_syntax::ast::*;
 use siding_syntax::visit::{self, Visitor};
 use siding_syntax::{Brackets, parse_statement};
 use siding_tables::Oid;
-use siding_tables::catalog::ViewQuery;
+use siding_tables::catalog::{Relation, ViewQuery};
 
 use super::Reader;
-use super::relations::Listed;
+use super::relations::{Attribute, Listed, Origin};
 use crate::extensions;
 use crate::runner::Runner;
 
@@ -22,7 +20,7 @@ pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
     let reader = &Reader::new(runner);
     let view = reader.catalog.query(oid)?;
     let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else { return None };
-    Qualifier { reader, view, common_tables: Vec::new(), scope: None }.query(&mut query);
+    Qualifier { reader, view, common_tables: Vec::new(), scope: None, has_star: false }.query(&mut query);
     name_results(&mut query, view, reader.relation(oid)?.name);
     Some(query)
 }
@@ -30,6 +28,20 @@ pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
 impl Reader<'_> {
     pub(super) fn view_definition(&self, view: Oid, brackets: Brackets) -> Option<String> {
         Some(view_query(self.runner, view)?.to_sql(brackets) + ";")
+    }
+
+    /// Whether a relation can be written, or one column of it. For a view, only the binder knows.
+    pub(super) fn is_updatable(&self, relation: &Listed, column: Option<&str>) -> bool {
+        let Origin::User(Relation::View(view)) = relation.origin else {
+            return relation.kind == 'r' && relation.table().is_some();
+        };
+        let table = TargetTable { name: self.qualified(view.schema, &view.name), alias: None };
+        let assignments = Vec::from_iter(column.map(|name| {
+            let column = TargetColumn { name: name.to_owned(), subscripts: Vec::new(), position: Position::default() };
+            Assignment::Column(column, Expr::literal(Literal::Null))
+        }));
+        let update = Update { with: None, table, assignments, from: Vec::new(), filter: None, returning: Vec::new() };
+        Prepared::new(self.runner, &DataStatement::Update(Box::new(update)), &Parameters::default()).is_ok()
     }
 }
 
@@ -43,6 +55,8 @@ struct Qualifier<'a> {
     common_tables: Vec<String>,
     /// That of the SELECT being visited. `None` unless it reads only tables and views, and merges no columns.
     scope: Option<Scope>,
+    /// Whether that SELECT has a star that could not be expanded.
+    has_star: bool,
 }
 
 impl<'a> Qualifier<'a> {
@@ -58,14 +72,28 @@ impl<'a> Qualifier<'a> {
         self.view.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
     }
 
+    /// The columns of a relation that the view sees: those up to the last that it uses.
+    fn columns(&self, relation: &Listed) -> Vec<String> {
+        let mut columns = self.reader.attributes(relation);
+        let is_used = |found: &Attribute| found.column.is_none_or(|column| self.view.depends_on.contains(&column.oid));
+        columns.truncate(columns.iter().rposition(is_used).map_or(0, |last| last + 1));
+        columns.into_iter().map(|attribute| attribute.name).collect()
+    }
+
+    /// A relation that is named in a string is stored as its OID, which means nothing in another database.
+    fn name_relation(&self, expr: &mut Expr) {
+        if let Expr::Literal(Literal::String(text), _) = expr
+            && let Some(name) = text.parse().ok().and_then(|oid| self.reader.relation_name(oid))
+        {
+            *text = name.to_string();
+        }
+    }
+
     fn add_to_scope(&self, source: &FromItem, scope: &mut Scope) -> Option<()> {
         match source {
             FromItem::Table { name, alias } if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
-                let columns = self.reader.attributes(&self.relation(name)?).into_iter();
-                let is_used = |oid| self.view.depends_on.contains(&oid);
-                let columns = columns.filter(|attribute| attribute.column.is_none_or(|column| is_used(column.oid)));
                 let label = alias.as_ref().map_or(&name.name, |Alias { name, .. }| name);
-                scope.push((label.clone(), columns.map(|attribute| attribute.name).collect()));
+                scope.push((label.clone(), self.columns(&self.relation(name)?)));
                 Some(())
             }
             FromItem::Join(join) if join.alias.is_none() => {
@@ -112,24 +140,30 @@ impl Visitor for Qualifier<'_> {
         self.scope = is_known.then_some(scope);
         select.targets =
             std::mem::take(&mut select.targets).into_iter().flat_map(|target| self.expand(target)).collect();
+        let has_star = select.targets.iter().any(|target| matches!(target.expr, Expr::Star(..)));
+        let outer_has_star = std::mem::replace(&mut self.has_star, has_star);
         // In DISTINCT ON and ORDER BY a bare name is first that of a result column, so those stay as they are.
         let mut distinct = std::mem::take(&mut select.distinct);
         visit::walk_select(self, select);
         self.scope = None;
-        if let siding_syntax::ast::Distinct::On(keys) = &mut distinct {
+        if let Distinct::On(keys) = &mut distinct {
             keys.iter_mut().for_each(|key| self.expression(key));
         }
-        select.distinct = distinct;
+        (select.distinct, self.has_star) = (distinct, outer_has_star);
     }
 
     fn source(&mut self, source: &mut FromItem) {
-        if let FromItem::Table { name, .. } = source
-            && let Some(shown) = self.relation(name).and_then(|relation| self.reader.relation_name(relation.oid))
-            && (shown.schema.is_some() || !self.common_tables.contains(&shown.name))
-        {
-            *name = shown;
+        let FromItem::Table { name, alias } = source else { return visit::walk_source(self, source) };
+        let Some(relation) = self.relation(name) else { return };
+        let shown = self.reader.relation_name(relation.oid).filter(|shown| !self.common_tables.contains(&shown.name));
+        *name = shown.unwrap_or_else(|| self.reader.qualified(relation.schema, relation.name));
+        let columns = self.columns(&relation);
+        if self.has_star && columns.len() < self.reader.attributes(&relation).len() {
+            // The star must not come to mean the columns that were added later.
+            let alias = alias.take().or_else(|| Some(Alias { name: name.name.clone(), columns: Vec::new() }));
+            let query = Box::new(selection(columns.into_iter().map(Expr::column), source.clone()));
+            *source = FromItem::Subquery { query, lateral: false, alias };
         }
-        visit::walk_source(self, source);
     }
 
     fn expression(&mut self, expr: &mut Expr) {
@@ -140,7 +174,12 @@ impl Visitor for Qualifier<'_> {
                     parts.insert(0, label.clone());
                 }
             }
+            Expr::Cast { operand, target } if target.name.name == "regclass" => self.name_relation(operand),
             Expr::Call(call) => {
+                if let ("nextval" | "currval" | "setval", [sequence, ..]) = (&*call.name.name, &mut call.arguments[..])
+                {
+                    self.name_relation(sequence);
+                }
                 let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
                 let function = used.find(|function| self.is_name_of(&call.name, function.schema, &function.name));
                 if let Some(routine) = function.and_then(|function| self.reader.routine(function.oid)) {
@@ -184,9 +223,13 @@ fn name_results(query: &mut Query, view: &ViewQuery, label: &str) {
     }
     let alias = Some(Alias { name: label.to_owned(), columns: names().cloned().collect() });
     let column = |name: &String| Expr::Column(vec![label.to_owned(), name.clone()], Position::default());
-    let targets = names().map(|name| Target { expr: column(name), alias: None }).collect();
-    let from = vec![FromItem::Subquery { query: Box::new(query.clone()), lateral: false, alias }];
-    *query = QueryBody::Select(Box::new(Select { targets, from, ..Select::default() })).into();
+    *query =
+        selection(names().map(column), FromItem::Subquery { query: Box::new(query.clone()), lateral: false, alias });
+}
+
+fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -> Query {
+    let targets = columns.map(|expr| Target { expr, alias: None }).collect();
+    QueryBody::Select(Box::new(Select { targets, from: vec![source], ..Select::default() })).into()
 }
 
 /// The SELECT that names a query's results.
