@@ -53,8 +53,14 @@ fn make_history(site: &Site, writers: u64) -> Result<Record> {
     let records = parallel::map(0..nodes, nodes as usize, |number| {
         let depot = site.depot.sync_address();
         let invite = site.depot.invite(&["none"])?;
-        let mut node =
-            site.fleet.node(&format!("past-{number}")).join(invite).peer(depot).patience(PATIENCE).start()?;
+        let mut node = site
+            .fleet
+            .node(&format!("past-{number}"))
+            .dial_only()
+            .join(invite)
+            .peer(depot)
+            .patience(PATIENCE)
+            .start()?;
         let mut crew = Crew::new(&site.dataset, 1 + number, UNSCOPED, Lane::ONLY);
         node.set_peers(&[]);
         for _ in 0..(writers + number) / nodes {

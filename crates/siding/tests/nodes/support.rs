@@ -64,9 +64,11 @@ pub fn assert_sound(node: &Node) {
     node.expect("SELECT * FROM siding.check()", &[]);
 }
 
+pub type Task<'a> = &'a (dyn Fn(&Session, i64) + Sync);
+
 /// Repeats each of `tasks` on a thread of its own for as long as `main` runs, and at least once. A task is given its
 /// own session on its node, and how often it has run. Returns how often each did.
-pub fn meanwhile(tasks: &[(&Node, &(dyn Fn(&Session, i64) + Sync))], main: impl FnOnce()) -> Vec<i64> {
+pub fn meanwhile(tasks: &[(&Node, Task)], main: impl FnOnce()) -> Vec<i64> {
     /// Stops the tasks even if `main` panics.
     struct Stop<'a>(&'a AtomicBool);
     impl Drop for Stop<'_> {
