@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
-use crate::value::MAX_LENGTH;
+use crate::value::{MAX_LENGTH, collect_bounded};
 use crate::{Error, Result, Value, bail, error};
 
 pub(crate) const MAX_DIMENSIONS: usize = 6;
@@ -113,7 +113,7 @@ impl Array {
     pub(crate) fn map(&self, convert: impl FnMut(&Value) -> Result<Value>) -> Result<Self> {
         Ok(Self {
             dimensions: self.dimensions.clone(),
-            elements: self.elements.iter().map(convert).collect::<Result<_>>()?,
+            elements: collect_bounded(self.elements.iter().map(convert))?,
             ..Self::default()
         })
     }

@@ -65,7 +65,7 @@ impl Json {
     pub(crate) fn memory_size(&self) -> usize {
         let own = match self {
             Self::String(text) => text.len(),
-            Self::Number(number) => number.heap_size(),
+            Self::Number(number) => number.extra_size(),
             Self::Object(members) => members.iter().map(|(key, _)| size_of::<Text>() + key.len()).sum(),
             _ => 0,
         };
@@ -73,7 +73,7 @@ impl Json {
     }
 
     fn depth(&self) -> usize {
-        self.children().map(|child| child.depth() + 1).max().unwrap_or(0)
+        usize::from(!self.is_scalar()) + self.children().map(Self::depth).max().unwrap_or(0)
     }
 
     /// Makes a value of a document that was built from others, and so may be deeper or larger than any of them.

@@ -163,8 +163,10 @@ impl Numeric {
         digits - 1 - self.scale() as i32
     }
 
-    pub(crate) fn heap_size(&self) -> usize {
-        if let Form::Large { mantissa, .. } = &self.0 { 48 + mantissa.bits() as usize / 8 } else { 0 }
+    /// About how many bytes the digits take beyond the number itself: on the heap, or as zeros once it is printed.
+    pub(crate) fn extra_size(&self) -> usize {
+        let heap = if let Form::Large { mantissa, .. } = &self.0 { 48 + mantissa.bits() as usize / 3 } else { 0 };
+        heap + self.scale() as usize
     }
 
     /// The nearest float, or an infinity.

@@ -4,14 +4,16 @@
 //! strings are [`Value::Text`], so that the casts between such types cost nothing. The type travels beside the
 //! value, in the plan.
 
+mod limits;
 mod order;
 
 use std::sync::Arc;
 
+pub(crate) use limits::{BoundedText, MAX_DEPTH, MAX_LENGTH, check_depth, check_length, collect_bounded};
 pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
-use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Range, Result, TimeTz, Type, bail};
+use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Range, TimeTz, Type};
 
 /// A string that is stored inline up to 23 bytes, and shared beyond that.
 pub type Text = SmolStr;
@@ -57,26 +59,6 @@ pub enum Value {
     /// `inet` and `cidr`.
     Inet(Inet),
     Range(Arc<Range>),
-}
-
-/// The most bytes in one value. Functions that can make much from little check it before they allocate.
-pub(crate) const MAX_LENGTH: usize = 256 << 20;
-
-/// How deeply JSON documents and records may nest, so that recursion over them never overflows a stack.
-pub(crate) const MAX_DEPTH: usize = 1000;
-
-pub(crate) fn check_length(length: usize) -> Result<()> {
-    if length > MAX_LENGTH {
-        bail!(PROGRAM_LIMIT_EXCEEDED, "requested length too large");
-    }
-    Ok(())
-}
-
-pub(crate) fn check_depth(depth: usize) -> Result<()> {
-    if depth > MAX_DEPTH {
-        bail!(STATEMENT_TOO_COMPLEX, "a value is nested more than {MAX_DEPTH} deep");
-    }
-    Ok(())
 }
 
 const _: () = assert!(size_of::<Value>() == 24);
@@ -156,16 +138,6 @@ impl Value {
         if let Self::Record(record) = self { Some(record) } else { None }
     }
 
-    /// How deeply arrays and records are nested within.
-    pub(crate) fn depth(&self) -> usize {
-        let deepest = |values: &[Value]| 1 + values.iter().map(Self::depth).max().unwrap_or(0);
-        match self {
-            Self::Array(array) => deepest(array.elements()),
-            Self::Record(record) => deepest(&record.values),
-            _ => 0,
-        }
-    }
-
     /// About how many bytes this takes, counting what it points to. For memory budgets.
     pub fn memory_size(&self) -> usize {
         let all = |values: &[Value]| 64 + values.iter().map(Self::memory_size).sum::<usize>();
@@ -174,7 +146,7 @@ impl Value {
                 Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Self::Padded(text) | Self::Caseless(text) => 16 + text.len(),
                 Self::Bytes(bytes) => 16 + bytes.len(),
-                Self::Numeric(number) => number.heap_size(),
+                Self::Numeric(number) => number.extra_size(),
                 Self::Jsonb(json) => json.memory_size(),
                 Self::Array(array) => all(array.elements()),
                 Self::Record(record) => all(&record.values),

@@ -82,8 +82,7 @@ fn lower_bound(array: &Array) -> Option<i32> {
 }
 
 fn starting_at(lower: i32, elements: Vec<Value>) -> Result<Value> {
-    Array::with_dimensions(&[Dimension { lower, length: elements.len() }], elements).map(Value::from)
-}
+    Array::with_dimensions(&[Dimension { lower, length: elements.len() }], elements).map(Value::from)?.checked() }
 
 fn positions(call: &Call) -> Result<Option<Vec<i64>>> {
     let Some(array) = call.value(0).as_array() else { return Ok(None) };
@@ -134,7 +133,7 @@ fn concatenate(call: &Call) -> Result<Value> {
         _ => bail!(ARRAY_SUBSCRIPT_ERROR, "cannot concatenate incompatible arrays"),
     };
     Array::size(&dimensions)?;
-    Array::with_dimensions(&dimensions, [left.elements(), right.elements()].concat()).map(Value::from)
+    Array::with_dimensions(&dimensions, [left.elements(), right.elements()].concat()).map(Value::from)?.checked()
 }
 
 fn insert(array: &Value, element: &Value, at_start: bool) -> Result<Value> {

@@ -7,7 +7,8 @@ mod populate;
 use std::borrow::Cow;
 
 use crate::json::{Node, Shape};
-use crate::{Call, Json, Library, Result, Rows, Value, bail};
+use crate::value::BoundedText;
+use crate::{Call, Json, Library, Result, Rows, Value, bail, error};
 
 pub(super) fn declare(library: &mut Library) {
     for ty in ["json", "jsonb"] {
@@ -27,9 +28,9 @@ pub(super) fn declare(library: &mut Library) {
         Ok(keys(call).all(|key| has_key(call.jsonb(0), key)).into())
     });
     library.scalar("jsonb_pretty(jsonb) -> text", |call| {
-        let mut text = String::new();
-        call.jsonb(0).write(Some(0), &mut text).expect("writing to memory cannot fail");
-        Ok(text.into())
+        let mut text = BoundedText::default();
+call.jsonb(0).write(Some(0), &mut text).map_err(|_| error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large"))?;
+Ok(text.0.into())
     });
 }
 

@@ -4,9 +4,9 @@ mod like;
 
 use std::rc::Rc;
 
-use super::string::{bounded, byte_offset};
+use super::string::byte_offset;
 use crate::regex::{Match, Regex};
-use crate::value::check_length;
+use crate::value::{check_length, collect_bounded};
 use crate::{Call, Library, Result, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
@@ -138,7 +138,7 @@ fn split(call: &Call) -> Result<Vec<Value>> {
             from = whole.end;
         }
     }
-    bounded(parts.into_iter().chain([&text[from..]]).map(Value::from))
+    collect_bounded(parts.into_iter().chain([&text[from..]]).map(|part| Ok(part.into())))
 }
 
 /// Replaces the match with this number, or with 0 all of them.

@@ -1,8 +1,9 @@
 //! String functions. Positions count characters from 1. Letters are those of ASCII, as in the C locale.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::value::check_length;
+use crate::value::{check_length, collect_bounded};
 use crate::{Call, Library, Result, Value, bail, error, quote_identifier};
 
 pub(super) fn declare(library: &mut Library) {
@@ -73,9 +74,9 @@ fn declare_edits(library: &mut Library) {
         (text, from, to) => check_length(text.matches(from).count() * to.len()).map(|()| text.replace(from, to).into()),
     });
     library.scalar("translate(text, text, text) -> text", |call| {
-        let translate = |own| {
-            call.text(1).chars().position(|from| from == own).map_or(Some(own), |at| call.text(2).chars().nth(at))
-        };
+        let (mut table, mut replacements) = (BTreeMap::new(), call.text(2).chars());
+        call.text(1).chars().for_each(|from| _ = table.entry(from).or_insert(replacements.next()));
+        let translate = |own| table.get(&own).copied().unwrap_or(Some(own));
         Ok(call.text(0).chars().filter_map(translate).collect::<String>().into())
     });
 }
@@ -95,7 +96,8 @@ fn concatenate_any(call: &Call) -> Result<Value> {
 }
 
 fn among(characters: &str) -> impl Fn(char) -> bool {
-    |character| characters.contains(character)
+    let characters: BTreeSet<char> = characters.chars().collect();
+move |character| characters.contains(&character)
 }
 
 fn capitalise_words(text: &str) -> String {
@@ -216,16 +218,11 @@ fn split(call: &Call) -> Result<Option<Vec<Value>>> {
     let part = |part: &str| Value::from(Some(part).filter(|part| Some(*part) != call.value(2).as_str()));
     match call.value(1).as_str() {
         _ if text.is_empty() => Ok(Vec::new()),
-        None => bounded(text.split_inclusive(|_| true).map(part)),
+        None => collect_bounded(text.split_inclusive(|_| true).map(part).map(Ok)),
         Some("") => Ok(vec![part(text)]),
-        Some(delimiter) => bounded(text.split(delimiter).map(part)),
+        Some(delimiter) => collect_bounded(text.split(delimiter).map(part).map(Ok)),
     }
     .map(Some)
-}
-
-/// Collects values, unless they are too many for an array.
-pub(super) fn bounded(values: impl Iterator<Item = Value>) -> Result<Vec<Value>> {
-    values.enumerate().map(|(count, value)| check_length(count * size_of::<Value>()).map(|()| value)).collect()
 }
 
 fn parse_identifier(call: &Call) -> Result<Value> {

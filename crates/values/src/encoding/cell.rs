@@ -22,7 +22,7 @@ use std::sync::Arc;
 use super::varint;
 pub use super::view::View;
 use crate::datetime::{DAY, checked_date, checked_timestamp, is_finite, is_finite_date};
-use crate::value::MAX_DEPTH;
+use crate::value::{MAX_DEPTH, collect_bounded};
 use crate::{
     Array, Coercion, Dimension, Error, Field, Inet, Interval, NoSession, Numeric, Range, Result, TimeTz, Type, Value,
     cast, error, oid,
@@ -119,7 +119,7 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
         View::Bytes(tag::ARRAY, mut payload) if let Some(element) = ty.element() => {
             let dimensions = read_dimensions(&mut payload).ok_or_else(damaged)?;
             let elements = cells(payload).map(|cell| decode(cell.ok_or_else(damaged)?, &element));
-            Ok(Array::with_dimensions(&dimensions, elements.collect::<Result<_>>()?)?.into())
+            Ok(Array::with_dimensions(&dimensions, collect_bounded(elements)?)?.into())
         }
         View::Bytes(tag::RECORD, payload) => {
             // Fields that were added since are NULL.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use super::{Comparison, Expr, ExprKind, LONG_LIST, Test, subscript};
-use crate::value::check_depth;
+
 use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast};
 
 impl Expr {
@@ -112,7 +112,11 @@ impl Expr {
                 )?
             }
             ExprKind::Quantified { all, operand, array, test } => {
-                let lasts = matches!(array.peel().kind, ExprKind::Constant(_) | ExprKind::Parameter(_));
+                // Sorting pays only if the same array is searched for row after row.
+let lasts = match &array.peel().kind {
+ ExprKind::Subquery { arguments, .. } => arguments.is_empty(),
+ kind => matches!(kind, ExprKind::Constant(_) | ExprKind::Parameter(_) | ExprKind::Outer { .. }),
+};
                 let (operand, array) = (operand.borrow(row, context)?, array.borrow(row, context)?);
                 let Some(array) = array.as_array() else { return Ok(None) };
                 let membership = if *all { Comparison::NotEqual } else { Comparison::Equal };
@@ -175,13 +179,10 @@ impl Expr {
             ExprKind::Greatest(items) => Ok(present(items)?.rev().max().unwrap_or_default()),
             ExprKind::Least(items) => Ok(present(items)?.min().unwrap_or_default()),
             ExprKind::Array(items) => match items.first().is_some_and(|item| item.ty.is_array()) {
-                true => Array::stack(&eval_all(items, row, context)?).map(Value::from),
-                false => Ok(Value::array(eval_all(items, row, context)?)),
+                true => Value::from(Array::stack(&eval_all(items, row, context)?)?).checked(),
+                false => Value::array(eval_all(items, row, context)?).checked(),
             },
-            ExprKind::Row(items) => {
-                let record = Value::record(self.ty.clone(), eval_all(items, row, context)?);
-                check_depth(record.depth()).map(|()| record)
-            }
+            ExprKind::Row(items) => Value::record(self.ty.clone(), eval_all(items, row, context)?).checked(),
             ExprKind::Field { record, index } => {
                 let record = record.borrow(row, context)?;
                 Ok(record.as_record().and_then(|record| record.values.get(*index)).cloned().unwrap_or_default())

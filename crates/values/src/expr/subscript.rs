@@ -138,7 +138,7 @@ pub(super) fn assign(
         }
         (false, _) => array.assign(&bounds, std::slice::from_ref(&value))?,
     }
-    Ok(array.into())
+    Value::from(array).checked()
 }
 
 fn assign_json(container: Value, path: &[Value], value: Value) -> Result<Value> {

@@ -220,7 +220,7 @@ fn read_array(reader: &mut Reader, element: &Type, context: &dyn Context) -> Res
     let dimension = |_| Ok(Dimension { length: reader.u32()? as usize, lower: reader.i32()? });
     let dimensions = (0..count).map(dimension).collect::<Result<Vec<_>>>()?;
     let elements =
-        (0..Array::size(&dimensions)?).map(|_| read_item(reader, element, context)).collect::<Result<_>>()?;
+        crate::value::collect_bounded((0..Array::size(&dimensions)?).map(|_| read_item(reader, element, context)))?;
     Array::with_dimensions(&dimensions, elements)
 }
 

@@ -2,7 +2,7 @@
 
 use super::{is_space, trim};
 use crate::array::MAX_DIMENSIONS;
-use crate::value::MAX_LENGTH;
+use crate::value::collect_bounded;
 use crate::{Array, Context, Dimension, Error, Range, Record, Result, Type, Value, error};
 
 pub(super) fn write_array(array: &Array, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
@@ -51,8 +51,7 @@ fn write_item(value: &Value, ty: &Type, brackets: [u8; 2], context: &dyn Context
     let ambiguous = text.is_empty()
         || text.iter().any(|byte| brackets.contains(byte) || b",\"\\".contains(byte) || is_space(char::from(*byte)))
         || (in_array && text.eq_ignore_ascii_case(b"null"));
-    // Each level of nesting doubles the quotes within. Stopping here leaves a result that is too long to be sent.
-    if ambiguous && text.len() <= MAX_LENGTH {
+    if ambiguous {
         let text = out.split_off(start);
         out.push(b'"');
         for byte in text {
@@ -86,7 +85,7 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> 
         Some(text) => Value::from_text(text, &element, context),
         None => Ok(Value::Null),
     };
-    Array::with_dimensions(&dimensions, parser.items.iter().map(parse).collect::<Result<_>>()?)
+    Array::with_dimensions(&dimensions, collect_bounded(parser.items.iter().map(parse))?)
 }
 
 struct ArrayParser<'a> {

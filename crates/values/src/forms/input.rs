@@ -179,8 +179,8 @@ fn parse_bits(text: &str) -> Result<String> {
         None => (text.strip_prefix(['b', 'B']).unwrap_or(text), 2, 1, "binary"),
     };
     let invalid = |digit| -> Error { error!(INVALID_TEXT_REPRESENTATION, "\"{digit}\" is not a valid {name} digit") };
-    let bits =
-        |digit: char| digit.to_digit(radix).map(|value| format!("{value:0width$b}")).ok_or_else(|| invalid(digit));
+    crate::value::check_length(digits.len() * width)?;
+let bits = |digit: char| digit.to_digit(radix).map(|value| format!("{value:0width$b}")).ok_or_else(|| invalid(digit));
     digits.chars().map(bits).collect()
 }
 

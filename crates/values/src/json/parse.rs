@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use super::Json;
 use crate::value::{check_depth, check_length};
-use crate::{Error, Result, Text, error};
+use crate::{Error, Numeric, Result, Text, error};
 
 impl FromStr for Json {
     type Err = Error;
@@ -29,13 +29,13 @@ pub(super) struct Parser<'a> {
     text: &'a str,
     at: usize,
     depth: usize,
-    /// How many values have been built. Each takes many times the room of its text.
-    values: usize,
+    /// The memory that the values so far take, which can be many times that of their text.
+size: usize,
 }
 
 impl<'a> Parser<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, depth: 0, values: 0 }
+        Self { text, at: 0, depth: 0, size: 0 }
     }
 
     /// The next byte that is not white space.
@@ -80,6 +80,8 @@ impl<'a> Parser<'a> {
         let mut more = !self.take(close);
         while more {
             item(self)?;
+self.size += size_of::<Json>();
+check_length(self.size)?;
             more = self.take(b',');
             if !more && !self.take(close) {
                 return Err(self.expected(&format!("\",\" or \"{}\"", char::from(close))));
@@ -112,8 +114,7 @@ impl<'a> Parser<'a> {
     }
 
     fn value(&mut self) -> Result<Json> {
-        self.values += 1;
-        check_length(self.values * size_of::<Json>())?;
+        
         match self.peek() {
             Some(b'[') => {
                 let mut elements = Vec::new();
@@ -133,7 +134,11 @@ impl<'a> Parser<'a> {
                 "null" => Json::Null,
                 "true" => Json::Bool(true),
                 "false" => Json::Bool(false),
-                number => Json::Number(number.parse()?),
+                number => {
+ let number: Numeric = number.parse()?;
+ self.size += number.extra_size();
+ Json::Number(number)
+}
             }),
         }
     }

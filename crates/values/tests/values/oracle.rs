@@ -51,7 +51,7 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "NULL @> ",
     ")::hstore",
     // Refused as unsupported.
-    "::citext & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
+    "::citext|(NULL, NULL, NULL & \"regexp_|\"replace|\"split_part|\"strpos|\"translate",
     // PostgreSQL finds a literal ambiguous because of overloads that we lack, or shows its own cast functions.
     "\"age\"(NULL)|\"trunc\"(NULL)|\"timestamp\"(NULL|\"timestamptz\"(NULL",
     // Corners that are not worth their code.

@@ -53,7 +53,7 @@ fn matches<const IGNORE_CASE: bool>(
             _ => match retry {
                 Some((text @ [first, ..], rest)) => {
                     // Only a long pattern can make this slow.
-                    if rest.len() > 1000 {
+                    if rest.len() > 32 {
                         call.context.check_interrupt()?;
                     }
                     *retry.insert((&text[length(*first)..], rest))
