@@ -81,7 +81,7 @@ impl<'p> Runner<'p> {
                     items.push(item);
                 }
                 if !ty.is_array() {
-                    return Ok(Value::array(items));
+                    return Value::array(items).checked();
                 }
                 let rows = items.into_iter().map(|row| Expr::constant(row, ty.clone())).collect();
                 Expr::new(ExprKind::Array(rows), ty.clone()).eval(&[], run)

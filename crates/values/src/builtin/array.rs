@@ -82,7 +82,8 @@ fn lower_bound(array: &Array) -> Option<i32> {
 }
 
 fn starting_at(lower: i32, elements: Vec<Value>) -> Result<Value> {
-    Array::with_dimensions(&[Dimension { lower, length: elements.len() }], elements).map(Value::from)?.checked() }
+    Array::with_dimensions(&[Dimension { lower, length: elements.len() }], elements).map(Value::from)?.checked()
+}
 
 fn positions(call: &Call) -> Result<Option<Vec<i64>>> {
     let Some(array) = call.value(0).as_array() else { return Ok(None) };

@@ -29,8 +29,10 @@ pub(super) fn declare(library: &mut Library) {
     });
     library.scalar("jsonb_pretty(jsonb) -> text", |call| {
         let mut text = BoundedText::default();
-call.jsonb(0).write(Some(0), &mut text).map_err(|_| error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large"))?;
-Ok(text.0.into())
+        call.jsonb(0)
+            .write(Some(0), &mut text)
+            .map_err(|_| error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large"))?;
+        Ok(text.0.into())
     });
 }
 

@@ -97,7 +97,7 @@ fn concatenate_any(call: &Call) -> Result<Value> {
 
 fn among(characters: &str) -> impl Fn(char) -> bool {
     let characters: BTreeSet<char> = characters.chars().collect();
-move |character| characters.contains(&character)
+    move |character| characters.contains(&character)
 }
 
 fn capitalise_words(text: &str) -> String {

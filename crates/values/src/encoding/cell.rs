@@ -94,6 +94,18 @@ pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
     match (View::of(bytes), ty.oid()) {
         (View::Tag(tag::NULL), _) => Ok(Value::Null),
         (View::Integer(tag::INT, number), oid::INT2 | oid::INT4 | oid::INT8) => cast::fit_integer(Some(number), ty),
+        (View::Bytes(tag::TEXT, text), oid::TEXT | oid::VARCHAR)
+            if ty.max_length().is_none_or(|most| text.len() <= most) =>
+        {
+            crate::validate_utf8(text).map(Value::text).map_err(|_| damaged())
+        }
+        (view @ View::Integer(tag::TIMESTAMPTZ, _), oid::TIMESTAMPTZ)
+        | (view @ View::Integer(tag::DATE, _), oid::DATE)
+        | (view @ View::Tag(tag::FALSE | tag::TRUE), oid::BOOL)
+            if ty.typmod() < 0 =>
+        {
+            read(view, Detail::Stored, 0).ok_or_else(damaged)
+        }
         (view, _) => decode_view(view, ty.base()),
     }
 }

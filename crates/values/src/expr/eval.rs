@@ -113,10 +113,10 @@ impl Expr {
             }
             ExprKind::Quantified { all, operand, array, test } => {
                 // Sorting pays only if the same array is searched for row after row.
-let lasts = match &array.peel().kind {
- ExprKind::Subquery { arguments, .. } => arguments.is_empty(),
- kind => matches!(kind, ExprKind::Constant(_) | ExprKind::Parameter(_) | ExprKind::Outer { .. }),
-};
+                let lasts = match &array.peel().kind {
+                    ExprKind::Subquery { arguments, .. } => arguments.is_empty(),
+                    kind => matches!(kind, ExprKind::Constant(_) | ExprKind::Parameter(_) | ExprKind::Outer { .. }),
+                };
                 let (operand, array) = (operand.borrow(row, context)?, array.borrow(row, context)?);
                 let Some(array) = array.as_array() else { return Ok(None) };
                 let membership = if *all { Comparison::NotEqual } else { Comparison::Equal };

@@ -180,7 +180,8 @@ fn parse_bits(text: &str) -> Result<String> {
     };
     let invalid = |digit| -> Error { error!(INVALID_TEXT_REPRESENTATION, "\"{digit}\" is not a valid {name} digit") };
     crate::value::check_length(digits.len() * width)?;
-let bits = |digit: char| digit.to_digit(radix).map(|value| format!("{value:0width$b}")).ok_or_else(|| invalid(digit));
+    let bits =
+        |digit: char| digit.to_digit(radix).map(|value| format!("{value:0width$b}")).ok_or_else(|| invalid(digit));
     digits.chars().map(bits).collect()
 }
 

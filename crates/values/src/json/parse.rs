@@ -30,7 +30,7 @@ pub(super) struct Parser<'a> {
     at: usize,
     depth: usize,
     /// The memory that the values so far take, which can be many times that of their text.
-size: usize,
+    size: usize,
 }
 
 impl<'a> Parser<'a> {
@@ -80,8 +80,8 @@ impl<'a> Parser<'a> {
         let mut more = !self.take(close);
         while more {
             item(self)?;
-self.size += size_of::<Json>();
-check_length(self.size)?;
+            self.size += size_of::<Json>();
+            check_length(self.size)?;
             more = self.take(b',');
             if !more && !self.take(close) {
                 return Err(self.expected(&format!("\",\" or \"{}\"", char::from(close))));
@@ -114,7 +114,6 @@ check_length(self.size)?;
     }
 
     fn value(&mut self) -> Result<Json> {
-        
         match self.peek() {
             Some(b'[') => {
                 let mut elements = Vec::new();
@@ -135,10 +134,10 @@ check_length(self.size)?;
                 "true" => Json::Bool(true),
                 "false" => Json::Bool(false),
                 number => {
- let number: Numeric = number.parse()?;
- self.size += number.extra_size();
- Json::Number(number)
-}
+                    let number: Numeric = number.parse()?;
+                    self.size += number.extra_size();
+                    Json::Number(number)
+                }
             }),
         }
     }

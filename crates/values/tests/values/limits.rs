@@ -43,7 +43,8 @@ fn the_deepest_document_can_be_stored_and_indexed() {
 #[test]
 fn a_small_expression_cannot_make_a_huge_value() {
     let megabyte = || Expr::constant("a".repeat(1 << 20), Type::TEXT);
-    let cast = |text: &str, ty: Type| Expr::constant(text, Type::TEXT).coerce(&ty, Coercion::Explicit, &NoSession).unwrap();
+    let cast =
+        |text: &str, ty: Type| Expr::constant(text, Type::TEXT).coerce(&ty, Coercion::Explicit, &NoSession).unwrap();
     let expressions = [
         call("repeat", vec![Expr::string("ab"), number(i32::MAX)]),
         call("lpad", vec![Expr::string("a"), number(i32::MAX)]),
