@@ -29,7 +29,7 @@ use crate::{Result, local};
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
 /// After this many unanswered attempts the peer's name is looked up again, and the silence is reported.
 const ATTEMPTS_PER_LOOKUP: usize = 4;
-/// How long a silent connection has to come back once a new handshake shows that the link has.
+/// How long a silent connection with a transfer under way has to come back, once a new handshake shows that the link has.
 const GRACE: Duration = Duration::from_millis(150);
 /// The pause after a refusal or an error, which the next call may well meet again.
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
@@ -71,8 +71,10 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
             continue;
         }
         let Some(link) = dial(&node, &diallers, index, is_answering).await else { continue };
-        if current().is_some() {
-            sleep(GRACE).await;
+        if let Some(status) = current().map(|connection| connection.status()) {
+            if status.sending.is_some() || status.receiving.is_some() {
+                sleep(GRACE).await;
+            }
             if is_answering() {
                 link.line.close();
                 continue;

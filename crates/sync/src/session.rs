@@ -216,6 +216,7 @@ impl State {
         // First, so that what was arriving counts as staged.
         self.round = None;
         self.unsent.clear();
+        tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let setting =
             Setting { replica, peer: self.peer, view, follows: self.follows, ticket: self.asked.0, rows_sent };

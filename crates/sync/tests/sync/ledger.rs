@@ -29,6 +29,7 @@ pub struct Ledger {
     pub damaged: BTreeSet<RowKey>,
 }
 
+type Values = Vec<Option<Vec<u8>>>;
 type Rows = BTreeMap<RowKey, Document>;
 
 pub fn visible_rows(snapshot: &Snapshot) -> Rows {
@@ -132,7 +133,7 @@ impl Ledger {
 }
 
 /// What queries would return on a node that holds `scopes`.
-pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, Vec<Option<Vec<u8>>>)> {
+pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, Values)> {
     let values = |row: &Document| COLUMNS.iter().map(|column| row.value(*column).map(<[u8]>::to_vec)).collect();
     let rows = visible_rows(snapshot).into_iter().map(|(key, row)| (key, row.location().unwrap(), values(&row)));
     rows.filter(|(_, location, _)| scopes.contains(location.scope)).collect()
