@@ -64,4 +64,21 @@ Found by reading, since the simulation has one thread and these need two, or a r
 - A node that heard of its new rights between proposing scopes and getting the counter-proposal kept the narrower scopes for ever.
 - A piece that was claimed for publishing while still arriving skipped frames, and would have had a hole if that publish was called off.
 - A job from before a scope was dropped could put its chunk in the cache afterwards.
+- A batch that was shown before its last frame had come kept its session from opening a new round.
 - Dropping a scope waited for the peer to show the *newest* state, which under steady writes it never does.
+
+## On running nodes
+
+One run each, on a shared and busy machine without pinning, with a 4M-row depot and a 400,000-row tablet. docs/benchmarks.md has the full sizes.
+
+| scenario | result |
+| --- | --- |
+| `return`, 300,000 rows up and 100,000 down, `poor` | 8.98 s against a link floor of 7.17 s; 14.9 bytes a row |
+| the same earlier, with chunks of at most 16,384 (and a busier machine) | 10.48 s against 7.57 s; 15.7 bytes a row |
+| that earlier version on `awful`, and on `flapping` | 44.2 s against 38.9 s; 12.9 s, and 1.05 times the bytes of `poor` |
+| `repair`, 1,000 rows | 351 KB |
+| `idle`, one row, 200 past writers | 2.66 round trips and 7.2 KB, handshake included |
+| `enrol`, 400,000 rows on 2 cores | 4.3 s; 15.5 bytes a row |
+
+In `enrol` the receiver is the limit: one thread decodes a peer's frames and sorts their items, at about 200,000 rows a second, and the merge
+starts only after the last. Decoding frames side by side would be the next step.

@@ -1,7 +1,8 @@
-//! Repair. Where two nodes have the same heads they must have the same items; this checks that, and mends what is not so.
+//! Repair. Where two nodes have the same heads they must have the same items; this checks that, and mends what is not
+//! so.
 //!
-//! The dialler sends fingerprints of its heads and of its items from time to time. If the listener has the same heads and
-//! other items, the two descend to the items that differ, and each sends the other its own as one batch.
+//! The dialler sends fingerprints of its heads and of its items from time to time. If the listener has the same heads
+//! and other items, the two descend to the items that differ, and each sends the other its own as one batch.
 
 use std::time::{Duration, Instant};
 
@@ -81,7 +82,8 @@ impl Audit {
         Ok(Some(Body::Repair { subject, turn: turn.encode() }))
     }
 
-    /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing, and a later one will.
+    /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing, and a later one
+    /// will.
     pub fn join(
         &mut self,
         snapshot: Snapshot,

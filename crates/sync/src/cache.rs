@@ -1,8 +1,8 @@
 //! Encoded chunks, so that a depot reads and encodes a stretch of rows once for a whole crew.
 //!
-//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still alive there, and the
-//! rest have been overwritten by cells that the batch also brings. One from a newer snapshot cannot, since it lacks cells
-//! whose replacements the batch does not bring.
+//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still alive there, and
+//! the rest have been overwritten by cells that the batch also brings. One from a newer snapshot cannot, since it lacks
+//! cells whose replacements the batch does not bring.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -63,7 +63,8 @@ impl ChunkCache {
         encoded
     }
 
-    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes dropped.
+    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes
+    /// dropped.
     pub fn clear(&self, sequence: u64) {
         *self.contents.lock() = Contents { oldest_sequence: sequence, ..Contents::default() };
     }
@@ -78,5 +79,26 @@ impl ChunkCache {
             contents.slots.remove(&span);
             contents.bytes -= bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use siding_store::{ScopeId, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_serves_later_snapshots_until_it_is_cleared_or_crowded_out() {
+        let cache = ChunkCache::new(4 * SLOT_BYTES);
+        let made_at = |from, sequence| {
+            let span = Span { lane: (ScopeId::GLOBAL, WriterId(1)), from, to: from + 1 };
+            cache.get(span, sequence, || Ok(Encoded { items: sequence as usize, ..Encoded::default() })).unwrap().items
+        };
+        assert_eq!([5, 6, 4, 6].map(|sequence| made_at(0, sequence)), [5, 5, 4, 4]);
+        cache.clear(7);
+        assert_eq!([6, 7, 8].map(|sequence| made_at(0, sequence)), [6, 7, 7]);
+        (1..5).for_each(|from| _ = made_at(from, 8));
+        assert_eq!((made_at(4, 9), made_at(0, 9)), (8, 9));
     }
 }

@@ -1,8 +1,8 @@
 //! The transfer format: thousands of items, column by column.
 //!
-//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and deletes have little in
-//! common. A group has a column for each column id that any of its items has. Everything then becomes columns of numbers
-//! (`numbers.rs`) and of strings (`strings.rs`, `text.rs`):
+//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and deletes have little
+//! in common. A group has a column for each column id that any of its items has. Everything then becomes columns of
+//! numbers (`numbers.rs`) and of strings (`strings.rs`, `text.rs`):
 //!
 //! ```text
 //! chunk    lanes and how many items each has; series of row ids; authors

@@ -1,7 +1,8 @@
 //! Range-based set reconciliation: two sides find where their sets differ, at a cost that follows the difference.
 //!
-//! The sides take turns. A turn makes claims about ranges of points. One whose fingerprint matches is done with. One that
-//! does not is cut into parts, each with its fingerprint, or listed if it has few members; a list settles its range.
+//! The sides take turns. A turn makes claims about ranges of points. One whose fingerprint matches is done with. One
+//! that does not is cut into parts, each with its fingerprint, or listed if it has few members; a list settles its
+//! range.
 //!
 //! ```text
 //! A:  |------------------ fingerprint ------------------|

@@ -119,9 +119,12 @@ impl Inbox {
 
     /// Takes a piece out, and with it those that cannot be shown without it.
     pub fn resolve(&mut self, number: u64, fate: Fate) {
-        let Some(Entry { piece, positions_done, began, last_touched, .. }) = self.entries.remove(&number) else { return };
+        let Some(Entry { piece, positions_done, began, last_touched, .. }) = self.entries.remove(&number) else {
+            return;
+        };
         if piece.is_on_disk {
-            tracing::debug!(peer = %piece.peer, positions_done, arrived_in = ?(last_touched - began), ?fate, "a large batch is done");
+            let arrived_in = last_touched.saturating_duration_since(began);
+            tracing::debug!(peer = %piece.peer, positions_done, ?arrived_in, ?fate, "a large batch is done");
         }
         let is_lost = !matches!(fate, Fate::Shown);
         piece.fate.get_or_init(|| fate);

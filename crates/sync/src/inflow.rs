@@ -1,8 +1,9 @@
 //! One round's batches from the peer: which are still to be shown, and whether to let another peer bring them instead.
 //!
 //! A sender starts at once, without asking. If another peer is already sending most of the same rows, the receiver says
-//! *stop*, and opens a new round once that transfer is over, when little is left. So that a slow or dead peer holds nobody
-//! up, it also does so when that transfer stalls or drags; the two then race for a moment, and the slower is stopped.
+//! *stop*, and opens a new round once that transfer is over, when little is left. So that a slow or dead peer holds
+//! nobody up, it also does so when that transfer stalls or drags; the two then race for a moment, and the slower is
+//! stopped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -175,7 +176,7 @@ impl Inflow {
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.current.is_none() && self.has_caught_up() && !self.is_stopped()
+        self.current.as_ref().is_none_or(|piece| piece.is_shown()) && self.has_caught_up() && !self.is_stopped()
     }
 
     /// Of the oldest batch that is not shown, if it is large.

@@ -1,19 +1,20 @@
 //! The peer protocol, as state machines with no sockets, threads or clocks.
 //!
 //! A node has one [`Replica`], and one [`Session`] for each connection. A session compares heads with its peer
-//! (`descent.rs`), sends what the peer lacks as a *batch* (`outflow.rs`), and then a further batch for each change. What
-//! arrives is staged (`inflow.rs`), and the replica publishes it once it can be shown without tearing a transaction
-//! (`readiness.rs`). `audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells the whole story.
+//! (`descent.rs`), sends what the peer lacks as a *batch* (`outflow.rs`), and then a further batch for each change.
+//! What arrives is staged (`inflow.rs`), and the replica publishes it once it can be shown without tearing a
+//! transaction (`readiness.rs`). `audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
+//! the whole story.
 //!
 //! # Driving it
 //!
 //! A session talks over two ordered, reliable streams of frames in each direction: *control*, which is small and should
-//! have priority, and *bulk*, which carries rows. The caller delimits the frames. Every method takes `&self`, may read the
-//! disk, and may run at the same time as any other, except that one stream's frames are handed over one at a time.
+//! have priority, and *bulk*, which carries rows. The caller delimits the frames. Every method takes `&self`, may read
+//! the disk, and may run at the same time as any other, except that one stream's frames are handed over one at a time.
 //!
 //! After any call, any change of the store, any wake and at [`Session::deadline`], ask again for
-//! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session: close
-//! the connection, show the error and dial again.
+//! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
+//! close the connection, show the error and dial again.
 
 // What is said.
 mod chunk;

@@ -1,8 +1,8 @@
 //! What a batch says of itself before its rows: which stretch of each writer's work it brings.
 //!
-//! A batch is all that one snapshot of the sender has and the receiver lacks. Its manifest has a [`Span`] for every head of
-//! that snapshot that the receiver has not published, so it is both the table of contents and the condition on which any
-//! part of the batch may be shown.
+//! A batch is all that one snapshot of the sender has and the receiver lacks. Its manifest has a [`Span`] for every
+//! head of that snapshot that the receiver has not published, so it is both the table of contents and the condition on
+//! which any part of the batch may be shown.
 
 use siding_store::{Holdings, Need, Position, ScopeId, WriterId};
 
@@ -12,7 +12,8 @@ use crate::error::{Error, Result};
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
 
-/// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or staged.
+/// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or
+/// staged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Span {
     pub lane: Lane,
@@ -46,7 +47,8 @@ pub(crate) struct Manifest {
     pub whole_in: Option<Holdings>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's heads.
     pub mends: Option<Holdings>,
-    /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once was.
+    /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
+    /// was.
     pub returns_writes: bool,
 }
 

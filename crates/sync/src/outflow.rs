@@ -1,7 +1,7 @@
 //! One round's batches to the peer: which is next, and how much the peer has shown.
 //!
-//! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the batch
-//! before it and a new one, less what the peer itself has offered, so nothing is echoed back.
+//! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the
+//! batch before it and a new one, less what the peer itself has offered, so nothing is echoed back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

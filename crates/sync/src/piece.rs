@@ -1,7 +1,7 @@
 //! A piece: as much of one batch as has arrived. This is where a peer's frames are checked against their manifest.
 //!
-//! A piece is not tied to the session that began it. A broken transfer leaves a piece that a later batch, from any peer,
-//! can complete; `readiness.rs` treats whole and broken batches alike.
+//! A piece is not tied to the session that began it. A broken transfer leaves a piece that a later batch, from any
+//! peer, can complete; `readiness.rs` treats whole and broken batches alike.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -80,8 +80,8 @@ impl Piece {
         self.manifest.spans.iter().rev().map(Span::need).chain(self.conditions.iter().copied())
     }
 
-    /// Checks a frame and stages it. `None` if the contents have been taken, after which no frame may be added. After an
-    /// error they are gone, since they may hold part of the frame.
+    /// Checks a frame and stages it. `None` if the contents have been taken, after which no frame may be added. After
+    /// an error they are gone, since they may hold part of the frame.
     pub fn add(&self, store: &Store, frame: Frame, bytes: &[u8]) -> Result<Option<Addition>> {
         let mut contents = self.contents.lock();
         let added = contents.as_mut().map(|contents| contents.receive(store, &self.manifest, frame, bytes)).transpose();

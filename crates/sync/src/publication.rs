@@ -112,7 +112,8 @@ impl Publication {
         publication.gained = merge.gained.clone();
         for (piece, contents) in &mut *taken {
             let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
-            // Only a node that may write everywhere is believed about moves, unless their proof is what was given up on.
+            // Only a node that may write everywhere is believed about moves, unless their proof is what was given up
+            // on.
             let is_believed = authority.rights(&piece.peer).is_some_and(|rights| rights.write == Holdings::Everything);
             if !is_believed && !merge.is_incomplete {
                 batch.doubt();

@@ -1,8 +1,8 @@
 //! "Do both of us show all that either had when I asked?", which is what `siding.wait_for_sync` needs to know.
 //!
-//! The asker names its batches that bring all that it had. Once the peer shows those, it names its own batches that bring
-//! all that it has by then, which includes the rows that merging made it move. The asker waits until it shows those, and
-//! until the peer shows what *that* merge moved.
+//! The asker names its batches that bring all that it had. Once the peer shows those, it names its own batches that
+//! bring all that it has by then, which includes the rows that merging made it move. The asker waits until it shows
+//! those, and until the peer shows what *that* merge moved.
 
 use std::collections::VecDeque;
 

@@ -1,7 +1,7 @@
 //! Which pieces can be published together without tearing a transaction.
 //!
-//! The one safe state is the join of consistent snapshots. A lane's *reach* is how far it is covered without a gap, by the
-//! published head and then by what has arrived of the pieces of a group. The group may be published if
+//! The one safe state is the join of consistent snapshots. A lane's *reach* is how far it is covered without a gap, by
+//! the published head and then by what has arrived of the pieces of a group. The group may be published if
 //!
 //! 1. every head of every piece's snapshot is within reach, so that the result holds each of those snapshots whole; and
 //! 2. every need of those heads is within reach, unless it is in a scope that this node does not hold, or was released.
@@ -160,7 +160,8 @@ impl<'a> Judge<'a> {
         Ok(unmet)
     }
 
-    /// A release counts only if it is published or in the group, so that it is never shown later than what it lets through.
+    /// A release counts only if it is published or in the group, so that it is never shown later than what it lets
+    /// through.
     fn review(&self, entries: &[&Entry]) -> Arc<dyn Review> {
         let catalog: Vec<&Item> = entries.iter().flat_map(|entry| &entry.catalog).map(Arc::as_ref).collect();
         self.authority.review(&catalog)

@@ -68,8 +68,8 @@ pub(crate) struct Schedule {
 }
 
 impl Replica {
-    /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps with locks held, when
-    /// sessions or publications may have something new to do.
+    /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps with locks held,
+    /// when sessions or publications may have something new to do.
     pub fn open(
         store: Arc<Store>,
         authority: Arc<dyn Authority>,
@@ -191,8 +191,8 @@ impl Replica {
         Ok((!group.entries.is_empty()).then_some((group, false)))
     }
 
-    /// Starts a piece. `unshown` are the pieces of the batches before it that may not be published yet. `None` if scopes
-    /// were dropped since `epoch`, so that the batch leaves out what this node no longer has.
+    /// Starts a piece. `unshown` are the pieces of the batches before it that may not be published yet. `None` if
+    /// scopes were dropped since `epoch`, so that the batch leaves out what this node no longer has.
     pub(crate) fn admit<'a>(
         &self,
         (peer, epoch): (NodeId, u64),

@@ -1,8 +1,8 @@
 //! A round: one comparison of heads, and all the batches that follow from it.
 //!
-//! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost piece,
-//! a peer that was stopped or is not followed. Nothing carries over but what is staged, so a new round on an old connection
-//! is no different from a new connection.
+//! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost
+//! piece, a peer that was stopped or is not followed. Nothing carries over but what is staged, so a new round on an old
+//! connection is no different from a new connection.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -81,7 +81,8 @@ impl Round {
     pub fn new(number: u64, setting: Setting, scopes: Holdings) -> Result<Self> {
         let Setting { replica, peer, view, follows, .. } = &setting;
         let reads = view.reads.intersection(&scopes);
-        // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the snapshot's.
+        // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
+        // snapshot's.
         let inbox = replica.inbox.lock();
         let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
         let (counted_on, staged) = inbox.staged(&snapshot, &reads)?.into_iter().unzip();
@@ -186,8 +187,8 @@ impl Round {
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown { batches, holds_back })
     }
 
-    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them. Says whether
-    /// there are any, which stays so until dropping them ends the round.
+    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them. Says
+    /// whether there are any, which stays so until dropping them ends the round.
     pub fn hand_over(&mut self) -> bool {
         let is_delivered = self.outflow.as_ref().is_some_and(|outflow| outflow.shown_sequence.is_some());
         if let Some(hand_over) = self.hand_over.take_if(|_| is_delivered) {

@@ -24,6 +24,7 @@ use crate::upload::Job;
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
 
+/// Which end of its connection a session is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Speaks first.
@@ -31,6 +32,7 @@ pub enum Role {
     Listener,
 }
 
+/// How a session stands.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
     /// Each side shows all that the other is known to have. Where one does not follow the other: as of the last round.
@@ -82,6 +84,7 @@ struct State {
 }
 
 impl Session {
+    /// `peer` has proved who it is.
     pub fn new(replica: Arc<Replica>, peer: NodeId, role: Role) -> Session {
         let (round, unsent, asked, answered, rows_sent, status) = Default::default();
         let (follows, patience) = (true, PATIENCE);
@@ -101,11 +104,13 @@ impl Session {
         Session { replica, state: Mutex::new(state) }
     }
 
+    /// Takes a frame from the peer's control stream.
     pub fn receive_control(&self, frame: &[u8], now: Instant) -> Result<()> {
         let message = Message::decode(frame)?;
         self.state.lock().receive(message, now)
     }
 
+    /// The next frame of the control stream. The dialler's first opens the first round.
     pub fn next_control(&self, now: Instant) -> Result<Option<Bytes>> {
         let mut state = self.state.lock();
         if state.unsent.is_empty() {
@@ -144,15 +149,15 @@ impl Session {
         Ok(())
     }
 
-    /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run them in parallel; send
-    /// their frames in the order in which they were taken.
+    /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run them in parallel;
+    /// send their frames in the order in which they were taken.
     pub fn next_bulk(&self, now: Instant) -> Result<Option<Job>> {
         let mut state = self.state.lock();
         state.check_view(now)?;
         let Some(Round { outflow: Some(outflow), inflow, .. }) = &mut state.round else { return Ok(None) };
-        let (before, job) =
-            ((outflow.shown_sequence, outflow.batches_started()), outflow.next_job(&mut inflow.offered, now)?);
-        // Questions, and the handing over of scopes, wait for either.
+        let before = (outflow.shown_sequence, outflow.batches_started());
+        let job = outflow.next_job(&mut inflow.offered, now)?;
+        // Questions wait for either to move.
         if outflow.has_lost_track || before != (outflow.shown_sequence, outflow.batches_started()) {
             state.advance(now)?;
         }
@@ -167,8 +172,8 @@ impl Session {
         [round.audit.due, resumption, round.outflow.as_ref().and_then(Outflow::deadline)].into_iter().flatten().min()
     }
 
-    /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends what
-    /// this node lacks once at the start, and again at each [`Session::ask`] of either side.
+    /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends
+    /// what this node lacks once at the start, and again at each [`Session::ask`] of either side.
     pub fn follow(&self, follows: bool) {
         self.state.lock().follows = follows;
     }
@@ -302,10 +307,9 @@ impl State {
         };
         let is_broken =
             !round.inflow.collect()? || round.outflow.as_ref().is_some_and(|outflow| outflow.has_lost_track);
-        let is_outdated = round.setting.follows != self.follows
-            || (!round.is_live()
-                && self.asked.0 > round.setting.ticket.max(self.answered)
-                && round.setting.ticket <= self.answered);
+        // A round that is not live answers only what was asked before it began, and is left to do that first.
+        let has_new_question = round.setting.ticket <= self.answered && self.answered < self.asked.0;
+        let is_outdated = round.setting.follows != self.follows || (has_new_question && !round.is_live());
         let resumption = round.inflow.resumption(self.patience).filter(|(due, _)| *due <= now);
         if is_broken || resumption.is_some() || (is_outdated && round.is_idle()) {
             self.reopen(now)?;

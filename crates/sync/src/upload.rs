@@ -70,8 +70,8 @@ impl Upload {
         Job { source: self.source.clone(), begins, ends: self.is_finished(), start, end: self.cursor, points }
     }
 
-    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut at
-    /// multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
+    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut
+    /// at multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
     fn advance(&mut self, size: u64) -> u64 {
         let (block, first, mut taken) = (self.source.replica.config().chunk_positions, self.cursor.span, 0);
         while let Some(span) = self.source.manifest.spans.get(self.cursor.span) {

@@ -19,8 +19,8 @@ use crate::codec::{Reader, unzigzag};
 use crate::error::{Error, Result};
 use crate::manifest::Lane;
 
-/// A slot has a form, at most three numbers for its value and four for its version. Strings that are taken apart have one
-/// for at most every other byte.
+/// A slot has a form, at most three numbers for its value and four for its version. Strings that are taken apart have
+/// one for at most every other byte.
 const MAX_NUMBERS: usize = 8 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 
 /// Hands each item to `accept`, in the order in which they were pushed.

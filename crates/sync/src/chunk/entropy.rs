@@ -1,8 +1,8 @@
 //! An adaptive arithmetic coder for numbers.
 //!
 //! A chunk has hundreds of columns, most of them short. A coder that sends a table of frequencies first, as zstd does,
-//! must either pay for a table for each column or share one among columns that have nothing in common. This one sends no
-//! table: both sides start from ignorance and learn each column as they go.
+//! must either pay for a table for each column or share one among columns that have nothing in common. This one sends
+//! no table: both sides start from ignorance and learn each column as they go.
 //!
 //! A number is coded as its length in bits, then its leading bits, each as a yes-or-no decision with a learned
 //! probability. The remaining bits are noise, and go to a separate stream as they are.

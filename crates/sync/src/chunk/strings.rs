@@ -51,8 +51,8 @@ impl Strings {
     }
 }
 
-/// The strings that are new to their columns, column by column: first binary ones such as uuids, then text. They are apart
-/// so that the one does not spoil the statistics of the other.
+/// The strings that are new to their columns, column by column: first binary ones such as uuids, then text. They are
+/// apart so that the one does not spoil the statistics of the other.
 #[derive(Default)]
 pub(super) struct StringWriter(pub [Vec<Strings>; 2]);
 

@@ -13,7 +13,8 @@ use crate::codec::Reader;
 
 /// Numbers from a few that recur, the extremes, and anywhere.
 fn numbers() -> impl Strategy<Value = u64> + Clone {
-    prop_oneof![4 => 0..4u64, 1 => (0..9u64).prop_map(|n| n * 1000), 1 => Just(u64::MAX), 1 => Just(1 << 63), 1 => any::<u64>()]
+    let thousands = (0..9u64).prop_map(|count| count * 1000);
+    prop_oneof![4 => 0..4u64, 1 => thousands, 1 => Just(u64::MAX), 1 => Just(1 << 63), 1 => any::<u64>()]
 }
 
 fn keys() -> impl Strategy<Value = RowKey> + Clone {
@@ -87,7 +88,8 @@ proptest! {
 
     #[test]
     fn numbers_come_back_exactly(pairs in vec((numbers(), numbers()), 0..700), step in numbers(), is_related: bool) {
-        let column = |(one, other): &(u64, u64)| one.wrapping_mul(step).wrapping_add(other * u64::from(is_related)) as i64;
+        let weight = u64::from(is_related);
+        let column = |(one, other): &(u64, u64)| one.wrapping_mul(step).wrapping_add(other * weight) as i64;
         round_trip(&Vec::from_iter(pairs.iter().map(column)), &Vec::from_iter(pairs.iter().map(|pair| pair.1 as i64)));
     }
 

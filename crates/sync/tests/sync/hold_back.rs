@@ -24,7 +24,8 @@ fn two_halves_of_a_transaction_wait_for_each_other_and_appear_together() {
     assert!(fleet.status(link, 0).in_sync && fleet.status(link, 1).in_sync);
 }
 
-/// The newest batch always waits for something that has not come, so a node that judged only the newest would show nothing.
+/// The newest batch always waits for something that has not come, so a node that judged only the newest would show
+/// nothing.
 #[test]
 fn a_held_batch_is_published_although_later_ones_keep_waiting() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "b", "all"]);

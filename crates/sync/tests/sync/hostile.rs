@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use siding_store::{Head, Heads, Holdings, Place, Publication, WriterId};
 use siding_sync::{Error, Rights};
 
-use crate::fleet::{Fleet, Tuning, scope};
+use crate::fleet::{Fleet, Tuning, holdings, scope};
 use crate::link::Step;
 use crate::membership::{RELEASES, release};
 
@@ -20,7 +20,7 @@ fn delude(fleet: &Fleet, node: usize, of: usize) {
 /// A depot (0), and a tablet (1) of scope a that takes itself for a depot, as does its accomplice (2).
 fn with_impostor() -> Fleet {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
-    fleet.roll.insert(fleet.id(1), Rights { read: crate::fleet::holdings("a"), write: crate::fleet::holdings("a") });
+    fleet.roll.insert(fleet.id(1), Rights { read: holdings("a"), write: holdings("a") });
     fleet.inform(0);
     delude(&fleet, 1, 1);
     fleet

@@ -1,5 +1,5 @@
-//! The least membership that sync can run on. Rights are told to each node by the test, so that nodes can learn of a change
-//! at different times. Releases are catalog rows, so that they replicate.
+//! The least membership that sync can run on. Rights are told to each node by the test, so that nodes can learn of a
+//! change at different times. Releases are catalog rows, so that they replicate.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -1,8 +1,8 @@
-//! Random fleets write, sync over links that break, crash, come back from old disks and change their scopes. After every
-//! publish no node may show a torn transaction, and once the faults end all nodes must agree.
+//! Random fleets write, sync over links that break, crash, come back from old disks and change their scopes. After
+//! every publish no node may show a torn transaction, and once the faults end all nodes must agree.
 //!
-//! A seed replays a run exactly. `SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync simulation` runs others, and
-//! a single one also prints each step.
+//! A seed replays a run exactly. `SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync simulation` runs others,
+//! and a single one also prints each step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -268,7 +268,8 @@ impl Simulation {
         }
     }
 
-    /// The links that are up stay as they are, so that one that has got stuck is found out. Everybody reaches the first node.
+    /// The links that are up stay as they are, so that one that has got stuck is found out. Everybody reaches the first
+    /// node.
     fn heal(&mut self) {
         self.trace(|| "healing".into());
         self.fleet.links.retain(|_, link| !link.is_silent);

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use crate::fleet::{Fleet, Tuning};
+use crate::ledger::visible_rows;
+use crate::link::Step;
 
 const ROWS: u64 = 2000;
 /// What a sender may have on its way when it is stopped.
@@ -70,7 +72,7 @@ fn a_staging_file_is_used_as_far_as_it_is_sound() {
 #[test]
 fn a_transfer_starts_again_with_a_peer_that_is_behind_the_first_and_the_rest_is_cleaned_up() {
     let mut fleet = owed_tablet(Tuning::SMALL);
-    let keys = Vec::from_iter(crate::ledger::visible_rows(&fleet.store(1).snapshot()).into_keys());
+    let keys = Vec::from_iter(visible_rows(&fleet.store(1).snapshot()).into_keys());
     fleet.update(1, &keys[keys.len() - 1..], b"newer");
     let link = fleet.connect(0, 1);
     fleet.flights_until(|fleet| fleet.status(link, 0).rows_received >= ROWS / 2);
@@ -134,7 +136,7 @@ fn a_small_batch_does_not_wait_for_a_large_publication() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "b"]);
     fleet.insert(1, "a", ROWS as usize);
     let (link, now) = (fleet.connect(1, 0), fleet.now);
-    while fleet.link(link).exhaust(&crate::link::Step::ALL, now).unwrap() {}
+    while fleet.link(link).exhaust(&Step::ALL, now).unwrap() {}
     let large = fleet.nodes[&0].replica.next_publication(now).unwrap();
     fleet.insert(2, "b", 1);
     fleet.sync(2, 0);
@@ -169,4 +171,31 @@ fn a_peer_that_is_not_followed_sends_only_when_asked() {
         fleet.flights_until(|fleet| fleet.links[&link].ends[asker].session.is_answered(ticket));
         assert_eq!(fleet.rows(0), rows + 1);
     }
+}
+
+/// The sender gives such a batch up, so its last frame never comes. The session once waited for that before a new round.
+#[test]
+fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["a", "all", "all"]);
+    fleet.insert(1, "a", 60);
+    fleet.sync(2, 1);
+    let (link, now) = (fleet.connect(0, 1), fleet.now);
+    fleet.link(link).ends[0].session.follow(false);
+    for (from, step) in [(0, Step::SendControl), (0, Step::DeliverControl), (1, Step::SendControl)] {
+        assert!(fleet.link(link).step(from, step, now).unwrap());
+    }
+    for step in [Step::DeliverControl, Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+        assert!(fleet.link(link).step(1, step, now).unwrap());
+    }
+    fleet.link(link).is_silent = true;
+    fleet.sync(0, 2);
+    fleet.link(link).is_silent = false;
+    fleet.link(link).exhaust(&[Step::SendControl, Step::DeliverControl], now).unwrap();
+    fleet.settle();
+    assert!(fleet.rows(0) == 60 && fleet.status(link, 1).rows_sent < 60);
+
+    fleet.insert(1, "a", 1);
+    fleet.link(link).ends[0].session.ask();
+    fleet.settle();
+    assert_eq!(fleet.rows(0), 61);
 }
