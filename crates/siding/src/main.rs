@@ -4,6 +4,7 @@ mod damage;
 mod fleet;
 mod logging;
 mod lose_rows;
+mod past_writers;
 mod serve;
 mod settings;
 mod status;
@@ -36,6 +37,9 @@ enum Command {
     /// Damage a stopped node's folder on purpose, to see repair at work. Never use it on data that matters.
     #[command(hide = true)]
     LoseRows(lose_rows::Options),
+    /// Give a stopped node's folder a long history of restarts, for the `idle` benchmark.
+    #[command(hide = true)]
+    PastWriters(past_writers::Options),
 }
 
 fn main() {
@@ -53,6 +57,7 @@ fn run() -> Result<()> {
         Command::Fleet(options) => fleet::run(&options),
         Command::Link(request) => request.send(),
         Command::Salvage(options) => damage::salvage(&options),
+        Command::PastWriters(options) => past_writers::run(&options),
         Command::LoseRows(options) => lose_rows::run(&options),
     }
 }

@@ -239,6 +239,12 @@ impl Store {
         self.shared.writers.read().ids
     }
 
+    /// Goes on with new writers, as a restart would.
+    pub fn renew_writers(&self) {
+        let (_turn, _lock) = (self.shared.publish_turn.lock(), self.shared.commit_lock.lock());
+        self.shared.writers.write().renew();
+    }
+
     /// All that has been committed or published so far.
     pub fn snapshot(&self) -> Snapshot {
         self.shared.snapshot()

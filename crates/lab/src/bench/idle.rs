@@ -1,14 +1,15 @@
 //! `idle`: two nodes with a long history reconnect, first when they agree and then when they differ by one row.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use siding_fleet::{Direction, Profile, wait_until};
 
 use super::site::Site;
 use super::{Options, PATIENCE, Report, arrival};
-use crate::harrowgate::{Crew, Lane, Record, UNSCOPED};
+use crate::harrowgate::{Crew, Lane};
 use crate::parallel;
 use crate::progress::Progress;
 
@@ -22,7 +23,7 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 pub fn idle(options: &Options) -> Result<Report> {
     let mut site = Site::start(options, 1, Profile::PERFECT)?;
     let (region, writers) = (site.tablets[0].region, options.scaled(PAST_WRITERS));
-    let mut record = make_history(&site, writers)?;
+    make_history(&site, writers)?;
     site.tablets[0].node.wait_for_sync()?;
     site.tablets[0].link.set_profile(LINK);
 
@@ -41,40 +42,28 @@ pub fn idle(options: &Options) -> Result<Report> {
     let arrived = crew.latest_insert_query().context("a row was inserted")?;
     reconnect(&site, &mut site.depot.connect()?, &arrived, "one row", &mut report)?;
 
-    record.add(crew.into_record());
-    site.verify(&record)?;
+    site.verify(&crew.into_record())?;
     Ok(report)
 }
 
-/// A writer is one run of one node. So other tablets are started again and again, and insert one unscoped row each time.
-fn make_history(site: &Site, writers: u64) -> Result<Record> {
+/// A writer is one run of one node. Other tablets are each given a share of the runs, and then sync.
+fn make_history(site: &Site, writers: u64) -> Result<()> {
     let progress = Progress::start("making past writers", writers);
-    let nodes = (2 * parallel::connections() as u64).min(writers);
-    let records = parallel::map(0..nodes, nodes as usize, |number| {
-        let depot = site.depot.sync_address();
-        let invite = site.depot.invite(&["none"])?;
-        let mut node = site
-            .fleet
-            .node(&format!("past-{number}"))
-            .dial_only()
-            .join(invite)
-            .peer(depot)
-            .patience(PATIENCE)
-            .start()?;
-        let mut crew = Crew::new(&site.dataset, 1 + number, UNSCOPED, Lane::ONLY);
-        node.set_peers(&[]);
-        for _ in 0..(writers + number) / nodes {
-            node.restart()?;
-            crew.plan_insert();
-            crew.commit(&mut node.connect()?)?;
-            progress.advance(1);
-        }
-        node.set_peers(&[depot]);
+    let nodes = (parallel::connections() as u64).min(writers);
+    parallel::map(0..nodes, nodes as usize, |number| {
+        let tablet = site.fleet.node(&format!("past-{number}")).dial_only().patience(PATIENCE);
+        let mut node = tablet.join(site.depot.invite(&["none"])?).peer(site.depot.sync_address()).start()?;
+        node.stop()?;
+        let share = (writers + number) / nodes;
+        let mut command = Command::new(&site.options.binary);
+        command.args(["past-writers", "--writers", &share.to_string(), "--data"]).arg(node.data());
+        ensure!(command.status()?.success(), "could not make past writers");
         node.restart()?;
         node.wait_for_sync()?;
-        Ok(crew.into_record())
+        progress.advance(share);
+        Ok(())
     })?;
-    Ok(records.into_iter().collect())
+    Ok(())
 }
 
 /// Round trips are counted from the first packet that gets through, and so leave out the wait for the next dial.
