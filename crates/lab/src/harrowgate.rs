@@ -6,6 +6,7 @@
 //! A cell is kept as PostgreSQL prints it. No value holds a quote, tab or backslash, so the same text serves in COPY,
 //! in a SQL literal, and to compare with an answer.
 
+pub(crate) mod clashes;
 mod crew;
 mod load;
 mod record;

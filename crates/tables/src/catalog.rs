@@ -130,6 +130,13 @@ impl Table {
         self.constraints.iter().filter_map(|constraint| Some((constraint, constraint.foreign_key()?)))
     }
 
+    /// Whether each column of an earlier version of the table is still at its position. A merge takes no lock, so it can
+    /// change a table under a running statement.
+    pub(crate) fn extends(&self, earlier: &Table) -> bool {
+        let oids = |table: &Table| Vec::from_iter(table.columns.iter().map(|column| column.oid));
+        std::ptr::eq(self, earlier) || oids(self).starts_with(&oids(earlier))
+    }
+
     pub fn is_temporary(&self) -> bool {
         self.schema == TEMPORARY_SCHEMA
     }

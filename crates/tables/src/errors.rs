@@ -27,6 +27,11 @@ pub(crate) fn concurrent(change: &str) -> Error {
     error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent {change}")
 }
 
+/// For a statement under which a merge has moved a table's columns.
+pub(crate) fn schema_moved() -> Error {
+    concurrent("change of the schema on another node").with_hint("The transaction might succeed if retried.")
+}
+
 /// Makes the errors about one table's rows.
 #[derive(Clone, Copy)]
 pub(crate) struct Violation<'a> {

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use siding_fleet::{Direction, Node, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
 use super::site::{self, CREWS, Site};
 use super::{Options, Report, WEEK, logical_replication, steady_writer};
-use crate::harrowgate::{Crew, Lane, Record};
+use crate::harrowgate::{Crew, Lane, Record, clashes};
 
 /// The variants of `return`.
 #[derive(Clone, Debug, clap::Args)]
@@ -19,6 +19,9 @@ pub struct ReturnOptions {
     /// Commit 50 small transactions a second on both sides throughout, and report their latency.
     #[arg(long)]
     pub stall: bool,
+    /// Have both sides insert the same keys, so that one changed row in a hundred ends up in conflict.
+    #[arg(long)]
+    pub conflicts: bool,
     /// Run the same difference against tables of a tenth of the size too, and report the ratios.
     #[arg(long)]
     pub tenfold: bool,
@@ -65,6 +68,10 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
     let [owed_rows, brought_rows] = turns(options);
+    if variant.conflicts {
+        let sql = clashes::statements(&mut tablet.node.connect()?, (owed_rows + brought_rows) / 200)?;
+        nodes.iter().try_for_each(|node| node.connect()?.batch_execute(&sql))?;
+    }
     let owed = site::work(dataset, depot, 0, region, owed_rows)?;
     let brought = site::work(dataset, &tablet.node, 1, region, brought_rows)?;
     let mut record: Record = [owed.clone(), brought.clone()].into_iter().collect();
@@ -93,6 +100,9 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     })?;
     resync.report(variant.link, owed_rows + brought_rows + meanwhile.changed_rows(&[region]), &mut report);
 
+    if variant.conflicts {
+        list_and_repair(nodes, &mut report)?;
+    }
     arrival::verify_all(watchers, dataset, &record, &meanwhile)?;
     record.add(meanwhile);
     tablet.node.wait_for_sync()?;
@@ -105,6 +115,23 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
 fn control_bytes(nodes: [&Node; 2]) -> Option<i64> {
     let query = "SELECT coalesce(sum(control_bytes_received), 0)::bigint FROM siding.peers";
     nodes.iter().map(|node| node.connect().ok()?.query_one(query, &[]).ok()?.try_get::<_, i64>(0).ok()).sum()
+}
+
+/// The first reading comes straight after the resync, while the keys that it brought are still unchecked.
+fn list_and_repair([tablet, depot]: [&Node; 2], report: &mut Report) -> Result<()> {
+    let mut counts = Vec::new();
+    for (node, name) in [(tablet, "on the tablet at once"), (depot, "on the depot next"), (tablet, "on the tablet when idle")] {
+        if counts.len() == 2 {
+            site::settle(node)?;
+        }
+        let (mut client, start) = (node.connect()?, Instant::now());
+        counts.push(client.query("SELECT row_id FROM siding.conflicts WHERE kind = 'unique'", &[])?.len() as u64);
+        report.seconds(&format!("listing conflicts {name}"), start.elapsed());
+    }
+    let copies = clashes::remove(&mut tablet.connect()?)?;
+    ensure!(counts.iter().all(|count| *count == copies), "{copies} rows have the same keys, but {counts:?} were listed");
+    report.count("rows in conflict", copies);
+    Ok(())
 }
 
 impl Resync {

@@ -16,7 +16,7 @@ fn assert_at_most(report: &Report, figure: &str, limit: f64) {
 
 #[test]
 fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
-    let variant = ReturnOptions { link: Profile::YARD, stall: false, tenfold: true, postgres: false };
+    let variant = ReturnOptions { link: Profile::YARD, stall: false, conflicts: false, tenfold: true, postgres: false };
     let report = bench::tablet_return(&options(0.005, 0.002), &variant).unwrap();
     assert_at_most(&report, "tenfold bytes", 1.2);
     assert_at_most(&report, "bytes for each changed row", 100.0);
@@ -24,7 +24,8 @@ fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
 
 #[test]
 fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
-    let variant = ReturnOptions { link: Profile::FLAPPING, stall: true, tenfold: false, postgres: true };
+    let variant =
+        ReturnOptions { link: Profile::FLAPPING, stall: true, conflicts: true, tenfold: false, postgres: true };
     bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
 }
 

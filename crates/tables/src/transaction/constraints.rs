@@ -16,7 +16,7 @@ use siding_values::{NoSession, Result, Value};
 use super::rows::Change;
 use super::{Locked, LockedRow, Transaction};
 use crate::catalog::{Action, Catalog, Constraint, Deferral, Oid, Table};
-use crate::errors::vanished;
+use crate::errors::schema_moved;
 use crate::keys::{Link, Membership, Reference};
 use crate::layout::Decoder;
 use crate::locks::{RowLock, TableLock, Wait};
@@ -137,6 +137,12 @@ impl Transaction {
         let Some(old) = change.old else { return Ok(()) };
         let catalog = self.catalog();
         for constraint in catalog.references_to(table.oid) {
+            let fits = |link: Link| {
+                link.parent.extends(table) && link.key.parent_columns.iter().all(|position| *position < old.len())
+            };
+            if !catalog.link(constraint).is_none_or(fits) {
+                return Err(schema_moved());
+            }
             let Some(link) = catalog.link(constraint).filter(|link| change.touches(&link.key.parent_columns)) else {
                 continue;
             };
@@ -218,7 +224,10 @@ impl Transaction {
     /// that this leaves without a parent, locked for update. A duplicate of the parent keeps them all.
     pub fn referencing_rows(&self, foreign_key: &Constraint, parent: &[Value]) -> Result<Vec<LockedRow>> {
         let catalog = self.catalog();
-        let link = catalog.link(foreign_key).ok_or_else(|| vanished(foreign_key.oid))?;
+        let link = catalog
+            .link_by_oid(foreign_key.oid)
+            .filter(|link| link.constraint.kind == foreign_key.kind)
+            .ok_or_else(schema_moved)?;
         let referenced = link.referenced(parent);
         let key = link.key_of(&referenced);
         if referenced.iter().any(Value::is_null) || self.had_duplicate(&link, &key)? {

@@ -7,7 +7,7 @@ use siding_values::{Result, Value, bail};
 
 use super::{Isolation, Transaction};
 use crate::catalog::{Oid, Table, identity};
-use crate::errors::concurrent;
+use crate::errors::{concurrent, schema_moved};
 use crate::layout::Decoder;
 use crate::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
 use crate::snapshot::Snapshot;
@@ -33,6 +33,7 @@ pub struct LockedRow {
     pub id: RowId,
     /// Every column.
     pub values: Vec<Value>,
+    table: Arc<Table>,
     pub(super) version: RowVersion,
     /// The transaction's own write that `version` is from.
     pub(super) tick: Option<Tick>,
@@ -40,7 +41,12 @@ pub struct LockedRow {
 
 impl LockedRow {
     pub(super) fn new(table: &Arc<Table>, id: RowId, version: RowVersion, tick: Option<Tick>) -> Result<Self> {
-        Ok(Self { id, values: Decoder::all(table).row(&version)?, version, tick })
+        Ok(Self { id, values: Decoder::all(table).row(&version)?, table: Arc::clone(table), version, tick })
+    }
+
+    /// Fails unless the values are at the positions that `table` has for them.
+    pub(super) fn require_layout_of(&self, table: &Table) -> Result<()> {
+        if self.table.extends(table) && table.extends(&self.table) { Ok(()) } else { Err(schema_moved()) }
     }
 }
 

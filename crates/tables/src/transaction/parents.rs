@@ -73,7 +73,7 @@ impl Transaction {
     pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
         const UNKNOWN: ScopeId = ScopeId(1);
         let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
-        let link = table.scope_key.as_ref().and_then(|key| catalog.link(key));
+        let link = table.scope_key.as_ref().and_then(|key| catalog.link(key)).filter(|link| link.child.extends(table));
         let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key) else {
             return Ok(UNKNOWN);
         };

@@ -64,6 +64,7 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<()> {
+        row.require_layout_of(table)?;
         // A trigger or cascade may have written the row since it was locked. Its changes to other columns stand.
         if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
@@ -91,6 +92,7 @@ impl Transaction {
     }
 
     pub fn delete(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
+        row.require_layout_of(table)?;
         if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
             return if write.deleted { Ok(()) } else { self.delete(table, &newer) };
