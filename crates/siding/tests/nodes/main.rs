@@ -2,6 +2,7 @@
 
 mod benchmarks;
 mod clients;
+mod contention;
 mod copied_folders;
 mod damage;
 mod durability;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use siding_store::{NotePage, RowId};
 use siding_values::{Result, Value};
 
+use super::counting::EntryCounter;
 use super::note::Note;
 use crate::catalog::Oid;
 use crate::errors::from_store;
@@ -74,33 +75,6 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
         suspects.extend(children_of(snapshot, link, &lost)?.into_iter().map(|row| Suspect::Orphan { constraint, row }));
     }
     Ok(suspects)
-}
-
-/// Counts the entries that have a key, as far as two. Keys should come in order, since then they are near each other.
-struct EntryCounter<'a> {
-    stored: &'a siding_store::Snapshot,
-    cursor: Option<siding_store::Cursor>,
-    last: Option<(&'a [u8], usize)>,
-}
-
-impl<'a> EntryCounter<'a> {
-    fn new(stored: &'a siding_store::Snapshot) -> Self {
-        Self { stored, cursor: None, last: None }
-    }
-
-    fn count(&mut self, key: &'a [u8]) -> Result<usize> {
-        if let Some((_, count)) = self.last.filter(|(last, _)| *last == key) {
-            return Ok(count);
-        }
-        let cursor = self.stored.entries_with_key(key, self.cursor.take());
-        let cursor = self.cursor.insert(cursor);
-        let mut count = 0;
-        while count < 2 && cursor.advance().map_err(from_store)?.is_some() {
-            count += 1;
-        }
-        self.last = Some((key, count));
-        Ok(count)
-    }
 }
 
 /// With no index on the child's columns, one scan serves all the parents.
