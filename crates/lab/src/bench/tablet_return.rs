@@ -120,16 +120,21 @@ fn control_bytes(nodes: [&Node; 2]) -> Option<i64> {
 /// The first reading comes straight after the resync, while the keys that it brought are still unchecked.
 fn list_and_repair([tablet, depot]: [&Node; 2], report: &mut Report) -> Result<()> {
     let mut counts = Vec::new();
-    for (node, name) in [(tablet, "on the tablet at once"), (depot, "on the depot next"), (tablet, "on the tablet when idle")] {
+    for (node, name) in
+        [(tablet, "on the tablet at once"), (depot, "on the depot next"), (tablet, "on the tablet when idle")]
+    {
         if counts.len() == 2 {
             site::settle(node)?;
         }
         let (mut client, start) = (node.connect()?, Instant::now());
         counts.push(client.query("SELECT row_id FROM siding.conflicts WHERE kind = 'unique'", &[])?.len() as u64);
-        report.seconds(&format!("listing conflicts {name}"), start.elapsed());
+        report.seconds(format!("listing conflicts {name}"), start.elapsed());
     }
     let copies = clashes::remove(&mut tablet.connect()?)?;
-    ensure!(counts.iter().all(|count| *count == copies), "{copies} rows have the same keys, but {counts:?} were listed");
+    ensure!(
+        counts.iter().all(|count| *count == copies),
+        "{copies} rows have the same keys, but {counts:?} were listed"
+    );
     report.count("rows in conflict", copies);
     Ok(())
 }

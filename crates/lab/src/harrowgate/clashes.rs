@@ -18,7 +18,8 @@ pub fn statements(client: &mut Client, count: u64) -> Result<String> {
     let mut sql = String::new();
     for Table { name, columns, weight: share, .. } in tables() {
         let limit = (count * share).div_ceil(weight);
-        let query = format!("SELECT string_agg(id::text, ',') FROM (SELECT id FROM {name} ORDER BY id LIMIT {limit}) AS first");
+        let query =
+            format!("SELECT string_agg(id::text, ',') FROM (SELECT id FROM {name} ORDER BY id LIMIT {limit}) AS first");
         let keys: String = client.query_one(&query, &[])?.try_get(0)?;
         let columns = Vec::from_iter(columns.iter().map(|column| column.name)).join(", ");
         sql += &format!("INSERT INTO {name} (id, {columns}) SELECT -id, {columns} FROM {name} WHERE id IN ({keys});");

@@ -24,7 +24,10 @@ fn contend(node: &Node, allowed: &[&str], transaction: impl Fn(&mut StdRng) -> S
         successes
     };
     let successes: usize = std::thread::scope(|scope| {
-        Vec::from_iter((0..SESSIONS).map(|seed| scope.spawn(move || run(seed)))).into_iter().map(|it| it.join().unwrap()).sum()
+        Vec::from_iter((0..SESSIONS).map(|seed| scope.spawn(move || run(seed))))
+            .into_iter()
+            .map(|it| it.join().unwrap())
+            .sum()
     });
     assert!(successes > 0);
     assert_sound(node);
@@ -55,10 +58,14 @@ fn serializable_transactions_never_skew() {
     contend(&node, &["40P01", "40001"], |random| {
         let (track, crew) = (random.random_range(0..3), random.random_range(0..1000));
         let change = match random.random() {
-            true => format!("INSERT INTO bookings SELECT {track}, {crew} WHERE NOT EXISTS (SELECT FROM bookings WHERE track = {track})"),
+            true => format!(
+                "INSERT INTO bookings SELECT {track}, {crew} WHERE NOT EXISTS (SELECT FROM bookings WHERE track = {track})"
+            ),
             false => format!("DELETE FROM bookings WHERE track = {track}"),
         };
-        format!("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1 / (count(*) < 2)::int FROM bookings WHERE track = {track}; {change}; COMMIT")
+        format!(
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1 / (count(*) < 2)::int FROM bookings WHERE track = {track}; {change}; COMMIT"
+        )
     });
 }
 

@@ -181,7 +181,7 @@ fn run(seed: u64) {
 
 #[test]
 fn nodes_agree_with_a_model_of_the_merge_rule() {
-    let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
     for seeds in Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).chunks(4) {
         std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run(*seed)))));

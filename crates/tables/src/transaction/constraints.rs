@@ -150,7 +150,9 @@ impl Transaction {
             let referenced = link.referenced(old);
             let restrict =
                 if change.new.is_some() { link.key.on_update } else { link.key.on_delete } == Action::Restrict;
-            if !referenced.iter().any(Value::is_null) && !(restrict && self.has_other_parent(&link, &referenced)?) {
+            let is_free =
+                referenced.iter().any(Value::is_null) || restrict && self.has_other_parent(&link, &referenced)?;
+            if !is_free {
                 queue(constraint.table, constraint.oid, Demand::NoChildren { referenced: referenced.into(), restrict });
             }
         }

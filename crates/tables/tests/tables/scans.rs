@@ -12,6 +12,7 @@ use siding_values::{NoSession, Value};
 use crate::fixture::*;
 
 type Rows = BTreeMap<RowId, Vec<Value>>;
+type OrderedRows = Vec<(RowId, Vec<Value>)>;
 
 struct Run {
     random: StdRng,
@@ -22,7 +23,7 @@ struct Run {
     committed: Rows,
     savepoints: Vec<(Savepoint, Rows)>,
     /// Scans that were opened some writes ago, with what they must still return.
-    cursors: Vec<(Scan, Vec<(RowId, Vec<Value>)>)>,
+    cursors: Vec<(Scan, OrderedRows)>,
 }
 
 impl Run {
@@ -46,7 +47,7 @@ impl Run {
             80..86 => self.close_cursors(),
             86..90 => self.savepoints.push((self.transaction.savepoint(), self.rows.clone())),
             90..93 => self.roll_back_to_savepoint(),
-            93..98 => self.end(number % 4 != 0),
+            93..98 => self.end(!number.is_multiple_of(4)),
             98 => self.create_index(number),
             _ => {
                 self.transaction.truncate(self.oid).unwrap();

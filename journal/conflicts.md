@@ -1,0 +1,48 @@
+# Finding conflicts without slowing a resync
+
+**The problem.** `siding.conflicts` must be exact for a query's snapshot, equal on nodes with equal data, and cost in
+proportion to the conflicts. Duplicates and orphans involve other rows, and a resync brings 300,000 rows with about
+three such keys each.
+
+**Options.**
+
+| option | verdict |
+| --- | --- |
+| Scan at read time | Costs the tables. Only reasoned about. |
+| Look each key up during the merge | Puts the look-ups on the resync's path, and they race with local commits while a publish is prepared. Only reasoned about. |
+| Replicate conflicts as rows | Depends on who met whom first. Only reasoned about. |
+| Notes during the merge, checked in the background, verified at read | Built. |
+
+Nothing stored is trusted: it only says where to look. That made savepoints, repairs within a transaction, dropped
+constraints and crashes need no code of their own.
+
+The plan was to send every kind through notes. But CHECK, NOT NULL, lost updates and late writes show in one document,
+so they became derived entries, like those of an index, and `siding.check()` covers them for free.
+
+**Telling a late write from a seen one.** Times cannot: a tablet writes on Monday, the depot drops the column on
+Wednesday, and they meet on Friday. A version vector in the drop would need an entry for each of millions of writers.
+So DROP erases the cells that it saw, as a delete does. The price is that `DROP COLUMN`, `DROP TABLE` and `TRUNCATE`
+write to every row: 8.5 s and 10 s for 2M rows, where PostgreSQL takes no time.
+
+**Measured**, on a shared machine with 32 cores and a load of 30 to 70, one run each.
+
+- A tablet's first copy of 1M rows, with one look-up for each distinct noted key: 9.1 s of the checker's CPU, and 8.3 s
+  for a read of the list made at once. Walking the index while keys are neighbours: 2.05 s and 1.5 s. Afterwards a
+  read takes 4 ms.
+- `siding-lab return --table-scale 0.05 --conflicts --no-pinning` (400,000 changed rows against 2M, 4,032 of them in
+  conflict; before the walk): 9.9 s against a link floor of 7.7 s, at 15.9 bytes a row. Listing took 0.2 s when idle, and
+  4.8 s on the depot straight after the resync.
+
+**The model test** passed at its first run, which proved nothing about the test. So the node was broken on purpose. Leaving out the
+notes of lost parents, the notes of new unique keys, or the erasure in `DROP COLUMN` failed it within four seeds. Not
+deriving again after `SET NOT NULL` did not, and it now runs twelve.
+
+**Wrong guesses.**
+
+- A column changed from 100 to 2 and back within one transaction was left unwritten, to save a cell. The rule says that
+  each UPDATE which changes a value is a write, and a test with a concurrent update showed the difference.
+- Reading casts a cell as an assignment does, which does not turn text into a number. Late rows were listed after
+  `USING stock::int` although they fitted. Text is now parsed too.
+
+**Known gap.** A foreign key with no index on the child's columns costs one scan of the child for each batch of lost
+parents, as a local delete of such a parent does in PostgreSQL.

@@ -1,0 +1,28 @@
+# A schema that merges
+
+**The problem.** Depots change the schema while apart, and tablets write for a week under an old one. Sync must never
+stop for it, and no write may vanish unlisted. All options here were only reasoned about; the transcripts and the model
+test in `crates/siding/tests/nodes` check the one that was built.
+
+**Definitions, not statements.** Replaying DDL needs one order and can fail. So each object is a document, each property
+a cell, and the catalog a total function of them that settles clashes by OID. OIDs are hashes of names, so the same
+migration on two depots makes one table. Dropped objects keep their documents, to name what late writes were for.
+
+**Changing a type.** Rewriting every row gives each cell a new time, which would beat a tablet's earlier update that has
+yet to arrive, and lose it silently. So a cast rewrites nothing: cells say what they hold and are converted as they are
+read. A value is written only where reading would give another than the statement did. After any other `USING`, nobody
+knows what a late value means (pence or pounds?), so the column moves to a new cell and late writes are listed.
+
+**Volatile defaults.** A late row needs a value that all nodes agree on. Deriving it from the row's id would do for
+`gen_random_uuid()` but not for `nextval`. So depots fill it in, with the earliest possible time, so that any real write
+wins. The row shows NULL for a moment.
+
+**Scope rules outlive their foreign key.** At first, dropping the key made the table unscoped. Migration tools drop keys
+only to make them again, and new rows would have gone to every tablet from then on.
+
+**Scoping a table that has rows is refused.** The rows could be moved, but their old cells would stay in the scope that
+every node holds.
+
+**Cost.** `ADD COLUMN` with a constant default took 2.5 ms on 2M rows. Each change rebuilds the catalog's maps of names,
+though it shares the tables that it did not touch: with 1,000 tables, `CREATE TABLE` takes 41 ms. Updating those maps in
+place would be faster, but would be a second way to resolve a catalog that must never differ from the first.

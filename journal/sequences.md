@@ -1,0 +1,22 @@
+# Serial keys on 3,040 offline nodes
+
+**The problem.** A lone node must count 1, 2, 3 and obey `setval`. In a fleet, no two nodes may take one value, with 32
+bits, with no node to ask, and although folders are restored and cloned. The options were only reasoned about. Tests
+check the chosen one for all 4,096 slots, and on real nodes.
+
+| option | why not |
+| --- | --- |
+| Random values | 32 bits collide after some 50,000 rows. |
+| Step by 4,096, with the slot as the offset | A load of 40M rows and its `setval` cost little, but the founder would count 1, 4097, ... from the first invite on, and a depot would have 500,000 values. |
+| Leases from a depot | Fits demand best. But it needs one grantor or consensus, a tablet must ask before it is offline, and each sequence costs a write for each of 3,040 nodes. |
+| One fixed range for each slot | `setval(max(id))`, which applications call, lands in another node's range. Dividing the ranges anew collides with nodes that are offline. |
+| A plain lane, then 256 rounds of a block for each slot | Chosen. Who owns a value never changes, and any `setval` only makes nodes skip rounds. |
+
+The price is a fixed share: 262,000 values of each `serial` for an ordinary tablet, and 8M for a depot. An even division
+of all 31 bits among 3,040 nodes would give only 706,000, so the real remedy is `bigint` either way. Leases on top would
+help a fleet in which a few tablets insert far more than the rest; they are not built.
+
+**Old copies.** With 64 bits each run leaps ahead at random. With 32 there is no room, so a node leaves a mark in the
+commit that uses the values. Marks in the scope that all nodes hold would have sent 3,040 nodes' marks to 3,040 nodes,
+so a mark goes into a scope that its commit writes anyway. A commit of its own would have made `nextval` wait for peers in
+strict mode.
