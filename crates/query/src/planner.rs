@@ -112,8 +112,11 @@ impl Planner<'_> {
             }
             Step::Append | Step::Compare { .. } => self.combine(node, &conditions),
             Step::Recursive { .. } | Step::Write(_) | Step::Gate(_) => self.filter(self.combine(node, &[]), conditions),
-            Step::Unit | Step::Virtual(_) | Step::Values(_) | Step::Common(_) | Step::Work { .. } => self
-                .filter(Node { estimate: self.leaf_estimate(&node.step), ..Node::leaf(node.step.clone()) }, conditions),
+            Step::Virtual(_) | Step::Common(_) => {
+                self.filter_whole(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
+            }
+            Step::Unit | Step::Values(_) | Step::Work { .. } => self
+                .filter(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions),
         }
     }
 

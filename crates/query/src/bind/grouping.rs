@@ -127,9 +127,10 @@ impl Binder<'_> {
             aggregate.groupings.push((slot, positions));
         }
         for expr in above {
+            let is_constant = matches!(expr.kind, ExprKind::Constant(_));
             expr.rewrite(&mut |part| match (position(part), &part.kind) {
-                // A constant that happens to equal a key is still a constant where a grouping set leaves the key out.
-                (_, ExprKind::Constant(_)) => Ok(None),
+                // A constant within an expression is not the key that it happens to equal, which may become NULL.
+                (_, ExprKind::Constant(_)) if !is_constant => Ok(None),
                 (Some(key), _) => Ok(Some(self.read(aggregate.keys[key].0))),
                 (None, ExprKind::Column(slot)) if input.contains(slot) => {
                     self.add_dependent(&mut aggregate, *slot).map(|()| None)

@@ -14,6 +14,10 @@ use crate::plan::{JoinKind, Node};
 impl Binder<'_> {
     pub(super) fn join(&mut self, join: &ast::Join) -> Result<Node> {
         let (first_item, first_slot) = (self.level().items.len(), self.slots.len());
+        let first_rival = self.level().first_rival;
+        if join.alias.is_some() {
+            self.level().first_rival = first_item;
+        }
         let mut left = self.source(&join.left)?;
         let middle = self.level().items.len();
         let mut right = self.source(&join.right)?;
@@ -53,6 +57,7 @@ impl Binder<'_> {
         let mut name = Text::default();
         if let Some(alias) = &join.alias {
             self.level().items.truncate(first_item);
+ self.level().first_rival = first_rival;
             rename(&mut columns, &alias.columns, "join expression", &alias.name)?;
             name = Text::new(&alias.name);
         }

@@ -22,6 +22,8 @@ pub struct Level {
     pub items: Vec<Item>,
     /// Items before this one are out of sight, as they are for an ON clause or a subquery that is not LATERAL.
     pub first_visible: usize,
+    /// Items before this one may share a name with a new one, which is inside a join that an alias will hide.
+    pub first_rival: usize,
     pub named_queries: Vec<NamedQuery>,
     pub place: Place,
     /// How often a column of this level was named. An aggregate belongs to the nearest level whose columns it names.
@@ -302,10 +304,11 @@ impl Binder<'_> {
         let clashes = |other: &Item| {
             other.name == item.name && !matches!((other.relation, item.relation), (Some(a), Some(b)) if a != b)
         };
-        if !item.name.is_empty() && self.level().items.iter().any(clashes) {
+        let level = self.level();
+ if !item.name.is_empty() && level.items[level.first_rival..].iter().any(clashes) {
             bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", item.name);
         }
-        self.level().items.push(item);
+        level.items.push(item);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Binding SELECT.
 //!
-//! The steps are stacked in SQL's order: FROM, WHERE, grouping, HAVING, windows, set-returning functions, DISTINCT,
-//! ORDER BY, row locks and LIMIT. The select list is left as expressions, so that it is evaluated only for the rows
+//! The steps are stacked in SQL's order: FROM, WHERE, grouping, HAVING, windows, DISTINCT, ORDER BY,
+//! set-returning functions, row locks and LIMIT. The select list is left as expressions, so that it is evaluated only for the rows
 //! that get past all of them.
 
 use siding_syntax::ast;
@@ -56,12 +56,17 @@ impl Binder<'_> {
             node = self.group(node, group_by.unwrap_or_default(), above.collect())?;
         }
         node = apply_windows(node.filter(having.map(conjuncts).unwrap_or_default()), windows);
-        node = self.expand_sets(node, &mut clauses.expressions().collect::<Vec<_>>());
+        // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
+        let mut keys = clauses.order.iter().map(|key| &key.expr).chain(&clauses.distinct_on);
+        if select.distinct == ast::Distinct::Rows || keys.any(|key| key.any(&mut is_set_call)) {
+            node = self.expand_sets(node, &mut clauses.expressions().collect::<Vec<_>>());
+        }
         node = match &select.distinct {
             ast::Distinct::No => self.sort(node, &mut clauses),
             ast::Distinct::Rows => self.distinct_rows(node, &mut clauses)?,
             ast::Distinct::On(_) => self.first_of_each(node, &mut clauses)?,
         };
+        node = self.expand_sets(node, &mut clauses.columns.iter_mut().map(|column| &mut column.expr).collect::<Vec<_>>());
         node = self.lock(node, &query.locking)?;
         Ok(Output { node: self.limit(node, query, &clauses.order)?, columns: clauses.columns })
     }

@@ -222,9 +222,10 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
     let mut within = None;
     term.node.walk(&mut |node| match &node.step {
         Step::Aggregate(aggregate) if !aggregate.calls.is_empty() && recurses(node) => within = Some("an aggregate"),
-        Step::Join(join) if matches!(join.kind, JoinKind::Left | JoinKind::Full) && recurses(&node.inputs[1]) => {
+        Step::Join(join) if join.kind == JoinKind::Left && recurses(&node.inputs[1]) => {
             within = Some("an outer join");
         }
+        Step::Join(join) if join.kind == JoinKind::Full && recurses(node) => within = Some("an outer join"),
         Step::Filter(conditions) if conditions.iter().any(|it| it.columns().contains(&generation)) => {
             within = Some("a subquery");
         }

@@ -75,9 +75,9 @@ impl Planner<'_> {
             paths.into_iter().min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a table can always be read whole");
         let others = conditions.into_iter().enumerate().filter(|(position, _)| !best.met.contains(position));
         let others = others.map(|(_, condition)| condition).collect();
-        let node =
-            Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
-        let mut node = self.filter(node, others);
+        let is_whole = matches!(best.access, Access::Full);
+        let node = Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
+        let mut node = if is_whole { self.filter_whole(node, others) } else { self.filter(node, others) };
         node.estimate.rows = rows;
         node
     }

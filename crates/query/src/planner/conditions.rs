@@ -1,5 +1,7 @@
 //! What conditions say about single expressions.
 
+use std::cmp::Ordering;
+
 use siding_tables::Table;
 use siding_tables::catalog::{Index, IndexKey, KeySource};
 use siding_values::{Comparison, Expr, ExprKind, NoSession, Test, Type, Value};
@@ -40,7 +42,7 @@ pub fn add_demands<'a>(
                 false if is_fixed(left) => (right, comparison.swapped(), left),
                 false => return,
             };
-            let bound = KeyBound { value: (**value).clone(), inclusive: comparison.holds(std::cmp::Ordering::Equal) };
+            let bound = KeyBound { value: (**value).clone(), inclusive: comparison.holds(Ordering::Equal) };
             match comparison {
                 Comparison::Equal => (key, one(bound.value)),
                 Comparison::Less | Comparison::LessOrEqual => (key, DemandKind::Upper(bound)),
@@ -141,6 +143,9 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
     if known == wanted || matches!(&wanted.kind, ExprKind::Or(parts) if parts.iter().any(|part| implies(known, part))) {
         return true;
     }
+    if implies_bound(known, wanted) {
+        return true;
+    }
     let [slot] = wanted.columns()[..] else { return false };
     if matches!(&wanted.kind, ExprKind::Is { operand, test: Test::NotNull } if operand.as_column().is_some() && !operand.ty.is_record())
     {
@@ -159,4 +164,21 @@ fn implies(known: &Expr, wanted: &Expr) -> bool {
             && test.test(std::slice::from_ref(value), &NoSession).unwrap_or(false)
     };
     key.as_column() == Some(slot) && values.iter().all(|value| value.as_constant().is_some_and(passes))
+}
+
+/// Whether both compare one expression with a constant, and `known` is at least as tight on the same side.
+fn implies_bound(known: &Expr, wanted: &Expr) -> bool {
+    let [known, wanted] = [known, wanted].map(|condition| {
+        let mut demands = Vec::new();
+        add_demands(condition, Some(0), |_| true, &mut demands);
+        demands.pop().filter(|demand| demand.condition.is_some())
+    });
+    let Some((known, wanted)) = known.zip(wanted).filter(|(known, wanted)| known.key == wanted.key) else { return false };
+    let (tighter, known, wanted) = match (&known.kind, &wanted.kind) {
+        (DemandKind::Lower(known), DemandKind::Lower(wanted)) => (Ordering::Greater, known, wanted),
+        (DemandKind::Upper(known), DemandKind::Upper(wanted)) => (Ordering::Less, known, wanted),
+        _ => return false,
+    };
+    let values = known.value.as_constant().zip(wanted.value.as_constant()).filter(|(_, wanted)| !wanted.is_null());
+    values.is_some_and(|(a, b)| a.cmp(b) == tighter || (a == b && (wanted.inclusive || !known.inclusive)))
 }

@@ -15,6 +15,9 @@ use super::estimate::{Goal, HASH_BUILD, HASH_PROBE, OPERATION};
 use super::region::{Members, Region};
 use crate::plan::{Estimate, Hash, Join, JoinKind, Node, Slots, Step, reads_any, reads_only};
 
+/// About how many rows a hash table can hold within a statement's memory limit.
+const HASHED_ROWS: f64 = 4e6;
+
 /// A way to join some of the members.
 struct Partial {
     members: Members,
@@ -88,6 +91,20 @@ impl Planner<'_> {
         Node { estimate: Estimate { rows, startup: total, total, sorted: 0 }, ..node }
     }
 
+    /// Tests conditions on a relation that is read whole. If one equates a column with an outer value, as in a
+    /// correlated subquery, the relation is likely to be read again and again, so it is hashed the first time.
+    pub(super) fn filter_whole(&self, relation: Node, conditions: Vec<Expr>) -> Node {
+        let own = relation.writes();
+        let is_own = |slot| own.contains(&slot);
+        let is_look_up = |condition: &Expr| !reads_only(condition, is_own) && equality(condition, &own).is_some();
+        if relation.estimate.rows > HASHED_ROWS / 4.0 || !conditions.iter().any(is_look_up) {
+            return self.filter(relation, conditions);
+        }
+        let estimate = self.filter(relation.clone(), conditions.clone()).estimate;
+        let (local, outer) = conditions.into_iter().partition(|condition| reads_only(condition, is_own));
+        Node { estimate, ..self.hash_join(JoinKind::Inner, Node::leaf(Step::Unit), self.filter(relation, local), outer) }
+    }
+
     fn hash_join(&self, kind: JoinKind, left: Node, right: Node, conditions: Vec<Expr>) -> Node {
         let (hashed, mut keys, mut others) = (right.writes(), Vec::new(), Vec::new());
         let probing = left.writes();
@@ -105,6 +122,11 @@ impl Planner<'_> {
         };
         Node::new(Step::Join(join), vec![left, right])
     }
+}
+
+/// A table that outgrows memory fails the statement, so any way that needs none is better.
+fn build_cost(rows: f64) -> f64 {
+    rows * HASH_BUILD + (rows - HASHED_ROWS).max(0.0) * 100.0
 }
 
 /// If a condition equates an expression that does not read `slots` with one that reads only them: those two.
@@ -258,7 +280,7 @@ impl Search<'_> {
                 so_far.rows * if stops_early { each_left.min(1.0 + each_left / matches.max(1.0)) } else { each_left };
             let costly = conditions().map(|it| self.planner.expression_cost(it)).sum::<f64>();
             let common = so_far.total + own.total + tested * (OPERATION + costly);
-            let built = own.rows * HASH_BUILD;
+            let built = build_cost(own.rows);
             ways.push(way(
                 Method::HashMember,
                 &alone,
@@ -267,7 +289,7 @@ impl Search<'_> {
             ));
             // Turning a join round changes the order of its rows, which is not worth it for a few.
             if !stops_early && goal.order.is_empty() && own.rows > 256.0 {
-                let built = so_far.rows * HASH_BUILD;
+                let built = build_cost(so_far.rows);
                 ways.push(way(Method::HashSoFar, &alone, so_far.total + built, common + built + own.rows * HASH_PROBE));
             }
         }

@@ -1,5 +1,6 @@
 //! Which rows of a partition are in each row's frame.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use siding_syntax::ast::{FrameExclusion, FrameUnits};
@@ -103,10 +104,19 @@ impl<'a> Frames<'a> {
             Edge::Rows(by) => moved(row, *by, rows.len()),
             Edge::Groups(by) => starts[moved(peers[row], *by, starts.len() - 1)],
             Edge::Distance { keys, edges } => keys.partition_point(|key| {
-                let ordering = window.order[0].order.compare(key, &edges[row]);
+                // An infinite distance from an infinite key is not a number, and is taken to reach every number.
+                let is_reached = is_nan(&edges[row]) && !is_nan(&keys[row]) && !is_nan(key) && !key.is_null();
+                let ordering = if is_reached { Ordering::Equal } else { window.order[0].order.compare(key, &edges[row]) };
                 ordering.is_lt() || (is_end && ordering.is_eq())
             }),
         }
+    }
+}
+
+fn is_nan(value: &Value) -> bool {
+    match value {
+        Value::Numeric(number) => number.is_nan(),
+        other => other.as_float().is_some_and(f64::is_nan),
     }
 }
 
