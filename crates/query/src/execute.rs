@@ -10,6 +10,7 @@ mod effects;
 mod join;
 mod lock;
 mod measure;
+mod memo;
 mod scan;
 mod sets;
 mod simple;
@@ -120,9 +121,12 @@ impl<'p> Shared<'p> {
             Step::Limit(limit) => Box::new(simple::LimitRows::new(input(0), limit)),
             Step::Join(join) => match &join.hash {
                 Some(hash) => Box::new(join::HashJoin::new([input(0), input(1)], join, hash, memory)),
-                None => Box::new(join::NestedLoop::new([input(0), input(1)], join)),
+                None => Box::new(join::NestedLoop::new([input(0), input(1)], join, memory)),
             },
-            Step::Aggregate(aggregate) => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
+            Step::Aggregate(aggregate) => match aggregate::known_count(aggregate, &node.inputs[0], &self.snapshot) {
+                Some(count) => Box::new(count),
+                None => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
+            },
             Step::Window(window) => Box::new(window::Windowing::new(input(0), window, memory)),
             Step::Sort(sort) => Box::new(sort::Sorting::new(input(0), sort, memory)),
             Step::Distinct { keys, adjacent } => Box::new(sets::Distinct::new(input(0), keys, *adjacent, memory)),

@@ -227,7 +227,7 @@ fn describe_key(key: &SortKey, printer: &Printer) -> String {
 }
 
 fn describe_join(join: &Join, printer: &Printer) -> Entry {
-    let keys = join.hash.iter().flat_map(|hash| &hash.keys);
+    let keys = join.hash.iter().flatten();
     let keys: Vec<String> =
         keys.map(|(left, right)| format!("({} = {})", printer.print(left), printer.print(right))).collect();
     let kind = match (keys.is_empty(), join.kind) {

@@ -212,19 +212,21 @@ pub enum JoinKind {
 pub struct Join {
     pub kind: JoinKind,
     pub conditions: Vec<Expr>,
-    /// Without this, the right input is run anew for each left row, and may read its slots.
-    pub hash: Option<Hash>,
-    /// The slots of each input that are read later: those to keep in the hash table, or to fill with NULL.
+    /// Pairs of a left and a right expression that must be equal, by which the right input is kept in a hash table.
+    /// With no pairs it is simply kept. With `None` it is run anew for each left row, and may read that row's slots.
+    pub hash: Option<Vec<(Expr, Expr)>>,
+    /// The slots of each input that are read later: those to keep, or to fill with NULL.
     pub carried: [Vec<Slot>; 2],
+    /// The slots from outside that the right input reads. What is kept of it is good for one value of these.
+    pub outer: Vec<Slot>,
+    /// Whether the right input has no effects, and always gives the same rows for the same outer values.
+    pub is_repeatable: bool,
 }
 
-/// Keeps a join's right input in a hash table. With no keys, it is simply kept.
-#[derive(Clone, Debug, Default)]
-pub struct Hash {
-    /// Pairs of a left and a right expression that must be equal.
-    pub keys: Vec<(Expr, Expr)>,
-    /// The slots from outside that the right input reads. The table is good for as long as they keep their values.
-    pub outer: Vec<Slot>,
+impl Join {
+    pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Self {
+        Self { kind, conditions, hash: None, carried: Default::default(), outer: Vec::new(), is_repeatable: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -327,7 +329,7 @@ impl Node {
     }
 
     pub fn join(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Self {
-        Self::new(Step::Join(Join { kind, conditions, hash: None, carried: Default::default() }), vec![self, right])
+        Self::new(Step::Join(Join::new(kind, conditions)), vec![self, right])
     }
 
     /// Leaves a [`Step::Unit`] in this node's place.

@@ -124,6 +124,16 @@ impl Planner<'_> {
         is_volatile(expr, &self.bound.subqueries)
     }
 
+    /// Whether running a node again gives the same rows, and does nothing else.
+    fn is_repeatable(&self, node: &Node) -> bool {
+        let mut is_repeatable = true;
+        node.walk(&mut |node| {
+            is_repeatable &= !matches!(node.step, Step::Lock(_));
+            node.step.for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr));
+        });
+        is_repeatable
+    }
+
     fn is_exhausted(&self) -> bool {
         self.effort.get() > EFFORT_LIMIT
     }

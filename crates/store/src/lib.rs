@@ -24,6 +24,7 @@ mod summary;
 
 // Opening and reading.
 mod engine;
+mod finder;
 mod folder;
 mod options;
 mod ranges;
@@ -58,6 +59,7 @@ pub use document::{Cell, CellValue, Document, Item};
 pub use draft::{Draft, ROW_BYTES_MAX};
 pub use error::{Error, Result};
 pub use folder::FORMAT;
+pub use finder::Finder;
 pub use gate::{Admission, Gate, Proposal, Receipt};
 pub use head::{Head, Heads, Need};
 pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};

@@ -266,6 +266,17 @@ impl Cursor {
         Ok(Some((&key[self.hidden..], value)))
     }
 
+    /// Makes a forward cursor give the first key from `key` on next.
+    pub(crate) fn seek(&mut self, key: &[u8]) {
+        self.position.with_dependent_mut(|_, iterator| iterator.seek(key));
+        self.repeat();
+    }
+
+    /// Makes the cursor give again the key that it gave last.
+    pub(crate) fn repeat(&mut self) {
+        self.progress = Progress::Placed;
+    }
+
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.
     pub fn decoded<T>(self, mut decode: impl FnMut(&[u8], &[u8]) -> Result<T>) -> impl Iterator<Item = Result<T>> {
         let mut cursor = Some(self);

@@ -263,8 +263,7 @@ fn decode_stored(
         row[position] = table.layout.missing[position].clone();
     }
     source.visit_cells(&mut |cell, bytes| {
-        if let Ok(place) = stored.binary_search_by_key(&cell, |(cell, _)| *cell) {
-            let position = stored[place].1;
+        if let Some(&(_, position)) = stored.iter().find(|(wanted, _)| *wanted >= cell).filter(|(wanted, _)| *wanted == cell) {
             row[position] = table.columns[position].read(bytes);
         }
     })

@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{Cursor, Direction, RowId, RowKey, Rows, TableId};
+use siding_store::{Cursor, Direction, Finder, RowId, Rows, TableId};
 use siding_values::{Result, Value, error};
 
 use crate::catalog::Table;
@@ -82,11 +82,11 @@ impl Scan {
 
 impl Drop for Scan {
     fn drop(&mut self) {
-        if let Source::Index(scan) = &mut self.source
-            && let Entries::OfKey(cursor) = std::mem::replace(&mut scan.stored, Entries::None)
-        {
+        let Source::Index(scan) = &mut self.source else { return };
+        if let Entries::OfKey(cursor) = std::mem::replace(&mut scan.stored, Entries::None) {
             self.reader.spare_cursors.lock().push(cursor);
         }
+        self.reader.spare_finders.lock().extend(scan.finder.take());
     }
 }
 
@@ -128,7 +128,8 @@ impl TableScan {
 }
 
 struct IndexScan {
-    snapshot: siding_store::Snapshot,
+    /// `None` only as the scan is dropped.
+    finder: Option<Finder>,
     table: Arc<Table>,
     place: usize,
     span: Span,
@@ -180,8 +181,8 @@ impl IndexScan {
             Entries::Built(entries, range)
         };
         let own = snapshot.log(table).map(|log| Own { log: Arc::clone(log), tick: snapshot.tick, next: None });
-        let (snapshot, table) = (snapshot.stored.clone(), Arc::clone(table));
-        let mut scan = Self { snapshot, table, place, span, backwards, stored, waiting: None, own };
+        let (finder, table) = (Some(snapshot.finder(table)), Arc::clone(table));
+        let mut scan = Self { finder, table, place, span, backwards, stored, waiting: None, own };
         scan.find_own(None)?;
         Ok(scan)
     }
@@ -220,10 +221,9 @@ impl IndexScan {
         Ok(Some(keys::split(&entry)?.1))
     }
 
-    fn fetch(&self, id: RowId, decoder: &mut Decoder, row: &mut [Value]) -> Result<Option<RowId>> {
-        if !decoder.is_empty() {
-            let key = RowKey::new(TableId(self.table.oid), id);
-            let found = self.snapshot.with_row(key, |record| decoder.decode(&record, row)).map_err(from_store)?;
+    fn fetch(&mut self, id: RowId, decoder: &mut Decoder, row: &mut [Value]) -> Result<Option<RowId>> {
+        if let Some(finder) = self.finder.as_mut().filter(|_| !decoder.is_empty()) {
+            let found = finder.with_row(id, |record| decoder.decode(&record, row)).map_err(from_store)?;
             found.ok_or_else(|| {
                 let error = error!(
                     INDEX_CORRUPTED,

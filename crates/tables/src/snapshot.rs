@@ -42,6 +42,8 @@ pub(crate) struct Reader {
     pub built: BuiltIndexes,
     /// Cursors that have looked a key up and can do so again, since making one costs as much as the look-up.
     pub spare_cursors: Mutex<Vec<siding_store::Cursor>>,
+    /// Likewise, so that the look-ups of a loop can step from one row to the next.
+    pub spare_finders: Mutex<Vec<siding_store::Finder>>,
 }
 
 /// One row of `siding.check()`.
@@ -71,6 +73,12 @@ impl Snapshot {
     pub fn scan(&self, table: &Arc<Table>, columns: &[usize]) -> Result<Scan> {
         self.remember(table, None);
         Ok(Scan::table(self, table, Decoder::new(table, columns)))
+    }
+
+    /// How many rows a table has, if that is known without reading them.
+    pub fn count(&self, table: &Table) -> Option<u64> {
+        self.remember(table, None);
+        self.log(table).is_none().then(|| self.stored.row_count(TableId(table.oid)))
     }
 
     /// The rows in a range of an index, in its order (then by row id) or the reverse.
@@ -147,6 +155,16 @@ impl Snapshot {
 
     pub(crate) fn log(&self, table: &Table) -> Option<&Arc<Mutex<TableWrites>>> {
         self.writes.get(&table.oid)
+    }
+
+    /// A spare finder of the table's rows, or a new one. Those of older snapshots are dropped on the way.
+    pub(crate) fn finder(&self, table: &Table) -> siding_store::Finder {
+        let (table, mut spares) = (TableId(table.oid), self.reader.spare_finders.lock());
+        spares.retain(|spare| spare.sequence() == self.stored.sequence());
+        match spares.iter().rposition(|spare| spare.table() == table) {
+            Some(place) => spares.remove(place),
+            None => siding_store::Finder::new(&self.stored, table),
+        }
     }
 
     /// False if it is known that no stored row of the table shows.

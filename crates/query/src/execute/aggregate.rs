@@ -3,12 +3,13 @@
 
 use std::collections::BTreeSet;
 
+use siding_tables::Snapshot;
 use siding_values::{Accumulator, Result, Value};
 
 use super::buffer::{Buffer, KeyTable, Memory, Reservation, restore, saved, size_of_row};
 use super::sort::compare;
 use super::{Input, Operator, Run, evaluate_into};
-use crate::plan::{Aggregate, AggregateCall, Slot};
+use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
 
 /// An accumulator is asked for its size once in so many of its rows.
 const SIZE_INTERVAL: u32 = 32;
@@ -214,5 +215,33 @@ impl<'p> Operator<'p> for Grouping<'p> {
                 None => self.fill(run, frame)?,
             }
         }
+    }
+}
+
+/// `count(*)` of a whole table, which the snapshot knows without reading a row.
+pub struct KnownCount {
+    slot: Slot,
+    count: u64,
+    is_due: bool,
+}
+
+pub fn known_count(aggregate: &Aggregate, input: &Node, snapshot: &Snapshot) -> Option<KnownCount> {
+    let (Step::Scan(scan), [call], [], [_]) = (&input.step, &aggregate.calls[..], &aggregate.keys[..], &aggregate.sets[..]) else {
+        return None;
+    };
+    let counts_all = call.aggregate.function.name == "count" && call.expressions().next().is_none();
+    let count = (counts_all && matches!(scan.access, Access::Full)).then(|| snapshot.count(&scan.slots.table))??;
+    Some(KnownCount { slot: call.slot, count, is_due: false })
+}
+
+impl<'p> Operator<'p> for KnownCount {
+    fn open(&mut self, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+        self.is_due = true;
+        Ok(())
+    }
+
+    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        frame[self.slot] = Value::Int(self.count as i64);
+        Ok(std::mem::take(&mut self.is_due))
     }
 }

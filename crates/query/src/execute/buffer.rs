@@ -176,6 +176,10 @@ impl KeyTable {
         self.keys.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.keys.bytes()
+    }
+
     pub fn clear(&mut self) {
         self.keys.clear();
         self.numbers.clear();

@@ -1,10 +1,11 @@
 //! Nested loops and hash joins. Both yield rows in the order of their left input.
 
-use siding_values::{Context, Result, Value};
+use siding_values::{Context, Expr, Result, Value};
 
 use super::buffer::{Buffer, KeyTable, Memory, is_unchanged, restore, saved};
+use super::memo::Memo;
 use super::{Input, Operator, Run, all_hold, evaluate_into};
-use crate::plan::{Hash, Join, JoinKind, Slot};
+use crate::plan::{Join, JoinKind, Slot};
 
 fn fill_with_nulls(frame: &mut [Value], slots: &[Slot]) {
     slots.iter().for_each(|slot| frame[*slot] = Value::Null);
@@ -44,8 +45,12 @@ pub struct NestedLoop<'p> {
 }
 
 impl<'p> NestedLoop<'p> {
-    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join) -> Self {
+    pub fn new([left, mut right]: [Input<'p>; 2], join: &'p Join, memory: &Memory) -> Self {
         assert!(!matches!(join.kind, JoinKind::Right | JoinKind::Full), "a loop cannot remember its right rows");
+        if join.is_repeatable {
+            let needs_one = matches!(join.kind, JoinKind::Semi | JoinKind::Anti) && join.conditions.is_empty();
+            right = Box::new(Memo::new(right, &join.outer, &join.carried[1], needs_one, memory));
+        }
         Self { left, right, join, progress: Progress::NeedsRow }
     }
 
@@ -89,7 +94,7 @@ pub struct HashJoin<'p> {
     left: Input<'p>,
     right: Input<'p>,
     join: &'p Join,
-    hash: &'p Hash,
+    hash: &'p [(Expr, Expr)],
     /// The values of the outer slots that the table was built for, once it has been.
     built_for: Option<Vec<Value>>,
     keys: KeyTable,
@@ -107,14 +112,14 @@ pub struct HashJoin<'p> {
 }
 
 impl<'p> HashJoin<'p> {
-    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, hash: &'p Hash, memory: &Memory) -> Self {
+    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, hash: &'p [(Expr, Expr)], memory: &Memory) -> Self {
         Self {
             left,
             right,
             join,
             hash,
             built_for: None,
-            keys: KeyTable::new(hash.keys.len(), memory),
+            keys: KeyTable::new(hash.len(), memory),
             rows: Buffer::new(join.carried[1].len(), memory),
             chains: Vec::new(),
             following: Vec::new(),
@@ -138,7 +143,7 @@ impl<'p> HashJoin<'p> {
         let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti) && self.join.conditions.is_empty();
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
-            evaluate_into(&mut self.key, self.hash.keys.iter().map(|(_, key)| key), frame, run)?;
+            evaluate_into(&mut self.key, self.hash.iter().map(|(_, key)| key), frame, run)?;
             let row = self.rows.len();
             match self.key.iter().any(Value::is_null) {
                 true if self.keeps_right() => {}
@@ -153,7 +158,7 @@ impl<'p> HashJoin<'p> {
             self.rows.push(saved(frame, &self.join.carried[1]))?;
         }
         self.matched = vec![false; if self.keeps_right() { self.rows.len() } else { 0 }];
-        self.built_for = Some(saved(frame, &self.hash.outer).collect());
+        self.built_for = Some(saved(frame, &self.join.outer).collect());
         Ok(())
     }
 
@@ -167,7 +172,7 @@ impl<'p> HashJoin<'p> {
         if !has_row || (self.rows.len() == 0 && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)) {
             return Ok(false);
         }
-        evaluate_into(&mut self.key, self.hash.keys.iter().map(|(key, _)| key), frame, run)?;
+        evaluate_into(&mut self.key, self.hash.iter().map(|(key, _)| key), frame, run)?;
         self.candidate = self.keys.find(&self.key).map_or(NONE, |number| self.chains[number].0);
         self.progress = Progress::Unmatched;
         Ok(true)
@@ -194,7 +199,7 @@ impl<'p> HashJoin<'p> {
 
 impl<'p> Operator<'p> for HashJoin<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        self.built_for.take_if(|values| !is_unchanged(frame, &self.hash.outer, values));
+        self.built_for.take_if(|values| !is_unchanged(frame, &self.join.outer, values));
         self.matched.fill(false);
         (self.progress, self.leftover) = (Progress::NeedsRow, None);
         self.left.open(run, frame)

@@ -49,7 +49,7 @@ impl Step {
             Self::Project(assignments) => assignments.iter().for_each(|(_, expr)| visit(expr)),
             Self::Expand(expand) => expand.calls.iter().for_each(|call| visit(&call.call)),
             Self::Join(join) => {
-                let keys = join.hash.iter().flat_map(|hash| &hash.keys).flat_map(|(left, right)| [left, right]);
+                let keys = join.hash.iter().flatten().flat_map(|(left, right)| [left, right]);
                 keys.chain(&join.conditions).for_each(visit);
             }
             Self::Aggregate(aggregate) => {

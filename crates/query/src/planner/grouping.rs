@@ -76,13 +76,10 @@ impl Planner<'_> {
 
     /// MIN and MAX over all rows are the same as over just the rows that hold each extreme.
     fn by_ends(&self, input: &Node, aggregate: &Aggregate) -> Option<Node> {
-        let mut is_repeatable = !aggregate.calls.is_empty();
-        input.walk(&mut |node| node.step.for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr)));
-        let ends = aggregate.calls.iter().map(|call| is_repeatable.then(|| self.end(input, call))?);
-        let ends: Vec<Node> = ends.collect::<Option<_>>()?;
+        let ends: Vec<Node> = aggregate.calls.iter().map(|call| self.end(input, call)).collect::<Option<_>>()?;
         let total = ends.iter().map(|end| end.estimate.total).sum();
         let estimate = Estimate { rows: ends.len() as f64, startup: total, total, sorted: 0 };
-        is_repeatable.then(|| self.group(Node { estimate, ..Node::new(Step::Append, ends) }, aggregate, None))
+        (!ends.is_empty() && self.is_repeatable(input)).then(|| self.group(Node { estimate, ..Node::new(Step::Append, ends) }, aggregate, None))
     }
 
     fn end(&self, input: &Node, call: &AggregateCall) -> Option<Node> {

@@ -13,7 +13,7 @@ use siding_values::{Comparison, Expr, ExprKind};
 use super::Planner;
 use super::estimate::{Goal, HASH_BUILD, HASH_PROBE, OPERATION};
 use super::region::{Members, Region};
-use crate::plan::{Estimate, Hash, Join, JoinKind, Node, Slots, Step, reads_any, reads_only};
+use crate::plan::{Estimate, Join, JoinKind, Node, Slots, Step, reads_any, reads_only};
 
 /// About how many rows a hash table can hold within a statement's memory limit.
 const HASHED_ROWS: f64 = 4e6;
@@ -114,12 +114,7 @@ impl Planner<'_> {
                 _ => others.push(condition),
             }
         }
-        let join = Join {
-            kind,
-            conditions: others,
-            hash: Some(Hash { keys, outer: Vec::new() }),
-            carried: Default::default(),
-        };
+        let join = Join { hash: Some(keys), ..Join::new(kind, others) };
         Node::new(Step::Join(join), vec![left, right])
     }
 }

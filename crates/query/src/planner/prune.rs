@@ -105,9 +105,8 @@ impl Planner<'_> {
         match (&mut node.step, node.inputs.as_mut_slice()) {
             (Step::Join(join), [left, right]) => {
                 self.prune(right, needed.clone(), pending);
-                let outer = right.outer_reads([]);
-                needed.extend(&outer);
-                join.hash.iter_mut().for_each(|hash| hash.outer.clone_from(&outer));
+                (join.outer, join.is_repeatable) = (right.outer_reads([]), self.is_repeatable(right));
+                needed.extend(&join.outer);
                 self.prune(left, needed, pending);
             }
             (_, [input]) => self.prune(input, needed, pending),
