@@ -53,7 +53,7 @@ pub struct Tally {
     /// Of those, the ones that returned or wrote at least one row.
     pub with_rows: u64,
     pub same_error: u64,
-    /// One side alone met a data error, or PostgreSQL took too long or lacks a feature.
+    /// One side alone met a data error, or PostgreSQL took too long, lacks a feature or ran into a bug.
     pub undecided: u64,
     /// The node ran out of time, which is not a wrong answer but is worth a look.
     pub too_slow: u64,
@@ -150,7 +150,7 @@ impl Round<'_> {
     fn judge(&mut self, statement: &Statement, count: u64) -> Result<()> {
         self.on_both("DEALLOCATE ALL; SAVEPOINT attempt")?;
         let theirs = answer(&mut self.clients[1], statement)?;
-        let is_left_out = matches!(&theirs, Err((state, _)) if state == TIMED_OUT || state == "0A000");
+        let is_left_out = matches!(&theirs, Err((state, _)) if [TIMED_OUT, "0A000", "XX000"].contains(&state.as_str()));
         let ours = if is_left_out {
             None
         } else {

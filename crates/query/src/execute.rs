@@ -224,6 +224,21 @@ impl<'p> Execution<'p> {
         if matches!(self.shared.plan.root.step, Step::Write(_)) { self.shared.written.get() } else { self.returned }
     }
 
+    /// The id of the row of a table that the last row came from, if the plan keeps that and reads the table once.
+    pub fn current_row(&self, table: Oid) -> Option<&Value> {
+        let mut node = &self.shared.plan.root;
+        let candidates = loop {
+            match &node.step {
+                Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Limit(_) => node = &node.inputs[0],
+                Step::Scan(scan) => break vec![&scan.slots],
+                Step::Lock(lock) => break lock.tables.iter().map(|(slots, ..)| slots).collect(),
+                _ => return None,
+            }
+        };
+        let mut fitting = candidates.into_iter().filter(|slots| slots.table.oid == table);
+        fitting.next().filter(|_| fitting.next().is_none()).map(|slots| &self.frame[slots.row_id()])
+    }
+
     /// Puts the next row into `row`, if there is one. After an error there is none.
     pub fn next(&mut self, host: &dyn Host, row: &mut Vec<Value>) -> Result<bool> {
         let found = self.advance(host, row);

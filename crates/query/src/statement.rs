@@ -194,6 +194,12 @@ impl Rows {
         Ok(found.then_some(&self.row))
     }
 
+    /// For `WHERE CURRENT OF`: the `_row_id` of the row of a table that the last row came from. `None` unless the query
+    /// simply scans that table or locks its rows.
+    pub fn current_row(&self, table: Oid) -> Option<Value> {
+        self.running.with_dependent(|_, execution| execution.current_row(table).cloned())
+    }
+
     /// The number for the command tag: the rows that a write has written, or that a query has returned so far.
     pub fn count(&self) -> u64 {
         self.running.with_dependent(|_, execution| execution.count())

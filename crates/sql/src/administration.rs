@@ -42,6 +42,8 @@ pub fn declare(library: &mut Library) {
     library.scalar("siding.wait_for_sync(timeout interval = 1 minute) -> bool", wait_for_sync).volatile();
     library.scalar("siding.fingerprint() -> text", fingerprint).volatile();
     library.scalar("siding.fingerprint(scope text) -> text", fingerprint).volatile();
+    let current_row = |call: &Call| runner(call)?.current_row(call.text(0), call.oid(1));
+    library.scalar("siding.current_row(cursor text, table_name regclass) -> uuid", current_row).stable();
     library.set("siding.check() -> (object text, row_id uuid, problem text)", check).volatile();
 }
 

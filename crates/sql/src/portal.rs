@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use siding_query::{OutputColumn, Prepared};
 use siding_syntax::ast::{self, FetchDirection};
-use siding_tables::Snapshot;
-use siding_values::{Context, Result, Value, error};
+use siding_tables::{Oid, Snapshot};
+use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
 use crate::runner::Runner;
@@ -202,6 +202,22 @@ impl Runner {
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(portal.columns.clone().unwrap_or_default(), rows, format!("FETCH {count}")),
+        })
+    }
+
+    /// For `WHERE CURRENT OF`: the id of the row of a table that a cursor is on.
+    pub fn current_row(&self, name: &str, table: Oid) -> Result<Value> {
+        let portal = self.session.portal(name, "cursor")?;
+        let cursor = portal.cursor(self)?;
+        let Results::Running { rows, .. } = &cursor.results else {
+            return Err(Error::unsupported("WHERE CURRENT OF a cursor that scrolls or is held"));
+        };
+        if cursor.position == 0 || cursor.exhausted {
+            return Err(error!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not positioned on a row"));
+        }
+        rows.current_row(table).ok_or_else(|| {
+            error!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not a simply updatable scan of this table")
+                .with_hint("Declare it FOR UPDATE.")
         })
     }
 

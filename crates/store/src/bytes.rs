@@ -58,7 +58,7 @@ impl<'a> Reader<'a> {
         None
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn sized(&mut self) -> Option<&'a [u8]> {
         let len = self.varint()?;
         self.take(len.try_into().ok()?)

@@ -77,20 +77,24 @@ impl Record<'_> {
         Document::decode(self.0)
     }
 
-    /// Calls `visit` with each user column that was ever written and its value, in the order of the columns' ids.
+    /// Calls `visit` with each user column up to `last` that was ever written and its value, in the order of their ids.
     /// It allocates nothing unless the row has moved between scopes.
-    pub fn visit<E: From<Error>>(self, mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>) -> Result<(), E> {
+    #[inline]
+    pub fn visit<E: From<Error>>(self, last: ColumnId, mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>) -> Result<(), E> {
         let (_, stamps, mut cells) = split(self.0).ok_or_else(damaged)?;
         if stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS != 0) {
             let document = self.document()?;
-            let mut columns: Vec<_> = document.columns().collect();
+            let mut columns: Vec<_> = document.columns().filter(|cell| cell.column <= last).collect();
             columns.sort_unstable_by_key(|cell| cell.column);
             return columns.into_iter().try_for_each(|cell| visit(cell.column, &cell.value));
         }
         while !cells.is_empty() {
             let cell = RawCell::read(&mut cells).ok_or_else(damaged)?;
-            if cell.column.is_user() {
+            if cell.column.is_user() && cell.column <= last {
                 visit(cell.column, cell.value)?;
+            }
+            if cell.column >= last {
+                break;
             }
         }
         Ok(())
@@ -105,7 +109,7 @@ struct RawCell<'a> {
 }
 
 impl<'a> RawCell<'a> {
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Option<Self> {
         let column = ColumnId(reader.varint()?.try_into().ok()?);
         let tag = reader.varint()?;
@@ -179,7 +183,7 @@ mod tests {
 
     fn visited(bytes: &[u8]) -> Result<Vec<(ColumnId, Vec<u8>)>> {
         let mut seen = Vec::new();
-        Record(bytes).visit(|column, value| {
+        Record(bytes).visit(ColumnId(u32::MAX), |column, value| {
             seen.push((column, value.to_vec()));
             Ok::<_, Error>(())
         })?;

@@ -165,21 +165,20 @@ fn parse_text(bytes: &[u8], data_type: &Type) -> Option<Value> {
 
 /// Something that holds a row's cells.
 pub(crate) trait CellSource {
-    /// Calls `visit` with each cell. Of two calls for one column, the later counts.
-    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
+    /// Calls `visit` with each cell, at least up to `last`. Of two calls for one column, the later counts.
+    fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
 }
 
 impl CellSource for Document {
-    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
-        self.columns().for_each(|cell| visit(cell.column, &cell.value));
+    fn visit_cells(&self, _: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> { self.columns().for_each(|cell| visit(cell.column, &cell.value));
         Ok(())
     }
 }
 
 impl CellSource for siding_store::Record<'_> {
     #[inline]
-    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
-        let visited = self.visit(|column, bytes| {
+    fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+        let visited = self.visit(last, |column, bytes| {
             visit(column, bytes);
             Ok(())
         });
@@ -256,13 +255,11 @@ fn decode_stored(
     source: &impl CellSource,
     row: &mut [Value],
 ) -> Result<()> {
-    if stored.is_empty() {
-        return Ok(());
-    }
+    let Some(&(last, _)) = stored.last() else { return Ok(()) };
     for &(_, position) in stored {
         row[position] = table.layout.missing[position].clone();
     }
-    source.visit_cells(&mut |cell, bytes| {
+    source.visit_cells(last, &mut |cell, bytes| {
         if let Some(&(_, position)) = stored.iter().find(|(wanted, _)| *wanted >= cell).filter(|(wanted, _)| *wanted == cell) {
             row[position] = table.columns[position].read(bytes);
         }

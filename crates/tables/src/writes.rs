@@ -96,9 +96,9 @@ impl RowVersion {
 }
 
 impl CellSource for RowVersion {
-    fn visit_cells(&self, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+    fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
         if let Some(base) = &self.base {
-            Record(base).visit_cells(visit)?;
+            Record(base).visit_cells(last, visit)?;
         }
         self.changes().for_each(|(column, value)| visit(column, value));
         Ok(())

@@ -84,7 +84,7 @@ impl Binder<'_> {
     }
 
     /// Picks a function. Failing that, `name(x)` is a cast if `name` is a type.
-    fn resolve_call(&mut self, name: &ast::Name, arguments: Arguments) -> Result<Expr> {
+    pub(super) fn resolve_call(&mut self, name: &ast::Name, arguments: Arguments) -> Result<Expr> {
         let only = (arguments.values.len() == 1 && arguments.names.is_empty()).then(|| arguments.values[0].clone());
         let bound = match resolve(&name.name, &self.host.functions(name)?, arguments, self) {
             Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => {

@@ -104,7 +104,7 @@ impl Binder<'_> {
             }
             Ast::Field { operand, field } => self.expression(operand)?.field(field),
             Ast::AllFields(_) => bail!(FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here"),
-            Ast::CurrentOf(_) => Err(Error::unsupported("WHERE CURRENT OF")),
+            Ast::CurrentOf(cursor) => self.current_of(cursor),
         }
     }
 
@@ -284,7 +284,7 @@ fn no_sets(construct: &str, expr: Expr) -> Result<Expr> {
     Ok(expr)
 }
 
-fn copyable(expr: Expr) -> Result<Expr> {
+pub fn copyable(expr: Expr) -> Result<Expr> {
     let mut size = 0;
     expr.walk(&mut |_| size += 1);
     if size > COPY_LIMIT {

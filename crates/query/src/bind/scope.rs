@@ -229,7 +229,7 @@ impl Binder<'_> {
     }
 
     /// The variable that the first one or two names mean, with the field that any further name picks.
-    fn variable(&self, names: &[String]) -> Option<Result<Expr>> {
+    pub(super) fn variable(&self, names: &[String]) -> Option<Result<Expr>> {
         let variables = if self.views.is_empty() { self.parameters.variables.as_slice() } else { &[] };
         variables.iter().rev().find_map(|variable| {
             let value = || Expr::parameter(variable.index, self.parameters.types[variable.index].clone());

@@ -31,7 +31,16 @@ pub struct Target {
 /// A column that INSERT gives a value for.
 pub struct InsertColumn<'a> {
     pub position: usize,
-    pub subscripts: &'a [ast::Subscript],
+    pub part: Part<'a>,
+}
+
+/// The fields and then the subscripts that lead to a part of a column.
+pub type Part<'a> = (&'a [String], &'a [ast::Subscript]);
+
+const WHOLE: Part = (&[], &[]);
+
+fn part_of(column: &ast::TargetColumn) -> Part<'_> {
+ (&column.fields, &column.subscripts)
 }
 
 impl Target {
@@ -80,17 +89,17 @@ impl Target {
             let position = self.position(column)?;
             if columns
                 .iter()
-                .any(|it| it.position == position && (it.subscripts.is_empty() || column.subscripts.is_empty()))
+                .any(|it| it.position == position && (it.part == WHOLE || part_of(column) == WHOLE))
             {
                 return Err(at(column.position)(error!(
                     DUPLICATE_COLUMN,
                     "column \"{}\" specified more than once", column.name
                 )));
             }
-            columns.push(InsertColumn { position, subscripts: &column.subscripts });
+            columns.push(InsertColumn { position, part: part_of(column) });
         }
         for column in self.item.columns.iter().take(if named.is_empty() { count } else { 0 }) {
-            columns.push(InsertColumn { position: self.position_of(column)?, subscripts: &[] });
+            columns.push(InsertColumn { position: self.position_of(column)?, part: WHOLE });
         }
         match count.cmp(&columns.len()) {
             std::cmp::Ordering::Greater => bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns"),
@@ -252,7 +261,7 @@ impl Binder<'_> {
                 _ => {}
             }
             let before = row[position].take().unwrap_or_else(|| Expr::null(ty.clone()));
-            row[position] = Some(self.assign(before, name, column.subscripts, value)?);
+            row[position] = Some(self.assign(before, name, column.part, value)?);
         }
         Ok(row)
     }
@@ -263,8 +272,21 @@ impl Binder<'_> {
         row.into_iter().enumerate().map(fill).collect()
     }
 
-    /// What a column that holds `before` holds once it, or its subscripted part, is given `value`.
-    fn assign(&mut self, before: Expr, name: &str, subscripts: &[ast::Subscript], value: Expr) -> Result<Expr> {
+    /// What a column that holds `before` holds once it, or a part of it, is given `value`.
+    fn assign(&mut self, before: Expr, name: &str, (fields, subscripts): Part, value: Expr) -> Result<Expr> {
+        if let [field, deeper @ ..] = fields {
+            let ty = before.ty.clone();
+            if ty.fields().is_none() {
+                bail!(DATATYPE_MISMATCH, "cannot assign to field \"{field}\" of column \"{name}\" because its type {ty} is not a composite type");
+            }
+            let columns = super::scope::fields_of(super::expression::copyable(before)?)?;
+            let Some(index) = columns.iter().position(|column| column.name == field) else {
+                bail!(UNDEFINED_COLUMN, "cannot assign to field \"{field}\" of column \"{name}\" because there is no such column in data type {ty}");
+            };
+            let mut values: Vec<Expr> = columns.into_iter().map(|column| column.expr).collect();
+            values[index] = self.assign(values[index].clone(), field, (deeper, subscripts), value)?;
+            return Expr::new(ExprKind::Row(values), ty.base().clone()).coerce(&ty, Coercion::Assignment, self);
+        }
         if subscripts.is_empty() {
             return value.assign_to(name, &before.ty, self);
         }
@@ -313,7 +335,7 @@ impl Binder<'_> {
         let position = target.position(column)?;
         let name = target.column(position).0;
         let before = match set.iter().position(|(known, _)| *known == position) {
-            Some(_) if column.subscripts.is_empty() => {
+            Some(_) if part_of(column) == WHOLE => {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
             }
             Some(earlier) => set.remove(earlier).1,
@@ -323,9 +345,9 @@ impl Binder<'_> {
             target.stored(position).is_some_and(|it| it.generated.is_some() || it.identity.is_some_and(|it| it.always));
         let value = match value {
             Some(_) if is_computed => bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"),
-            Some(value) => self.assign(before, name, &column.subscripts, value).map_err(at(column.position))?,
-            None if !column.subscripts.is_empty() => {
-                bail!(FEATURE_NOT_SUPPORTED, "cannot set an array element to DEFAULT")
+            Some(value) => self.assign(before, name, part_of(column), value).map_err(at(column.position))?,
+            None if part_of(column) != WHOLE => {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot set a part of a column to DEFAULT")
             }
             None => self.default_value(target, position)?,
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, MergeAction, QueryBody};
-use siding_values::{Error, Expr, Result, Type, bail};
+use siding_values::{Coercion, Error, Expr, Result, Type, bail};
 
 use super::lock::recheck;
 use super::scope::Place;
@@ -106,6 +106,18 @@ impl Binder<'_> {
         let rows = target.node.take();
         let joined = self.seeing_from(1, |binder| binder.from(Some(rows), others))?;
         Ok(joined.filter(self.filter(filter)?))
+    }
+
+    /// `WHERE CURRENT OF` picks the target's row by the id that the session gives for the cursor.
+    pub(super) fn current_of(&mut self, cursor: &str) -> Result<Expr> {
+        let Some(target) = self.level().items.first().and_then(|item| item.table.clone()) else {
+            return Err(Error::unsupported("WHERE CURRENT OF on a view"));
+        };
+        // In PL/pgSQL the name may be that of a variable, which holds the cursor's.
+        let name = self.variable(&[cursor.to_owned()]).unwrap_or_else(|| Ok(Expr::string(cursor)))?;
+        let arguments = vec![name.coerce(&Type::TEXT, Coercion::Explicit, self)?, Expr::constant(target.table.oid, Type::REGCLASS)];
+        let id = self.resolve_call(&ast::Name::qualified("siding", "current_row"), arguments.into())?;
+        Expr::binary("=", self.read(target.row_id()), id, self)
     }
 
     pub(super) fn merge(&mut self, merge: &ast::Merge) -> Result<Output> {

@@ -226,6 +226,8 @@ pub struct TargetTable {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetColumn {
     pub name: String,
+    /// The way into a composite column, which any subscripts follow.
+    pub fields: Vec<String>,
     pub subscripts: Vec<Subscript>,
     pub position: Position,
 }

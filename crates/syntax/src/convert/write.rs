@@ -148,12 +148,15 @@ impl Depth {
     }
 
     fn target_column(self, target: &nodes::ResTarget) -> Result<TargetColumn> {
-        let subscripts = each(target.indirection(), |step| match step {
-            Node::A_Indices(indices) => self.subscript(indices),
-            _ => Err(Error::unsupported("assigning to a field of a column")
-                .with_hint("SET target columns cannot be qualified with the relation name.")),
-        })?;
-        Ok(TargetColumn { name: text(target.name()), subscripts, position: position(target.location) })
+        let (mut fields, mut subscripts) = (Vec::new(), Vec::new());
+        for step in target.indirection() {
+            match step {
+                Node::A_Indices(indices) => subscripts.push(self.subscript(indices)?),
+                Node::String(field) if subscripts.is_empty() => fields.push(text(field.sval())),
+                _ => return Err(Error::unsupported("assigning to this part of a column")),
+            }
+        }
+        Ok(TargetColumn { name: text(target.name()), fields, subscripts, position: position(target.location) })
     }
 
     fn returning(self, clause: Option<&nodes::ReturningClause>) -> Result<Vec<Target>> {

@@ -126,6 +126,10 @@ impl Printer {
 
     fn target_column(&mut self, column: &TargetColumn) {
         self.identifier(&column.name);
+        for field in &column.fields {
+            self.put(".");
+            self.identifier(field);
+        }
         self.subscripts(&column.subscripts);
     }
 

@@ -106,8 +106,19 @@ pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
         {
             read(view, Detail::Stored, 0).ok_or_else(damaged)
         }
+        (View::Integer(tag @ tag::DECIMAL..tag::END, number), oid::NUMERIC) if fits(number, tag - tag::DECIMAL, ty) => {
+            Ok(Numeric::new(number, (tag - tag::DECIMAL).into()).into())
+        }
         (view, _) => decode_view(view, ty.base()),
     }
+}
+
+/// Whether a decimal is as its column would have it.
+#[inline]
+fn fits(mantissa: i64, scale: u8, ty: &Type) -> bool {
+    ty.precision_and_scale().is_none_or(|(digits, declared)| {
+        declared == i32::from(scale) && mantissa.unsigned_abs().checked_ilog10().is_none_or(|log| (log as i32) < digits)
+    })
 }
 
 /// Reads a cell whose column is unknown, with a type that can show it. An enum shows as its label's OID.

@@ -195,3 +195,15 @@ SELECT CASE WHEN true THEN generate_series(1, 2) END;
 > ERROR 0A000
 SELECT sum(generate_series(1, 2));
 > ERROR 0A000
+SELECT DISTINCT ON (a) a, generate_series(1, 2) FROM t ORDER BY a;
+> a int4 | generate_series int4
+> 1 | 1
+> 1 | 2
+> 2 | 1
+> 2 | 2
+> NULL | 1
+> NULL | 2
+SELECT 1 AS one, a FROM t WHERE id = 1 GROUP BY GROUPING SETS (1, 2) ORDER BY 1;
+> one int4 | a int4
+> 1 | NULL
+> NULL | 1

@@ -233,3 +233,49 @@ INSERT INTO checked (key) VALUES (21) ON CONFLICT (key) DO UPDATE SET n = checke
 > INSERT 0 1
 DELETE FROM counted;
 > ERROR 55000
+
+-- Parts of composite columns.
+CREATE TYPE place AS (x int, tags text[]);
+> CREATE TYPE
+CREATE TABLE marks (id int, at place);
+> CREATE TABLE
+INSERT INTO marks (id, at.x, at.tags[1]) VALUES (1, 5, 'a'), (2, 6, 'b') RETURNING *;
+> id int4 | at user
+> 1 | (5,{a})
+> 2 | (6,{b})
+> INSERT 0 2
+UPDATE marks SET at.x = (at).x + 1, at.tags[2] = 'c' RETURNING *;
+> id int4 | at user
+> 1 | (6,"{a,c}")
+> 2 | (7,"{b,c}")
+> UPDATE 2
+UPDATE marks SET at.missing = 1;
+> ERROR 42703
+UPDATE marks SET id.x = 1;
+> ERROR 42804
+
+-- The row that a cursor is on.
+BEGIN; DECLARE c CURSOR FOR SELECT id FROM marks ORDER BY id DESC FOR UPDATE; DECLARE plain CURSOR FOR TABLE marks;
+> BEGIN
+> DECLARE CURSOR
+> DECLARE CURSOR
+FETCH c; UPDATE marks SET id = id * 10 WHERE CURRENT OF c; UPDATE marks SET id = id + 1 WHERE CURRENT OF c RETURNING id;
+> id int4
+> 2
+> FETCH 1
+> UPDATE 1
+> id int4
+> 21
+> UPDATE 1
+FETCH plain; DELETE FROM marks WHERE CURRENT OF plain RETURNING id;
+> id int4 | at user
+> 1 | (6,"{a,c}")
+> FETCH 1
+> id int4
+> 1
+> DELETE 1
+MOVE ALL c; DELETE FROM marks WHERE CURRENT OF c;
+> MOVE 0
+> ERROR 24000
+ROLLBACK;
+> ROLLBACK
