@@ -115,8 +115,9 @@ impl Planner<'_> {
             Step::Virtual(_) | Step::Common(_) => {
                 self.filter_whole(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
             }
-            Step::Unit | Step::Values(_) | Step::Work { .. } => self
-                .filter(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions),
+            Step::Unit | Step::Values(_) | Step::Work { .. } => {
+                self.filter(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
+            }
         }
     }
 

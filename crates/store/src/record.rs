@@ -80,7 +80,11 @@ impl Record<'_> {
     /// Calls `visit` with each user column up to `last` that was ever written and its value, in the order of their ids.
     /// It allocates nothing unless the row has moved between scopes.
     #[inline]
-    pub fn visit<E: From<Error>>(self, last: ColumnId, mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>) -> Result<(), E> {
+    pub fn visit<E: From<Error>>(
+        self,
+        last: ColumnId,
+        mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let (_, stamps, mut cells) = split(self.0).ok_or_else(damaged)?;
         if stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS != 0) {
             let document = self.document()?;

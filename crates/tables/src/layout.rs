@@ -170,7 +170,8 @@ pub(crate) trait CellSource {
 }
 
 impl CellSource for Document {
-    fn visit_cells(&self, _: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> { self.columns().for_each(|cell| visit(cell.column, &cell.value));
+    fn visit_cells(&self, _: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
+        self.columns().for_each(|cell| visit(cell.column, &cell.value));
         Ok(())
     }
 }
@@ -260,7 +261,9 @@ fn decode_stored(
         row[position] = table.layout.missing[position].clone();
     }
     source.visit_cells(last, &mut |cell, bytes| {
-        if let Some(&(_, position)) = stored.iter().find(|(wanted, _)| *wanted >= cell).filter(|(wanted, _)| *wanted == cell) {
+        if let Some(&(_, position)) =
+            stored.iter().find(|(wanted, _)| *wanted >= cell).filter(|(wanted, _)| *wanted == cell)
+        {
             row[position] = table.columns[position].read(bytes);
         }
     })

@@ -57,7 +57,7 @@ impl Binder<'_> {
         let mut name = Text::default();
         if let Some(alias) = &join.alias {
             self.level().items.truncate(first_item);
- self.level().first_rival = first_rival;
+            self.level().first_rival = first_rival;
             rename(&mut columns, &alias.columns, "join expression", &alias.name)?;
             name = Text::new(&alias.name);
         }

@@ -305,7 +305,7 @@ impl Binder<'_> {
             other.name == item.name && !matches!((other.relation, item.relation), (Some(a), Some(b)) if a != b)
         };
         let level = self.level();
- if !item.name.is_empty() && level.items[level.first_rival..].iter().any(clashes) {
+        if !item.name.is_empty() && level.items[level.first_rival..].iter().any(clashes) {
             bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", item.name);
         }
         level.items.push(item);

@@ -66,7 +66,8 @@ impl Binder<'_> {
             ast::Distinct::Rows => self.distinct_rows(node, &mut clauses)?,
             ast::Distinct::On(_) => self.first_of_each(node, &mut clauses)?,
         };
-        node = self.expand_sets(node, &mut clauses.columns.iter_mut().map(|column| &mut column.expr).collect::<Vec<_>>());
+        node =
+            self.expand_sets(node, &mut clauses.columns.iter_mut().map(|column| &mut column.expr).collect::<Vec<_>>());
         node = self.lock(node, &query.locking)?;
         Ok(Output { node: self.limit(node, query, &clauses.order)?, columns: clauses.columns })
     }

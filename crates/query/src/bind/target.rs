@@ -40,7 +40,7 @@ pub type Part<'a> = (&'a [String], &'a [ast::Subscript]);
 const WHOLE: Part = (&[], &[]);
 
 fn part_of(column: &ast::TargetColumn) -> Part<'_> {
- (&column.fields, &column.subscripts)
+    (&column.fields, &column.subscripts)
 }
 
 impl Target {
@@ -87,10 +87,7 @@ impl Target {
         let mut columns: Vec<InsertColumn> = Vec::with_capacity(count);
         for column in named {
             let position = self.position(column)?;
-            if columns
-                .iter()
-                .any(|it| it.position == position && (it.part == WHOLE || part_of(column) == WHOLE))
-            {
+            if columns.iter().any(|it| it.position == position && (it.part == WHOLE || part_of(column) == WHOLE)) {
                 return Err(at(column.position)(error!(
                     DUPLICATE_COLUMN,
                     "column \"{}\" specified more than once", column.name
@@ -277,11 +274,17 @@ impl Binder<'_> {
         if let [field, deeper @ ..] = fields {
             let ty = before.ty.clone();
             if ty.fields().is_none() {
-                bail!(DATATYPE_MISMATCH, "cannot assign to field \"{field}\" of column \"{name}\" because its type {ty} is not a composite type");
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot assign to field \"{field}\" of column \"{name}\" because its type {ty} is not a composite type"
+                );
             }
             let columns = super::scope::fields_of(super::expression::copyable(before)?)?;
             let Some(index) = columns.iter().position(|column| column.name == field) else {
-                bail!(UNDEFINED_COLUMN, "cannot assign to field \"{field}\" of column \"{name}\" because there is no such column in data type {ty}");
+                bail!(
+                    UNDEFINED_COLUMN,
+                    "cannot assign to field \"{field}\" of column \"{name}\" because there is no such column in data type {ty}"
+                );
             };
             let mut values: Vec<Expr> = columns.into_iter().map(|column| column.expr).collect();
             values[index] = self.assign(values[index].clone(), field, (deeper, subscripts), value)?;

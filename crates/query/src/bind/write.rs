@@ -115,7 +115,8 @@ impl Binder<'_> {
         };
         // In PL/pgSQL the name may be that of a variable, which holds the cursor's.
         let name = self.variable(&[cursor.to_owned()]).unwrap_or_else(|| Ok(Expr::string(cursor)))?;
-        let arguments = vec![name.coerce(&Type::TEXT, Coercion::Explicit, self)?, Expr::constant(target.table.oid, Type::REGCLASS)];
+        let arguments =
+            vec![name.coerce(&Type::TEXT, Coercion::Explicit, self)?, Expr::constant(target.table.oid, Type::REGCLASS)];
         let id = self.resolve_call(&ast::Name::qualified("siding", "current_row"), arguments.into())?;
         Expr::binary("=", self.read(target.row_id()), id, self)
     }

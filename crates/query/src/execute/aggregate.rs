@@ -226,7 +226,9 @@ pub struct KnownCount {
 }
 
 pub fn known_count(aggregate: &Aggregate, input: &Node, snapshot: &Snapshot) -> Option<KnownCount> {
-    let (Step::Scan(scan), [call], [], [_]) = (&input.step, &aggregate.calls[..], &aggregate.keys[..], &aggregate.sets[..]) else {
+    let (Step::Scan(scan), [call], [], [_]) =
+        (&input.step, &aggregate.calls[..], &aggregate.keys[..], &aggregate.sets[..])
+    else {
         return None;
     };
     let counts_all = call.aggregate.function.name == "count" && call.expressions().next().is_none();

@@ -76,7 +76,8 @@ impl Planner<'_> {
         let others = conditions.into_iter().enumerate().filter(|(position, _)| !best.met.contains(position));
         let others = others.map(|(_, condition)| condition).collect();
         let is_whole = matches!(best.access, Access::Full);
-        let node = Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
+        let node =
+            Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
         let mut node = if is_whole { self.filter_whole(node, others) } else { self.filter(node, others) };
         node.estimate.rows = rows;
         node

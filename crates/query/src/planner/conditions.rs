@@ -173,7 +173,9 @@ fn implies_bound(known: &Expr, wanted: &Expr) -> bool {
         add_demands(condition, Some(0), |_| true, &mut demands);
         demands.pop().filter(|demand| demand.condition.is_some())
     });
-    let Some((known, wanted)) = known.zip(wanted).filter(|(known, wanted)| known.key == wanted.key) else { return false };
+    let Some((known, wanted)) = known.zip(wanted).filter(|(known, wanted)| known.key == wanted.key) else {
+        return false;
+    };
     let (tighter, known, wanted) = match (&known.kind, &wanted.kind) {
         (DemandKind::Lower(known), DemandKind::Lower(wanted)) => (Ordering::Greater, known, wanted),
         (DemandKind::Upper(known), DemandKind::Upper(wanted)) => (Ordering::Less, known, wanted),

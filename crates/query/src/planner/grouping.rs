@@ -79,7 +79,8 @@ impl Planner<'_> {
         let ends: Vec<Node> = aggregate.calls.iter().map(|call| self.end(input, call)).collect::<Option<_>>()?;
         let total = ends.iter().map(|end| end.estimate.total).sum();
         let estimate = Estimate { rows: ends.len() as f64, startup: total, total, sorted: 0 };
-        (!ends.is_empty() && self.is_repeatable(input)).then(|| self.group(Node { estimate, ..Node::new(Step::Append, ends) }, aggregate, None))
+        (!ends.is_empty() && self.is_repeatable(input))
+            .then(|| self.group(Node { estimate, ..Node::new(Step::Append, ends) }, aggregate, None))
     }
 
     fn end(&self, input: &Node, call: &AggregateCall) -> Option<Node> {

@@ -102,7 +102,10 @@ impl Planner<'_> {
         }
         let estimate = self.filter(relation.clone(), conditions.clone()).estimate;
         let (local, outer) = conditions.into_iter().partition(|condition| reads_only(condition, is_own));
-        Node { estimate, ..self.hash_join(JoinKind::Inner, Node::leaf(Step::Unit), self.filter(relation, local), outer) }
+        Node {
+            estimate,
+            ..self.hash_join(JoinKind::Inner, Node::leaf(Step::Unit), self.filter(relation, local), outer)
+        }
     }
 
     fn hash_join(&self, kind: JoinKind, left: Node, right: Node, conditions: Vec<Expr>) -> Node {

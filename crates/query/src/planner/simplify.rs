@@ -84,6 +84,7 @@ fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], context: &dyn Conte
         _ => {}
     }
     node.inputs.iter_mut().for_each(|input| rewrite(input, subqueries, context));
+    node.height = 1 + node.inputs.iter().map(|input| input.height).max().unwrap_or(0);
 }
 
 /// The join that does what a condition does, if the condition is a subquery of the right kind.

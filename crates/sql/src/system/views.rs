@@ -37,7 +37,12 @@ impl Reader<'_> {
         };
         let table = TargetTable { name: self.qualified(view.schema, &view.name), alias: None };
         let assignments = Vec::from_iter(column.map(|name| {
-            let column = TargetColumn { name: name.to_owned(), fields: Vec::new(), subscripts: Vec::new(), position: Position::default() };
+            let column = TargetColumn {
+                name: name.to_owned(),
+                fields: Vec::new(),
+                subscripts: Vec::new(),
+                position: Position::default(),
+            };
             Assignment::Column(column, Expr::literal(Literal::Null))
         }));
         let update = Update { with: None, table, assignments, from: Vec::new(), filter: None, returning: Vec::new() };

@@ -106,7 +106,8 @@ impl<'a> Frames<'a> {
             Edge::Distance { keys, edges } => keys.partition_point(|key| {
                 // An infinite distance from an infinite key is not a number, and is taken to reach every number.
                 let is_reached = is_nan(&edges[row]) && !is_nan(&keys[row]) && !is_nan(key) && !key.is_null();
-                let ordering = if is_reached { Ordering::Equal } else { window.order[0].order.compare(key, &edges[row]) };
+                let ordering =
+                    if is_reached { Ordering::Equal } else { window.order[0].order.compare(key, &edges[row]) };
                 ordering.is_lt() || (is_end && ordering.is_eq())
             }),
         }
