@@ -38,7 +38,7 @@ SELECT * FROM information_schema.key_column_usage WHERE table_schema IN :ours OR
 SELECT * FROM information_schema.constraint_column_usage WHERE table_schema IN :ours ORDER BY 7, 4;
 SELECT * FROM information_schema.referential_constraints ORDER BY 3;
 SELECT * FROM information_schema.sequences ORDER BY 3;
-SELECT * FROM information_schema.domains WHERE domain_schema IN :ours;
+SELECT * FROM information_schema.domains WHERE domain_schema IN :ours ORDER BY 3;
 SELECT * FROM information_schema.triggers;
 SELECT * FROM information_schema.view_table_usage WHERE view_schema IN :ours ORDER BY 3, 6;
 SELECT routine_name, routine_type, r.data_type, is_deterministic, parameter_name, parameter_mode, p.data_type, parameter_default

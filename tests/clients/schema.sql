@@ -7,7 +7,8 @@ CREATE SCHEMA depot;
 COMMENT ON SCHEMA depot IS 'What stays at the depot';
 CREATE TYPE severity AS ENUM ('low', 'medium', 'high');
 CREATE DOMAIN depot.metres AS numeric(9, 2) NOT NULL DEFAULT 0 CHECK (VALUE >= 0);
-CREATE TYPE depot.place AS (route varchar(8), along depot.metres);
+CREATE DOMAIN depot.code AS varchar(8) COLLATE "C";
+CREATE TYPE depot.place AS (route depot.code, along depot.metres);
 CREATE SEQUENCE ticket_numbers AS integer START 100 INCREMENT 5 MAXVALUE 10000 CYCLE;
 
 CREATE TABLE routes (

@@ -330,6 +330,7 @@ impl Reader<'_> {
             self.start(rows, "domain", domain.schema, &domain.name);
             self.name_type(rows, "udt", &domain.base);
             measure_type(rows, &domain.base);
+            domain.collation.iter().for_each(|name| self.name(rows, "collation", CATALOG_SCHEMA, name));
             let default = domain.default.as_ref().map(|default| self.deparse_for_domain(&default.bound, Brackets::All));
             set!(rows, domain_default: default, dtd_identifier: "1");
         }

@@ -99,8 +99,14 @@ impl Reader<'_> {
                 }
                 next = attribute.number.saturating_add(1);
                 add_attribute(rows, &relation, &attribute);
+                set!(rows, attcollation: self.collation_of(&attribute));
             }
         }
+    }
+
+    fn collation_of(&self, attribute: &Attribute) -> Oid {
+        let of_domain = || self.domains().find(|domain| domain.oid == attribute.ty.oid())?.collation.as_deref();
+        collation_of(&attribute.ty, attribute.column.and_then(|column| column.collation.as_deref()).or_else(of_domain))
     }
 
     pub(super) fn pg_attrdef(&self, rows: &mut Rows) {
@@ -227,7 +233,6 @@ fn add_attribute(rows: &mut Rows, relation: &Listed, attribute: &Attribute) {
         attrelid: relation.oid, attname: &attribute.name, attnum: attribute.number, atttypid: ty.oid(),
         atttypmod: ty.typmod(), attlen: ty.length(), attndims: i32::from(ty.is_array()), attbyval: layout.by_value,
         attalign: layout.alignment, attstorage: layout.storage, attnotnull: relation.kind == 'S',
-        attcollation: collation_of(ty, attribute.column.and_then(|column| column.collation.as_deref())),
     );
     if let Some(column) = attribute.column {
         set!(rows,

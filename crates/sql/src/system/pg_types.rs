@@ -85,6 +85,7 @@ impl Reader<'_> {
                 set!(rows,
                     typnotnull: domain.not_null, typbasetype: domain.base.oid(), typtypmod: domain.base.typmod(),
                     typndims: i32::from(domain.base.is_array()),
+                    typcollation: collation_of(&ty, domain.collation.as_deref()),
                     typdefaultbin: default.map(|_| node_tree("DEFAULT", domain.oid)),
                     typdefault: default.map(|default| self.deparse_for_domain(&default.bound, Brackets::All)),
                 );
@@ -162,12 +163,14 @@ pub fn pg_cast(rows: &mut Rows) {
 
 /// The operator classes of B-trees: the name, the type, and whether it is the type's default.
 fn operator_classes() -> impl Iterator<Item = (Oid, (String, Oid, bool))> {
-    let sorted = built_in_types().filter(|ty| ty.is_comparable() && ty.category() != Category::Pseudo);
-    let own = sorted.filter(|ty| !ty.is(&Type::VARCHAR)).map(|ty| (format!("{}_ops", ty.name()), ty.oid(), true));
+    let sorted = built_in_types().filter(|ty| ty.is_comparable() && !matches!(ty.category(), Category::Pseudo | Category::Range));
+    let own = sorted.filter(|ty| !ty.is(&Type::VARCHAR) && !ty.is(&Type::CIDR)).map(|ty| (format!("{}_ops", ty.name()), ty.oid(), true));
     let others = [
         ("array_ops", oid::ANYARRAY, true),
         ("enum_ops", oid::ANYENUM, true),
         ("record_ops", oid::RECORD, true),
+        ("range_ops", oid::ANYRANGE, true),
+        ("cidr_ops", oid::INET, false),
         ("varchar_ops", oid::TEXT, false),
         ("text_pattern_ops", oid::TEXT, false),
         ("varchar_pattern_ops", oid::TEXT, false),
@@ -183,6 +186,8 @@ pub fn operator_class(ty: &Type, name: Option<&str>) -> Oid {
         base if base.is_array() => oid::ANYARRAY,
         base if base.is_record() => oid::RECORD,
         base if base.as_enum().is_some() => oid::ANYENUM,
+        base if base.subtype().is_some() => oid::ANYRANGE,
+        base if base.is(&Type::CIDR) => oid::INET,
         base if base.is(&Type::VARCHAR) => oid::TEXT,
         base => base.oid(),
     };

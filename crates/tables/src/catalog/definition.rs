@@ -400,6 +400,7 @@ pub struct Domain {
     pub schema: Oid,
     pub name: String,
     pub base: Type,
+    pub collation: Option<String>,
     pub not_null: bool,
     pub default: Option<Expression>,
     pub checks: Vec<DomainCheck>,

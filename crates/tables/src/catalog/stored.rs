@@ -85,7 +85,7 @@ formats! {
     6 Sequence(Sequence) { 32: name; 33: schema; 34: data_type, start, increment, minimum, maximum, cycle; 35: cache; 36: owner; }
     7 View(View) { 32: name; 33: schema; 34: query; 35: options; }
     8 Enum(Enum, labels) { 32: name; 33: schema; }
-    9 Domain(Domain) { 32: name; 33: schema; 34: base; 35: not_null; 36: default; 37: checks; }
+    9 Domain(Domain) { 32: name; 33: schema; 34: base, collation; 35: not_null; 36: default; 37: checks; }
     10 Function(Function) { 32: name; 33: schema; 34: routine; }
     11 Comment(Comment) { 32: object, part; 33: text; }
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
