@@ -9,7 +9,7 @@ use std::process::Command;
 
 use siding_fleet::{Fleet, Node, PASSWORD, Postgres};
 
-use crate::support::fleet;
+use crate::support::{Sql, fleet};
 
 /// Debian's own, which is the one that sees Debian's packages.
 const PYTHON: &str = "/usr/bin/python3";
@@ -128,6 +128,21 @@ fn node_postgres() {
 #[test]
 fn jdbc() {
     compare(|server| run(server, "java", &["-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java"]));
+}
+
+#[test]
+fn pgbench_in_each_mode() {
+    let fleet = fleet();
+    let node = fleet.node("depot").start().unwrap();
+    let pgbench = |arguments: &[&str]| run(node.sql_address(), Postgres::program("pgbench"), arguments);
+    pgbench(&["--initialize", "--foreign-keys", "--quiet"]);
+    for mode in ["simple", "extended", "prepared"] {
+        pgbench(&["--no-vacuum", "--client=4", "--transactions=25", "--protocol", mode]);
+    }
+    let books = "SELECT count(*), sum(delta) = ALL (
+        SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(bbalance) FROM pgbench_branches
+    ) FROM pgbench_history";
+    node.expect(books, &["300|t"]);
 }
 
 #[test]

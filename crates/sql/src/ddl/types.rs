@@ -119,7 +119,8 @@ impl Runner {
         }
         let collation = collation(create.collation.as_ref(), &base)?;
         let default = self.domain_default(create.default.as_ref(), &name, &base)?;
-        let mut domain = Domain { oid, schema, name, base, collation, not_null: create.not_null, default, checks: Vec::new() };
+        let mut domain =
+            Domain { oid, schema, name, base, collation, not_null: create.not_null, default, checks: Vec::new() };
         create.constraints.iter().try_for_each(|constraint| self.add_check(&mut domain, constraint))?;
         self.store(Definition::Domain(domain))
     }

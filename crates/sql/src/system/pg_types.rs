@@ -163,8 +163,11 @@ pub fn pg_cast(rows: &mut Rows) {
 
 /// The operator classes of B-trees: the name, the type, and whether it is the type's default.
 fn operator_classes() -> impl Iterator<Item = (Oid, (String, Oid, bool))> {
-    let sorted = built_in_types().filter(|ty| ty.is_comparable() && !matches!(ty.category(), Category::Pseudo | Category::Range));
-    let own = sorted.filter(|ty| !ty.is(&Type::VARCHAR) && !ty.is(&Type::CIDR)).map(|ty| (format!("{}_ops", ty.name()), ty.oid(), true));
+    let sorted = built_in_types()
+        .filter(|ty| ty.is_comparable() && !matches!(ty.category(), Category::Pseudo | Category::Range));
+    let own = sorted
+        .filter(|ty| !ty.is(&Type::VARCHAR) && !ty.is(&Type::CIDR))
+        .map(|ty| (format!("{}_ops", ty.name()), ty.oid(), true));
     let others = [
         ("array_ops", oid::ANYARRAY, true),
         ("enum_ops", oid::ANYENUM, true),
