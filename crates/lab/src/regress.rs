@@ -20,13 +20,12 @@ use siding_fleet::{Fleet, Postgres};
 use crate::parallel;
 
 /// The files for the types and features that Siding means to have.
-const FILES: &str = "aggregates alter_table arrays bit boolean case char comments constraints copy2 copyselect create_view date \
-    delete domain enum errors expressions float4 float8 foreign_key generated groupingsets horology identity inet \
-    insert_conflict int2 int4 int8 interval join json jsonb jsonb_jsonpath jsonpath \
-    limit merge name numeric numerology oid plpgsql portals prepare rangetypes \
-    regex returning rowtypes select select_distinct select_distinct_on select_having select_implicit select_into sequence \
-    strings subselect temp text time timestamp timestamptz timetz transactions triggers truncate tsrf union update uuid \
-    varchar window with";
+const FILES: &str = "aggregates alter_table arrays bit boolean case char comments constraints copy2 copyselect \
+    create_view date delete domain enum errors expressions float4 float8 foreign_key generated groupingsets horology \
+    identity inet insert_conflict int2 int4 int8 interval join json jsonb jsonb_jsonpath jsonpath limit merge name \
+    numeric numerology oid plpgsql portals prepare rangetypes regex returning rowtypes select select_distinct \
+    select_distinct_on select_having select_implicit select_into sequence strings subselect temp text time timestamp \
+    timestamptz timetz transactions triggers truncate tsrf union update uuid varchar window with";
 
 const SETTINGS: &str = "SET statement_timeout = '20s'; SET timezone = 'America/Los_Angeles'";
 

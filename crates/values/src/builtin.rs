@@ -9,6 +9,7 @@ mod bytes;
 mod comparison;
 mod format;
 mod general;
+mod hash;
 mod hstore;
 mod json;
 mod maths;
@@ -34,6 +35,7 @@ pub(crate) fn declare(library: &mut Library) {
     comparison::declare(library);
     format::declare(library);
     general::declare(library);
+    hash::declare(library);
     hstore::declare(library);
     json::declare(library);
     maths::declare(library);

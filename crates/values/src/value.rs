@@ -30,8 +30,8 @@ pub enum Value {
     Float4(f32),
     Float8(f64),
     Numeric(Numeric),
-    /// `text`, `varchar`, `name`, `"char"`, `json`, `jsonpath`, `unknown`, `pg_node_tree`, `aclitem` and `void`. Bit strings
-    /// too, as the characters 0 and 1.
+    /// `text`, `varchar`, `name`, `"char"`, `json`, `jsonpath`, `unknown`, `pg_node_tree`, `aclitem` and `void`.
+    /// Bit strings too, as the characters 0 and 1.
     Text(Text),
     /// `character(n)`, whose trailing spaces do not count in comparisons.
     Padded(Arc<str>),

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use siding_tables::Table;
 use siding_tables::catalog::{Index, IndexKey, KeySource};
-use siding_values::{Comparison, Expr, ExprKind, NoSession, Test, Type, Value};
+use siding_values::{Coercion, Comparison, Expr, ExprKind, Interval, NoSession, Test, Type, Value, oid};
 
 use crate::bind::conjuncts;
 use crate::plan::{KeyBound, KeyValues, Slot, reads_any};
@@ -42,6 +42,7 @@ pub fn add_demands<'a>(
                 false if is_fixed(left) => (right, comparison.swapped(), left),
                 false => return,
             };
+            add_loose_demands(key, comparison, value, demands);
             let bound = KeyBound { value: (**value).clone(), inclusive: comparison.holds(Ordering::Equal) };
             match comparison {
                 Comparison::Equal => (key, one(bound.value)),
@@ -68,6 +69,30 @@ pub fn add_demands<'a>(
         _ => return,
     };
     demands.push(Demand { key: key.peel(), kind, condition: position });
+}
+
+/// A date or a timestamp that is cast for comparing with a later type, as in `day >= now()`, lies near the other side
+/// cast back. A day's slack covers every change of clocks, and the condition itself is still checked.
+fn add_loose_demands<'a>(key: &'a Expr, comparison: Comparison, value: &Expr, demands: &mut Vec<Demand<'a>>) {
+    let ExprKind::Cast { operand, .. } = &key.kind else { return };
+    let key = match (operand.ty.base().oid(), key.ty.oid()) {
+        (oid::DATE, oid::TIMESTAMP | oid::TIMESTAMPTZ) | (oid::TIMESTAMP, oid::TIMESTAMPTZ) => operand.peel(),
+        _ => return,
+    };
+    let bound = |symbol| {
+        let moved = Expr::binary(
+            symbol,
+            value.clone(),
+            Expr::constant(Interval { days: 1, ..Interval::default() }, Type::INTERVAL),
+            &NoSession,
+        );
+        let value =
+            moved.and_then(|moved| moved.coerce(&key.ty.base().without_typmod(), Coercion::Explicit, &NoSession));
+        value.ok().map(|value| KeyBound { value, inclusive: true })
+    };
+    let lower = bound("-").filter(|_| !comparison.holds(Ordering::Less)).map(DemandKind::Lower);
+    let upper = bound("+").filter(|_| !comparison.holds(Ordering::Greater)).map(DemandKind::Upper);
+    demands.extend(lower.into_iter().chain(upper).map(|kind| Demand { key, kind, condition: None }));
 }
 
 /// Whether the test of `= ANY` compares its two columns as they are.

@@ -8,8 +8,8 @@ use crate::json::{write_json, write_string};
 use crate::value::check_length;
 use crate::{Accumulator, Array, Body, Call, Json, Library, Numeric, Result, Type, Value, bail, oid};
 
-const ORDERED: &str = "int2 int4 int8 float4 float8 numeric text bpchar citext oid date time timetz timestamp timestamptz interval \
-    inet tid pg_lsn anyarray anyenum";
+const ORDERED: &str = "int2 int4 int8 float4 float8 numeric text bpchar citext oid date time timetz timestamp \
+    timestamptz interval inet tid pg_lsn anyarray anyenum";
 
 pub(super) fn declare(library: &mut Library) {
     library.aggregate("count() -> int8", || Box::new(Count(0)));

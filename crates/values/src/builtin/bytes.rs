@@ -52,10 +52,6 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("sha256(bytea) -> bytea", digest::<sha2::Sha256>);
     library.scalar("sha384(bytea) -> bytea", digest::<sha2::Sha384>);
     library.scalar("sha512(bytea) -> bytea", digest::<sha2::Sha512>);
-    // Applications make advisory lock keys with this. It is as stable as PostgreSQL's, but its values are not the same.
-    library.scalar("hashtext(text) -> int4", |call| {
-        Ok(md5::Md5::digest(call.text(0))[..4].iter().fold(0i32, |hash, &byte| hash << 8 | i32::from(byte)).into())
-    });
 
     library.scalar("encode(bytea, text) -> text", encode);
     library.scalar("decode(text, text) -> bytea", decode);

@@ -59,7 +59,8 @@ fn declare_for_citext(library: &mut Library) {
     library.scalar("!~ !~*(citext, T) -> bool for citext text", |call| Ok((!is_match(call, "i")?).into()));
     // In PostgreSQL these ignore case too. Without a declaration, those for text would be used instead.
     for signature in [
-        "strpos regexp_match regexp_matches regexp_split_to_array regexp_split_to_table(citext, citext, text = ) -> text",
+        "strpos regexp_match regexp_matches regexp_split_to_array regexp_split_to_table(citext, citext, text = ) -> \
+         text",
         "replace translate regexp_replace(citext, citext, citext, text = ) -> text",
         "split_part(citext, citext, int4) -> text",
     ] {

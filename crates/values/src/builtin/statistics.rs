@@ -27,7 +27,9 @@ pub(super) fn declare(library: &mut Library) {
         "covar_pop" => |sums| Some(sums.xy / sums.count),
         "covar_samp" => |sums| (sums.count > 1.0).then(|| sums.xy / (sums.count - 1.0)),
         "corr" => |sums| (sums.xx != 0.0 && sums.yy != 0.0).then(|| sums.xy / (sums.xx * sums.yy).sqrt()),
-        "regr_r2" => |sums| (sums.xx != 0.0).then(|| if sums.yy == 0.0 { 1.0 } else { sums.xy * sums.xy / (sums.xx * sums.yy) }),
+        "regr_r2" => |sums| (sums.xx != 0.0).then(|| {
+            if sums.yy == 0.0 { 1.0 } else { sums.xy * sums.xy / (sums.xx * sums.yy) }
+        }),
         "regr_slope" => |sums| (sums.xx != 0.0).then(|| sums.xy / sums.xx),
         "regr_intercept" => |sums| (sums.xx != 0.0).then(|| (sums.y - sums.x * sums.xy / sums.xx) / sums.count),
     }

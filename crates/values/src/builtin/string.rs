@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use unicode_normalization::UnicodeNormalization;
+
 use crate::value::{check_length, collect_bounded};
 use crate::{Call, Library, Result, Value, bail, error, quote_identifier};
 
@@ -28,6 +30,8 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("to_hex(int4) -> text", |call| Ok(format!("{:x}", call.int(0) as u32).into()));
     library.scalar("to_hex(int8) -> text", |call| Ok(format!("{:x}", call.int(0)).into()));
     library.scalar("quote_ident(text) -> text", |call| Ok(quote_identifier(call.text(0)).into()));
+    library.scalar("normalize(text, text = NFC) -> text", |call| normalise(call).map(Value::from));
+    library.scalar("is_normalized(text, text = NFC) -> bool", |call| Ok((normalise(call)? == call.text(0)).into()));
     library.scalar("unistr(text) -> text", unescape_unicode);
     declare_parts(library);
     declare_edits(library);
@@ -107,6 +111,17 @@ fn capitalise_words(text: &str) -> String {
         false => character.to_ascii_uppercase(),
     };
     text.chars().map(change).collect()
+}
+
+fn normalise(call: &Call) -> Result<String> {
+    let text: String = match call.text(1).to_ascii_uppercase().as_str() {
+        "NFC" => call.text(0).nfc().collect(),
+        "NFD" => call.text(0).nfd().collect(),
+        "NFKC" => call.text(0).nfkc().collect(),
+        "NFKD" => call.text(0).nfkd().collect(),
+        _ => bail!(INVALID_PARAMETER_VALUE, "invalid normalization form: {}", call.text(1)),
+    };
+    check_length(text.len()).map(|()| text)
 }
 
 fn character(call: &Call) -> Result<Value> {

@@ -74,9 +74,7 @@ impl Expr {
         mut right: Expr,
         context: &dyn Context,
     ) -> Result<Self> {
-        if let Some(ty) = [&left.ty, &right.ty].into_iter().find(|ty| !ty.is_comparable()) {
-            bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
-        }
+        check_comparable(&left.ty).and(check_comparable(&right.ty))?;
         match (left.is_row(), right.is_row()) {
             (_, true) => right = right.coerce(&left.ty, Coercion::Implicit, context)?,
             (true, _) => left = left.coerce(&right.ty, Coercion::Implicit, context)?,
@@ -213,11 +211,11 @@ impl Expr {
     }
 
     pub fn greatest(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        Self::unify(items, "GREATEST", context).map(|(items, ty)| Self::new(ExprKind::Greatest(items), ty))
+        comparable(items, "GREATEST", context).map(|(items, ty)| Self::new(ExprKind::Greatest(items), ty))
     }
 
     pub fn least(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        Self::unify(items, "LEAST", context).map(|(items, ty)| Self::new(ExprKind::Least(items), ty))
+        comparable(items, "LEAST", context).map(|(items, ty)| Self::new(ExprKind::Least(items), ty))
     }
 
     pub fn null_if(left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
@@ -274,6 +272,18 @@ impl Expr {
             }
         }
     }
+}
+
+fn check_comparable(ty: &Type) -> Result<()> {
+    if !ty.is_comparable() {
+        bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+    }
+    Ok(())
+}
+
+fn comparable(items: Vec<Expr>, construct: &str, context: &dyn Context) -> Result<(Vec<Expr>, Type)> {
+    let (items, ty) = Expr::unify(items, construct, context)?;
+    check_comparable(&ty).map(|()| (items, ty))
 }
 
 /// The operands as the operator would cast them.

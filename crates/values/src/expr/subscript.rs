@@ -82,7 +82,7 @@ fn bind(container: &Type, subscripts: Vec<Subscript>, context: &dyn Context) -> 
 }
 
 fn eval_path(subscripts: &[Subscript], eval: Evaluate) -> Result<Vec<Value>> {
-    let index = |subscript| if let &Subscript::Index(ref index) = subscript { Some(eval(index)) } else { None };
+    let index = |subscript: &Subscript| if let Subscript::Index(index) = subscript { Some(eval(index)) } else { None };
     subscripts.iter().filter_map(index).collect()
 }
 

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! Types go by their `pg_type` names, with `[]` for arrays. One function is declared for each name before the
-//! bracket, and for each type that `T` stands for. A function is in `pg_catalog`, immutable and strict unless it says otherwise.
+//! bracket, and for each type that `T` stands for. A function is in `pg_catalog`, immutable and strict unless it
+//! says otherwise.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};

@@ -171,8 +171,8 @@ fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
 
 /// Whether the function is one of PostgreSQL's that belongs to a feature that we lack.
 fn is_missing(name: &str) -> bool {
-    let patterns = "*tsvector *tsquery ts_* tsvector_* setweight xml* *_to_xml xpath* *multirange range_agg range_intersect_agg \
-        lo_* point lseg box circle polygon normalize is_normalized to_ascii";
+    let patterns = "*tsvector *tsquery ts_* tsvector_* setweight xml* *_to_xml xpath* *multirange range_agg \
+        range_intersect_agg lo_* point lseg box circle polygon to_ascii";
     patterns.split_whitespace().any(|pattern| match pattern.split_once('*') {
         Some((start, end)) => name.starts_with(start) && name.ends_with(end),
         None => name == pattern,

@@ -63,7 +63,10 @@ impl Json {
                     pad(elements, position, filler)?;
                 }
                 match usize::try_from(position).ok().filter(|&position| position < elements.len()) {
-                    _ if next.is_none() => return Ok(edit_element(elements, position, edit)),
+                    _ if next.is_none() => {
+                        edit_element(elements, position, edit);
+                        return Ok(());
+                    }
                     Some(position) => &mut elements[position],
                     None => return Ok(()),
                 }

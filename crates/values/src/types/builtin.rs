@@ -41,7 +41,8 @@ macro_rules! builtin_types {
             category: Category::$category,
             preferred: matches!(
                 $oid,
-                oid::BOOL | oid::TEXT | oid::OID | oid::FLOAT8 | oid::INET | oid::TIMESTAMPTZ | oid::INTERVAL | oid::VARBIT
+                oid::BOOL | oid::TEXT | oid::OID | oid::FLOAT8 | oid::INET
+                    | oid::TIMESTAMPTZ | oid::INTERVAL | oid::VARBIT
             ),
         },)*];
     };

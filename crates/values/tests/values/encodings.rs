@@ -157,7 +157,10 @@ proptest! {
 
     /// A peer can send any bytes as a cell.
     #[test]
-    fn any_cell_is_viewed_exactly_and_read_safely(tag in 0..70u8, payload in prop::collection::vec(prop_oneof![0..8u8, any::<u8>()], 0..12)) {
+    fn any_cell_is_viewed_exactly_and_read_safely(
+        tag in 0..70u8,
+        payload in prop::collection::vec(prop_oneof![0..8u8, any::<u8>()], 0..12),
+    ) {
         let bytes = [vec![tag], payload].concat();
         let mut rebuilt = Vec::new();
         cell::View::of(&bytes).write(&mut rebuilt);

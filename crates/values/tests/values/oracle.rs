@@ -23,12 +23,12 @@ const MOST_CASES: usize = 300;
 const MOST_ROWS: usize = 20;
 
 /// Functions that cannot be compared: their results depend on the clock or are our own by design.
-const INCOMPARABLE: &str = "now transaction_timestamp statement_timestamp current_timestamp current_date current_time localtime \
-    localtimestamp hashtext pg_column_size";
+const INCOMPARABLE: &str = "now transaction_timestamp statement_timestamp current_timestamp current_date current_time \
+    localtime localtimestamp pg_column_size";
 
 /// Functions of floats whose last digit depends on the system's maths library in PostgreSQL.
-const APPROXIMATE: &str = "sin cos tan cot asin acos atan atan2 sind cosd tand cotd asind acosd atand atan2d sinh cosh tanh asinh \
-    acosh atanh exp ln log log10 cbrt ||/ ^ power pow";
+const APPROXIMATE: &str = "sin cos tan cot asin acos atan atan2 sind cosd tand cotd asind acosd atand atan2d sinh \
+    cosh tanh asinh acosh atanh exp ln log log10 cbrt ||/ ^ power pow";
 
 /// Where we differ and mean to. A case is left out if its SQL has one of the fragments of each `&` part.
 const KNOWN_DIFFERENCES: &[&str] = &[

@@ -26,35 +26,44 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
         oid::CHAR => "a; ; xyz; \\351",
         oid::BYTEA => "; abc; b; \\x00ff10; \\x0; \\000\\\\a; \\xZZ; \\9",
         oid::UUID => {
-            "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11; {A0EEBC999C0B4EF8BB6D6BB9BD380A12}; a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a10; a0eebc99"
+            "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11; {A0EEBC999C0B4EF8BB6D6BB9BD380A12}; \
+             a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a10; a0eebc99"
         }
         oid::DATE => {
-            "2024-02-29; 1999-01-08; 2021-01-03; 0044-03-15 BC; infinity; -infinity; 2023-02-29; January 8, 1999; 1/8/1999; \
-             01/02/03; 1999-Jan-08; 08-Jan-1999; 8 Jan 99; 19990108; 990108; 1999.008; J2451187; epoch; 13/1/1999; \
-             2024-01-01T10:00:00Z; 5874897-12-31; 5874898-01-01; 0000-01-01; nonsense; "
+            "2024-02-29; 1999-01-08; 2021-01-03; 0044-03-15 BC; infinity; -infinity; 2023-02-29; January 8, 1999; \
+             1/8/1999; 01/02/03; 1999-Jan-08; 08-Jan-1999; 8 Jan 99; 19990108; 990108; 1999.008; J2451187; epoch; \
+             13/1/1999; 2024-01-01T10:00:00Z; 5874897-12-31; 5874898-01-01; 0000-01-01; nonsense; "
         }
         oid::TIME => {
-            "00:00; 04:05:06.789; 24:00:00; 23:59:59.9999999; 04:05 PM; 12:00 AM; 040506; 04:05:06-08; allballs; 25:00; 13:00 pm; 4"
+            "00:00; 04:05:06.789; 24:00:00; 23:59:59.9999999; 04:05 PM; 12:00 AM; 040506; 04:05:06-08; allballs; \
+             25:00; 13:00 pm; 4"
         }
         oid::TIMETZ => {
-            "04:05:06.789-8; 04:05:06+05:30; 12:05:06.789Z; 23:00 PST; 040506-08; 2003-04-12 04:05:06 America/New_York; 04:05+16"
+            "04:05:06.789-8; 04:05:06+05:30; 12:05:06.789Z; 23:00 PST; 040506-08; \
+             2003-04-12 04:05:06 America/New_York; 04:05+16"
         }
         oid::TIMESTAMP | oid::TIMESTAMPTZ => {
-            "2024-02-29 13:45:30.123456; 2024-03-31 01:30:00; 2023-10-29 01:30:00; 1999-01-08 04:05:06 -8:00; 2000-01-01; \
-             1969-12-31T23:59:59.5Z; 0044-03-15 12:00 BC; 1800-06-01 00:00; infinity; -infinity; epoch; \
-             Mon Feb 10 17:32:01 1997 PST; 1997-02-10 17:32:01 America/New_York; 19970210T173201; 2024-01-01 24:00:00; \
-             2020-06-30 23:59:60; 294276-12-31 23:59:59; 294277-01-01; 2024-01-01 10:00 Nowhere/Else; 2024-01-01 10"
+            "2024-02-29 13:45:30.123456; 2024-03-31 01:30:00; 2023-10-29 01:30:00; 1999-01-08 04:05:06 -8:00; \
+             2000-01-01; 1969-12-31T23:59:59.5Z; 0044-03-15 12:00 BC; 1800-06-01 00:00; infinity; -infinity; epoch; \
+             Mon Feb 10 17:32:01 1997 PST; 1997-02-10 17:32:01 America/New_York; 19970210T173201; \
+             2024-01-01 24:00:00; 2020-06-30 23:59:60; 294276-12-31 23:59:59; 294277-01-01; \
+             2024-01-01 10:00 Nowhere/Else; 2024-01-01 10"
         }
         oid::INTERVAL => {
-            "0; 1 day; 24 hours; 1 mon; -1 year 2 mons; 1 year 2 mons 3 days 04:05:06.7; -1 day +02:03; 90 min; 1.5 weeks; \
-             1.75 months; 100:00:01; @ 3 days 2 hours ago; 1-2; 3 4:05:06; P1Y2M3DT4H5M6S; P0001-02-03T04:05:06; PT-0.5S; \
-             1d2h; 1 day 1 day; 2147483648 days; 1 fortnight; 5 microseconds; "
+            "0; 1 day; 24 hours; 1 mon; -1 year 2 mons; 1 year 2 mons 3 days 04:05:06.7; -1 day +02:03; 90 min; \
+             1.5 weeks; 1.75 months; 100:00:01; @ 3 days 2 hours ago; 1-2; 3 4:05:06; P1Y2M3DT4H5M6S; \
+             P0001-02-03T04:05:06; PT-0.5S; 1d2h; 1 day 1 day; 2147483648 days; 1 fortnight; 5 microseconds; "
         }
         oid::JSON | oid::JSONB => {
-            r#"null; true; 1.50; -1e2; "a"; "\u00e9\n\ud83d\ude00"; []; {}; [1, "a", [2, null], {"b": 3}]; ["a","b"]; {"b":1, "a":{"b":[1,2],"c":null}, "ab":"x", "b":2}; {"a":{"c":null}}; 01; [1,]; {"a"}; "\x"; [1] 2; "#
+            concat!(
+                r#"null; true; 1.50; -1e2; "a"; "\u00e9\n\ud83d\ude00"; []; {}; [1, "a", [2, null], {"b": 3}]; "#,
+                r#"["a","b"]; {"b":1, "a":{"b":[1,2],"c":null}, "ab":"x", "b":2}; {"a":{"c":null}}; 01; [1,]; "#,
+                r#"{"a"}; "\x"; [1] 2; "#,
+            )
         }
         oid::INET | oid::CIDR => {
-            "192.168.1.5; 192.168.1.0/24; 192.168.1.5/24; 10/8; 0.0.0.0/0; ::1; 2001:db8::/32; 255.255.255.255; 1.2.3.256; 1.2.3.4/33"
+            "192.168.1.5; 192.168.1.0/24; 192.168.1.5/24; 10/8; 0.0.0.0/0; ::1; 2001:db8::/32; 255.255.255.255; \
+             1.2.3.256; 1.2.3.4/33"
         }
         oid::INT4RANGE | oid::INT8RANGE | oid::NUMRANGE => {
             "empty; [1,3); (1,3]; [3,5]; (,2); [2,); (,); [1,1); (1,2); [2,1]; [1,2147483647]; [1.5,2.50); [1,2; 1"
@@ -63,7 +72,12 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
             r#"empty; [2024-01-01,2024-02-01]; ("2024-02-01 10:00",); (-infinity,infinity]; [2024-02-01,2024-02-01]"#
         }
         oid::JSONPATH => {
-            r#"$; $.a.b[*]; strict $.a; $[0 to 1, last]; $.*; $.**; $.**{2}; $[*] ? (@ > 0 || @ == "a"); $.size() + 1 * -2; -$[0].abs(); $.b == 2; $ like_regex "^A" flag "i"; exists($.a.c) && !($.ab starts with "y"); strict ($[*] > 0) is unknown; $.type(); $x; @; $.; 1 && 2"#
+            concat!(
+                r#"$; $.a.b[*]; strict $.a; $[0 to 1, last]; $.*; $.**; $.**{2}; $[*] ? (@ > 0 || @ == "a"); "#,
+                r#"$.size() + 1 * -2; -$[0].abs(); $.b == 2; $ like_regex "^A" flag "i"; "#,
+                r#"exists($.a.c) && !($.ab starts with "y"); strict ($[*] > 0) is unknown; $.type(); $x; @; $.; "#,
+                r#"1 && 2"#,
+            )
         }
         oid::HSTORE => r#"; a=>1; "b c"=>"d\"", a=>NULL, ab=>b"#,
         oid::CITEXT => "; a; A; Hello wOrld; é",
@@ -74,7 +88,8 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
         oid::INT2VECTOR | oid::OIDVECTOR => "1 2 3; 7; x",
         oid::XID | oid::CID | oid::XID8 => "0; 1; 77",
         _ if ty.is(&Type::INT4_ARRAY) => {
-            "{}; {1,2,3}; {2}; {3,NULL,1}; {{1,2},{3,4}}; [0:1]={2,5}; { 1 , 2 }; {1,,2}; {{1},{2,3}}; {1; [1:3]={1}; {a}"
+            "{}; {1,2,3}; {2}; {3,NULL,1}; {{1,2},{3,4}}; [0:1]={2,5}; { 1 , 2 }; {1,,2}; {{1},{2,3}}; {1; [1:3]={1}; \
+             {a}"
         }
         _ if ty.is(&Type::TEXT_ARRAY) => {
             r#"{}; {a}; {a,b}; {a,b,0}; {2,1}; {"a b",NULL,"NULL","","q\"\\"}; {a\ ,b c}; {a"b}"#
@@ -100,8 +115,8 @@ pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Ve
     let is_regex = function.starts_with("regexp_") || ["~", "~*", "!~", "!~*", "substring"].contains(&function);
     let list = match (function, position) {
         ("extract" | "date_part" | "date_trunc", 0) => {
-            "microseconds; ms; second; minute; HOUR; day; week; month; quarter; year; decade; century; millennium; dow; \
-             isodow; doy; isoyear; julian; epoch; timezone; timezone_hour; timezone_minute; eon"
+            "microseconds; ms; second; minute; HOUR; day; week; month; quarter; year; decade; century; millennium; \
+             dow; isodow; doy; isoyear; julian; epoch; timezone; timezone_hour; timezone_minute; eon"
         }
         ("timezone", 0) | ("date_trunc", 2) | ("make_timestamptz", 6) => {
             "UTC; america/new_york; Asia/Kolkata; PST; UTC+3; Mars"
@@ -109,6 +124,7 @@ pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Ve
         ("encode" | "decode", 1) => "hex; base64; escape; rot13",
         ("decode", 0) => "; 00ff; YWJj; YQ==; a\\000\\\\; 0",
         ("convert" | "convert_from" | "convert_to", 1..) => "UTF8; LATIN1",
+        ("normalize" | "is_normalized", 1) => "NFC; nfd; NFKC; NFKD; other",
         ("format", 0) => "%s; %I and %L%%; %1$s %1$5s|%1$-5s|; %s %s; %z; %",
         ("pg_size_bytes", 0) => "1; 1.5 kB; 2MB; 1 XB; big",
         ("to_char", 1) if first.category() == siding_values::Category::Numeric => {
@@ -123,7 +139,8 @@ pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Ve
             "2024-02-29; 2024-02-29 13:45:30.25; 20240229; 05 Dec 2000; 2000  JUN; 23-1-5 1:02 PM; 2023-02-30; x"
         }
         ("to_date" | "to_timestamp", 1) => {
-            "YYYY-MM-DD; YYYY-MM-DD HH24:MI:SS.MS; YYYYMMDD; DD Mon YYYY; YYYY MON; YY-MM-DD HH:MI AM; IYYY-IW-ID; YYYY-DDD"
+            "YYYY-MM-DD; YYYY-MM-DD HH24:MI:SS.MS; YYYYMMDD; DD Mon YYYY; YYYY MON; YY-MM-DD HH:MI AM; IYYY-IW-ID; \
+             YYYY-DDD"
         }
         ("to_number", 0) => "12; -12.5; 1,234.56; 12-; <7>; x",
         ("to_number", 1) => "999; 9,999.99; 99S; 999PR; S99D9",
@@ -142,8 +159,8 @@ pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Ve
         ) => "; g; i; gi; z",
         ("regexp_count" | "regexp_instr" | "regexp_substr", 3..) => "; i",
         (_, 1) if is_regex => {
-            "; a; ^h; o$; l+; (l)(x)?; a|ab; (a|ab)(c?); [[:upper:]]\\w*; \\s+; [^,]*; .*?o; (.)\\1; \\mw; l(?=o); [a-c]{2}; \
-             (?i)H; \\d; (; *; [z-a]; \\q"
+            "; a; ^h; o$; l+; (l)(x)?; a|ab; (a|ab)(c?); [[:upper:]]\\w*; \\s+; [^,]*; .*?o; (.)\\1; \\mw; l(?=o); \
+             [a-c]{2}; (?i)H; \\d; (; *; [z-a]; \\q"
         }
         _ => return None,
     };

@@ -13,8 +13,6 @@ DO $$ BEGIN COMMIT; END $$;
 > ERROR 0A000
 SET client_encoding = 'LATIN1';
 > ERROR 0A000
-SET datestyle = 'German';
-> ERROR 0A000
 SET standard_conforming_strings = off;
 > ERROR 0A000
 SET session_replication_role = replica;

@@ -134,9 +134,12 @@ fn strip_nulls(node: Node, out: &mut String) -> Result<()> {
     Ok(())
 }
 
+/// Anything but an array is joined to one as a single element.
+fn elements(json: &Json) -> &[Json] {
+    if let Json::Array(elements) = json { elements } else { std::slice::from_ref(json) }
+}
+
 fn concatenate(call: &Call) -> Result<Value> {
-    let elements =
-        |json| if let &Json::Array(ref elements) = json { &elements[..] } else { std::slice::from_ref(json) };
     match (call.jsonb(0), call.jsonb(1)) {
         (Json::Object(left), Json::Object(right)) => Json::object(left.iter().chain(right).cloned()),
         (left, right) => Json::Array([elements(left), elements(right)].concat()),

@@ -9,7 +9,8 @@ pub(super) fn declare(library: &mut Library) {
     // The `_tz` forms differ only for `.datetime()`, which is not supported.
     let signature = |name: &str, result: &str| {
         format!(
-            "jsonb_path_{name} jsonb_path_{name}_tz(target jsonb, path jsonpath, vars jsonb = {{}}, silent bool = false) -> {result}"
+            "jsonb_path_{name} jsonb_path_{name}_tz(target jsonb, path jsonpath, vars jsonb = {{}}, silent bool = \
+             false) -> {result}"
         )
     };
     library.scalar("@?(jsonb, jsonpath) -> bool", exists);
