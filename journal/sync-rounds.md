@@ -52,12 +52,14 @@ It passed at its first run, which proved nothing. So rules were removed one at a
 
 ## Bugs
 
-None that the simulation found tore or lost anything. Both left a node stuck, which is the commonest complaint about other systems too.
+None that the simulation found tore or lost anything. All left a node stuck, which is the commonest complaint about other systems too.
 
 - **A stale offer of scopes blocked a good one** (4 seeds in 1,500). A node's rights grew and shrank again, and a held piece still offered the
   wider scopes. Gaining them made more needs count, which shut out the depot's batch. Such pieces are now discarded, and offers are also tried singly.
 - **A release could have nothing to release** (2 seeds in 4,000). A broken piece from a restored node had the very positions that were awaited, and
   could never be completed. Only pieces that could be published now count as meeting a need.
+- **The offer of an empty scope was lost** (2 seeds in 9,000). The scope could not be gained yet, but the batch had no rows there, so it was published
+  without it, and later batches did not repeat the offer. Such a batch now waits like any other.
 
 Found by reading, since the simulation has one thread and these need two, or a rare order:
 

@@ -33,7 +33,7 @@ pub(crate) enum Stage {
 /// What is known of a piece without waiting for its lock.
 pub(crate) struct Entry {
     pub piece: Arc<Piece>,
-    /// Those of its spans.
+    /// The node must hold these to publish it. That goes for a new scope without rows too, or its offer would be lost.
     pub scopes: Holdings,
     pub stage: Stage,
     pub cursor: Cursor,
@@ -54,9 +54,10 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn new(piece: Arc<Piece>, now: Instant) -> Self {
+        let spanned = Holdings::only(piece.manifest.spans.iter().map(|span| span.lane.0));
         Self {
             positions: piece.manifest.positions(),
-            scopes: Holdings::only(piece.manifest.spans.iter().map(|span| span.lane.0)),
+            scopes: piece.manifest.whole_in.iter().fold(spanned, |scopes, offered| scopes.union(offered)),
             memory: size_of_val(&piece.manifest.spans[..]) + size_of_val(&piece.conditions[..]),
             piece,
             stage: Stage::Arriving,
@@ -156,10 +157,7 @@ impl Inbox {
 
     /// Discards the pieces that were asked for under wider rights, and bring scopes outside `wanted`.
     pub fn discard_unwanted(&mut self, wanted: &Holdings) {
-        let is_wanted = |entry: &Entry| {
-            entry.piece.manifest.whole_in.iter().chain([&entry.scopes]).all(|scopes| is_within(scopes, wanted))
-        };
-        let unwanted = self.entries.values().filter(|entry| !entry.is_claimed && !is_wanted(entry));
+        let unwanted = self.entries.values().filter(|entry| !entry.is_claimed && !is_within(&entry.scopes, wanted));
         self.discard(unwanted.map(|entry| entry.piece.number).collect());
     }
 

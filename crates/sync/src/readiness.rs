@@ -53,8 +53,7 @@ impl<'a> Judge<'a> {
     /// Whether all that the piece's batch has is published already.
     pub fn is_redundant(&mut self, entry: &Entry) -> Result<bool> {
         let piece = &entry.piece;
-        let brings_scopes =
-            piece.manifest.whole_in.as_ref().is_some_and(|new| !is_within(new, self.snapshot.holdings()));
+        let brings_scopes = !is_within(&entry.scopes, self.snapshot.holdings());
         if piece.manifest.mends.is_some() {
             return Ok(entry.stage == Stage::Complete && entry.positions == 0);
         }

@@ -61,8 +61,10 @@ impl Upload {
 
     pub fn next_job(&mut self) -> Job {
         let config = self.source.replica.config();
-        // Chunks grow, so that a link that stays up only for moments still gets somewhere.
-        let size = self.progress.done.saturating_mul(3).clamp(config.first_chunk_positions(), config.chunk_positions);
+        // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
+        // that is on its way, so none is more than a quarter of the batch.
+        let size = self.progress.done.saturating_mul(3).min(1 << (self.progress.total / 4).max(1).ilog2());
+        let size = size.clamp(config.first_chunk_positions(), config.chunk_positions);
         let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
         let start = self.cursor;
         self.progress.done += self.advance(size) + points.len() as u64;

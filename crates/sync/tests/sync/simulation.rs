@@ -5,7 +5,6 @@
 //! and a single one also prints each step.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -331,15 +330,18 @@ impl Simulation {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("SIDING_SEEDS") else { return 0..48 };
+/// Each of these once failed.
+const OLD_FAILURES: [u64; 6] = [345, 617, 644, 1755, 7741, 8150];
+
+fn seeds() -> Vec<u64> {
+    let Ok(range) = std::env::var("SIDING_SEEDS") else { return (0..48).chain(OLD_FAILURES).collect() };
     let (first, end) = range.split_once("..").expect("SIDING_SEEDS is a range, such as 100..200");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 #[test]
 fn no_node_shows_a_torn_transaction_and_all_agree_in_the_end() {
-    let (is_traced, seeds, failed) = (seeds().count() == 1, Mutex::new(seeds()), Mutex::new(Vec::new()));
+    let (is_traced, seeds, failed) = (seeds().len() == 1, Mutex::new(seeds().into_iter()), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             if catch_unwind(|| Simulation::new(seed, is_traced).run()).is_err() {

@@ -173,7 +173,8 @@ fn a_peer_that_is_not_followed_sends_only_when_asked() {
     }
 }
 
-/// The sender gives such a batch up, so its last frame never comes. The session once waited for that before a new round.
+/// The sender gives such a batch up, so its last frame never comes. The session once waited for that before a new
+/// round.
 #[test]
 fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["a", "all", "all"]);
