@@ -32,6 +32,12 @@ Descent over 100,000 heads takes about five turns. Nearly always the heads that 
 opener sends 32 of those and a fingerprint of the rest. In the tests, with 20,000 past writers, nodes that agree settle in under 1,000 bytes; one
 row crosses in 2 to 4 flights and under 2,000 bytes; a head that nobody guesses is found in under 4,000 bytes.
 
+## How much to publish at once
+
+At first all ready pieces went as one publication, which is the least work for the store. In `week-end` with 20 tablets that made one of 19
+tablets' weeks, which took 20 s, and no tablet was sent its mates' work meanwhile. A backlog now goes in portions of about a million rows, with
+the scopes taking turns (`backlog.rs`). The size is a guess.
+
 ## Can the simulation fail?
 
 It passed at its first run, which proved nothing. So rules were removed one at a time, and the 48 seeds that CI runs were run again:

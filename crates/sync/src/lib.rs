@@ -37,6 +37,7 @@ mod upload;
 
 // For the whole node.
 mod authority;
+mod backlog;
 mod cache;
 mod inbox;
 mod piece;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use siding_store::{Need, NodeId, Snapshot, Store};
 
 use crate::authority::Authority;
+use crate::backlog::Backlog;
 use crate::cache::ChunkCache;
 use crate::chunk::MAX_ITEMS;
 use crate::error::Result;
@@ -42,6 +43,11 @@ impl Config {
     pub(crate) fn first_chunk_positions(&self) -> u64 {
         self.chunk_positions.div_ceil(16)
     }
+
+    /// The rows of a backlog that are published at a time: about a million, or a few seconds' work.
+    pub(crate) fn portion_rows(&self) -> u64 {
+        self.chunk_positions * 32
+    }
 }
 
 /// The node's side of sync.
@@ -64,6 +70,7 @@ pub(crate) struct Schedule {
     pub is_small_running: bool,
     pub is_large_running: bool,
     pub hand_over: Option<HandOver>,
+    backlog: Backlog,
     judged_sequence: u64,
 }
 
@@ -168,7 +175,7 @@ impl Replica {
         judge: &mut Judge<'a>,
         hopeful: Group<'a>,
         snapshot: &Snapshot,
-        schedule: &Schedule,
+        schedule: &mut Schedule,
     ) -> Result<Option<(Group<'a>, bool)>> {
         if hopeful.holdings != *snapshot.holdings() {
             return Ok((!schedule.is_small_running && !schedule.is_large_running).then_some((hopeful, false)));
@@ -187,7 +194,11 @@ impl Replica {
         if schedule.is_large_running || (schedule.is_small_running && size <= small_rows) {
             return Ok(None);
         }
-        let group = judge.largest_group(unclaimed)?;
+        let mut group = judge.largest_group(schedule.backlog.portion(&unclaimed, self.config.portion_rows()))?;
+        // Pieces that need each other go together, however large they are.
+        if group.entries.is_empty() {
+            group = judge.largest_group(unclaimed)?;
+        }
         Ok((!group.entries.is_empty()).then_some((group, false)))
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, Tuning};
-use crate::ledger::visible_rows;
+use crate::fleet::{Fleet, Tuning, holdings};
+use crate::ledger::{query, visible_rows};
 use crate::link::Step;
 
 const ROWS: u64 = 2000;
@@ -199,4 +199,19 @@ fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
     fleet.link(link).ends[0].session.ask();
     fleet.settle();
     assert_eq!(fleet.rows(0), 61);
+}
+
+#[test]
+fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
+    let scopes = ["all", "a", "a", "a", "b", "b", "c"];
+    let mut fleet = Fleet::new(Tuning { chunk_positions: 16, small_rows: 16, ..Tuning::REAL }, &scopes);
+    for (tablet, scope) in scopes.into_iter().enumerate().skip(1) {
+        fleet.insert(tablet, scope, 300);
+        let (link, now) = (fleet.connect(tablet, 0), fleet.now);
+        while fleet.link(link).exhaust(&Step::ALL, now).unwrap() {}
+    }
+    for expected in [[300, 300, 0], [600, 300, 300], [900, 600, 300]] {
+        fleet.publish();
+        assert_eq!(["a", "b", "c"].map(|name| query(&fleet.store(0).snapshot(), &holdings(name)).len()), expected);
+    }
 }
