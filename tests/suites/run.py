@@ -23,13 +23,17 @@ BINARY = os.environ.get("SIDING_BINARY", "target/release/siding")
 SQLSMITH_SECONDS = int(os.environ.get("SQLSMITH_SECONDS", 600))
 
 
+def node_log(server):
+    return WORK / f"node-{server['PGPORT']}.log"
+
+
 @contextlib.contextmanager
 def node():
     """A new node. Fails afterwards if it died or panicked meanwhile."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = str(probe.getsockname()[1])
     server = dict(PGHOST="127.0.0.1", PGPORT=port, PGUSER="postgres", PGDATABASE="postgres", PGPASSWORD="secret")
-    log = WORK / f"node-{port}.log"
+    log = node_log(server)
     with tempfile.TemporaryDirectory() as folder, log.open("w") as output:
         arguments = ["--data", folder, "--listen", f"127.0.0.1:{port}", "--user", "postgres", "--database", "postgres"]
         environment = os.environ | {"SIDING_PASSWORD": server["PGPASSWORD"]}
@@ -122,16 +126,18 @@ def compare(suite, target):
 
 
 def sqlsmith():
-    """Sends random queries for a while. Errors are to be expected; the end of a connection or of the node is not."""
+    """Sends random queries for a while. They may fail, and may end their own session by asking to, but no more."""
     log = WORK / "sqlsmith.log"
     with node() as server, log.open("w") as output:
         run(server, "psql", "--quiet", "--set=ON_ERROR_STOP=1", "--file=tests/clients/schema.sql", check=True)
         command = ["timeout", str(SQLSMITH_SECONDS), "sqlsmith", "--verbose", "--exclude-catalog", "--seed=1"]
         lasted = run(server, *command, stdout=output, stderr=output).returncode == 124
+        ended = node_log(server).read_text().count("at the request of pg_terminate_backend")
     # It prints a character for each query, in lines of 80: a dot for an answer, and C for a lost connection.
     marks = "".join(re.findall(r"^[.etSC]{80}$", log.read_text(errors="replace"), re.MULTILINE))
-    print(f"sqlsmith: {len(marks)} queries, {marks.count('.')} answered, {marks.count('C')} lost connections")
-    return lasted and "." in marks and "C" not in marks
+    lost = marks.count("C")
+    print(f"sqlsmith: {len(marks)} queries, {marks.count('.')} answered; {lost} connections lost, {ended} on request")
+    return lasted and "." in marks and lost <= ended
 
 
 SUITES = {

@@ -64,7 +64,12 @@ fn declare_session(library: &mut Library) {
     library.scalar("pg_backend_pid() -> int4", |call| Ok(runner(call)?.session.activity.process_id.into())).stable();
     library.scalar("pg_cancel_backend(int4) -> bool", |call| signal(call, Activity::cancel)).volatile();
     library
-        .scalar("pg_terminate_backend(pid int4, timeout int8 = 0) -> bool", |call| signal(call, Activity::terminate))
+        .scalar("pg_terminate_backend(pid int4, timeout int8 = 0) -> bool", |call| {
+            signal(call, |activity| {
+                tracing::info!(activity.process_id, "ending a session at the request of pg_terminate_backend");
+                activity.terminate();
+            })
+        })
         .volatile();
     library.scalar("pg_trigger_depth() -> int4", |call| Ok(runner(call)?.triggers.depth.get().into())).stable();
     library.scalar("txid_current() -> int8", |call| Ok(runner(call)?.id().into())).stable();
