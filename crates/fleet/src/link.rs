@@ -53,7 +53,7 @@ impl Link {
     /// Opens a link to `target`. The seed fixes which packets are lost, and when a flapping link is down.
     pub fn start(target: SocketAddr, profile: Profile, seed: u64) -> io::Result<Self> {
         let _runtime = RUNTIME.enter();
-        let front = open_socket()?;
+        let front = open_socket(Ipv4Addr::LOCALHOST)?;
         let address = front.local_addr()?;
         let shared = Arc::new(Shared { started: Instant::now(), model: Mutex::new(Model::new(profile, seed)) });
         let relay = RUNTIME.spawn(relay_up(shared.clone(), front, target)).abort_handle();
@@ -167,6 +167,7 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
     let mut tasks = JoinSet::new();
     let up = Lane::open(&shared, Direction::Up, &mut tasks);
     let down = Lane::open(&shared, Direction::Down, &mut tasks);
+    let towards_target = if target.ip().is_loopback() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
     let mut diallers = HashMap::<SocketAddr, Dialler>::new();
     let mut buffer = [0; PACKET_BUFFER];
     loop {
@@ -175,7 +176,7 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
             let silent = diallers.extract_if(|_, dialler| dialler.last_heard.elapsed() > FORGET_AFTER);
             silent.for_each(|(_, dialler)| dialler.relay.abort());
             while tasks.try_join_next().is_some() {}
-            let Ok(back) = open_socket() else { continue };
+            let Ok(back) = open_socket(towards_target) else { continue };
             let relay = tasks.spawn(relay_down(down.clone(), back.clone(), front.clone(), from));
             diallers.insert(from, Dialler { back, last_heard: Instant::now(), relay });
         }
@@ -195,8 +196,8 @@ async fn relay_down(down: Lane, back: Arc<UdpSocket>, front: Arc<UdpSocket>, dia
     }
 }
 
-fn open_socket() -> io::Result<Arc<UdpSocket>> {
-    let socket = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+fn open_socket(address: Ipv4Addr) -> io::Result<Arc<UdpSocket>> {
+    let socket = std::net::UdpSocket::bind((address, 0))?;
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER)?;
     Ok(Arc::new(UdpSocket::from_std(socket)?))

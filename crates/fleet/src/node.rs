@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use crate::port::Port;
 use crate::process::{Process, Usage, tethered, wait_until};
 
-/// The password of the login `siding` on every launched node. They listen on loopback only.
+/// The password of the login `siding` on every launched node. Their SQL ports are on loopback only.
 pub const PASSWORD: &str = "siding";
 
 /// How long a node gets to start, stop or sync unless the caller says otherwise. It only bounds a failure.
@@ -63,6 +63,7 @@ impl Fleet {
             name: name.into(),
             data: self.folder.join(name),
             listens: true,
+            sync_host: Ipv4Addr::LOCALHOST.into(),
             invite: None,
             peers: Vec::new(),
             arguments: Vec::new(),
@@ -80,6 +81,7 @@ pub struct NodeBuilder {
     name: String,
     data: PathBuf,
     listens: bool,
+    sync_host: IpAddr,
     invite: Option<String>,
     peers: Vec<SocketAddr>,
     arguments: Vec<OsString>,
@@ -104,6 +106,12 @@ impl NodeBuilder {
     /// Accepts no connections from peers, as a tablet in the field.
     pub fn dial_only(mut self) -> Self {
         self.listens = false;
+        self
+    }
+
+    /// Accepts peers at this address of the machine, rather than on loopback.
+    pub fn reachable_at(mut self, address: IpAddr) -> Self {
+        self.sync_host = address;
         self
     }
 
@@ -179,7 +187,7 @@ impl Node {
 
     /// Where peers reach it.
     pub fn sync_address(&self) -> SocketAddr {
-        self.port.address()
+        SocketAddr::new(self.settings.sync_host, self.port.address().port())
     }
 
     /// A connection URL that psql and most drivers take.

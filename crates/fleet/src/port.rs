@@ -10,7 +10,7 @@ use std::ops::{Range, RangeInclusive};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
 
-const PORTS: Range<u16> = 12_000..u16::MAX;
+const PORTS: Range<u16> = 10_000..16_384;
 const ATTEMPTS: usize = 1000;
 
 /// A loopback port that is free for both TCP and UDP, claimed until this is dropped.

@@ -6,6 +6,7 @@
 mod arrival;
 mod enrol;
 mod fleet;
+mod hosts;
 mod idle;
 mod local;
 mod logical_replication;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub use enrol::enrol;
 pub use fleet::{FleetOptions, fleet};
+pub use hosts::HostOptions;
 pub use idle::idle;
 pub use local::{LocalOptions, local};
 pub use repair::repair;

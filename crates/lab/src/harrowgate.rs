@@ -8,6 +8,7 @@
 
 pub(crate) mod clashes;
 mod crew;
+mod digest;
 mod load;
 mod record;
 mod schema;
@@ -19,6 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use crew::{Crew, Lane};
+pub use digest::Digest;
 pub use load::Target;
 pub use record::Record;
 use schema::{Column, Key, Kind, Scope, Table};
@@ -107,6 +109,10 @@ impl Dataset {
         TABLES[place.table].columns.iter().map(cell).collect()
     }
 
+    fn starting_line(&self, place: Place) -> String {
+        line(&self.key(place), &self.cells(place))
+    }
+
     /// The key of the starting row of `table` that `choose` picks, given how many a row of `region` may refer to.
     fn pick_key(&self, table: &str, region: Region, choose: impl FnOnce(u64) -> u64) -> String {
         let table = schema::position(table);
@@ -158,12 +164,14 @@ mod tests {
         }
         assert_eq!(record.changed_rows(&regions), 3000);
         dataset.verify(&record, &url, &regions).unwrap();
+        dataset.verify_digest(&dataset.digest(&record), &mut client, &[UNSCOPED, 1, 2]).unwrap();
         dataset.verify_changes(&record, &Record::default(), &mut client, &regions).unwrap();
 
         client
             .batch_execute("UPDATE readings SET value = value + 1 WHERE id = (SELECT max(id) FROM readings)")
             .unwrap();
         assert!(dataset.verify(&record, &url, &regions).is_err());
+        assert!(dataset.verify_digest(&dataset.digest(&record), &mut client, &regions).is_err());
         assert!(dataset.verify_changes(&record, &Record::default(), &mut client, &regions).is_err());
     }
 }

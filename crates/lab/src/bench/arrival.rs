@@ -10,9 +10,10 @@ use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use siding_fleet::Node;
 
-use super::PATIENCE;
-use crate::harrowgate::{Dataset, Record, Region};
+use super::{PATIENCE, site};
+use crate::harrowgate::{Dataset, Digest, Record, Region, UNSCOPED};
 use crate::parallel;
+use crate::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// With more nodes than this, each is asked less often, so that the questions do not become the load.
@@ -26,8 +27,8 @@ pub(super) struct Watcher<'a> {
 }
 
 impl<'a> Watcher<'a> {
-    pub(super) fn new(node: &'a Node, regions: Vec<Region>, record: &Record) -> Result<Self> {
-        Ok(Self { node, client: node.connect()?, queries: record.arrival_queries(&regions), regions })
+    pub(super) fn new(node: &'a Node, regions: Vec<Region>, digest: &Digest) -> Result<Self> {
+        Ok(Self { node, client: node.connect()?, queries: digest.arrival_queries(&regions), regions })
     }
 
     fn wait(&mut self, interval: Duration) -> Result<Instant> {
@@ -50,10 +51,22 @@ pub(super) fn wait_for_all(watchers: &mut [Watcher], start: Instant) -> Result<V
 }
 
 /// Checks `record` in the snapshots that stopped the clocks, but for the rows that `since` went on to change.
-pub(super) fn verify_all(watchers: Vec<Watcher>, dataset: &Dataset, record: &Record, since: &Record) -> Result<()> {
+pub(super) fn verify_changes(watchers: Vec<Watcher>, dataset: &Dataset, record: &Record, since: &Record) -> Result<()> {
     eprintln!("checking every changed row in the snapshots that stopped the clock ...");
     parallel::map(watchers, parallel::connections(), |Watcher { node, regions, mut client, .. }| {
         dataset.verify_changes(record, since, &mut client, &regions).with_context(|| node.name().to_owned())
+    })?;
+    Ok(())
+}
+
+/// Checks every row in the snapshots that stopped the clocks. The unscoped tables are left out if they are being written.
+pub(super) fn verify_digest(watchers: Vec<Watcher>, dataset: &Dataset, digest: &Digest, unscoped: bool) -> Result<()> {
+    let progress = Progress::start("checking every row in the snapshots that stopped the clock", watchers.len() as u64);
+    parallel::map(watchers, parallel::connections(), |Watcher { node, mut regions, mut client, .. }| {
+        regions.extend(unscoped.then_some(UNSCOPED));
+        dataset.verify_digest(digest, &mut client, &regions).with_context(|| node.name().to_owned())?;
+        progress.advance(1);
+        site::verify_conflicts(node)
     })?;
     Ok(())
 }

@@ -5,9 +5,9 @@ use std::time::Instant;
 use anyhow::Result;
 use siding_fleet::{Direction, Profile};
 
-use super::site::Site;
+use super::site::{self, Site};
 use super::{Options, Report};
-use crate::harrowgate::Record;
+use crate::harrowgate::{Digest, UNSCOPED};
 
 /// A number that no tablet in a kept folder has.
 const NEWCOMER: usize = 9999;
@@ -15,11 +15,13 @@ const NEWCOMER: usize = 9999;
 /// Runs `enrol`.
 pub fn enrol(options: &Options) -> Result<Report> {
     let site = Site::start(options, 0, Profile::YARD)?;
-    let (link, invite) = (site.link(NEWCOMER, Profile::YARD)?, site.depot.invite(&["1"])?);
+    let (link, invite) =
+        (site::link(options, site.depot.sync_address(), NEWCOMER, Profile::YARD)?, site.depot.invite(&["1"])?);
     let depot_before = site.depot.usage()?;
     eprintln!("enrolling ...");
     let start = Instant::now();
-    let tablet = site.tablet(NEWCOMER).join(invite).peer(link.address()).start()?;
+    let tablet = site::pin_tablet(options, site::tablet_settings(&site.fleet, NEWCOMER), true, 0);
+    let tablet = tablet.join(invite).peer(link.address()).start()?;
     let mut client = tablet.connect()?;
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
     let time = start.elapsed();
@@ -36,6 +38,6 @@ pub fn enrol(options: &Options) -> Result<Report> {
     report.seconds("time", time);
 
     eprintln!("checking every row in the first snapshot that the tablet gave ...");
-    site.dataset.verify_on(&Record::default(), &mut client, &[1])?;
+    site.dataset.verify_digest(&Digest::default(), &mut client, &[UNSCOPED, 1])?;
     Ok(report)
 }

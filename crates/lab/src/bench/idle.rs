@@ -23,7 +23,7 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 pub fn idle(options: &Options) -> Result<Report> {
     let mut site = Site::start(options, 1, Profile::PERFECT)?;
     let (region, writers) = (site.tablets[0].region, options.scaled(PAST_WRITERS));
-    make_history(&site, writers)?;
+    make_history(options, &site, writers)?;
     site.tablets[0].node.wait_for_sync()?;
     site.tablets[0].link.set_profile(LINK);
 
@@ -47,7 +47,7 @@ pub fn idle(options: &Options) -> Result<Report> {
 }
 
 /// A writer is one run of one node. Other tablets are each given a share of the runs, and then sync.
-fn make_history(site: &Site, writers: u64) -> Result<()> {
+fn make_history(options: &Options, site: &Site, writers: u64) -> Result<()> {
     let progress = Progress::start("making past writers", writers);
     let nodes = (parallel::connections() as u64).min(writers);
     parallel::map(0..nodes, nodes as usize, |number| {
@@ -55,7 +55,7 @@ fn make_history(site: &Site, writers: u64) -> Result<()> {
         let mut node = tablet.join(site.depot.invite(&["none"])?).peer(site.depot.sync_address()).start()?;
         node.stop()?;
         let share = (writers + number) / nodes;
-        let mut command = Command::new(&site.options.binary);
+        let mut command = Command::new(&options.binary);
         command.args(["past-writers", "--writers", &share.to_string(), "--data"]).arg(node.data());
         ensure!(command.status()?.success(), "could not make past writers");
         node.restart()?;

@@ -41,7 +41,7 @@ pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> 
     bytes.store(0, Ordering::Relaxed);
     let start = Instant::now();
     subscriber.batch_execute("ALTER SUBSCRIPTION week ENABLE")?;
-    for query in record.arrival_queries(&[REGION]) {
+    for query in dataset.digest(&record).arrival_queries(&[REGION]) {
         arrival::wait_for_row(&mut subscriber, &query, Duration::from_millis(20))?;
     }
     report.seconds("PostgreSQL catch-up, no link limit", start.elapsed());

@@ -19,6 +19,12 @@ impl Report {
         self.figures.iter().find(|(known, ..)| known == name).map(|&(_, value, _)| value)
     }
 
+    /// The figures so far, for showing while a long check runs.
+    pub(super) fn unchecked(&self) -> String {
+        let figures: Vec<_> = self.figures.iter().map(|(name, value, _)| format!("{name} {value:.2}")).collect();
+        format!("not yet checked: {}", figures.join("; "))
+    }
+
     pub(super) fn add(&mut self, name: impl Into<String>, value: f64, unit: &'static str) {
         self.figures.push((name.into(), value, unit));
     }

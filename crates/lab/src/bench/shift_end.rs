@@ -1,14 +1,16 @@
 //! `shift-end` and `week-end`: a group of tablets comes back to one depot at once. Each is owed its mates' work.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use siding_fleet::{Direction, Profile};
+use serde::{Deserialize, Serialize};
+use siding_fleet::{Direction, Node, Profile};
 
 use super::arrival::{self, Watcher};
-use super::site::{self, CREWS, Site};
+use super::hosts::{HostOptions, Hosts};
+use super::site::{self, CREWS, Share, Tablet};
 use super::{Options, Report, WEEK, steady_writer};
-use crate::harrowgate::{Crew, Lane, Record, UNSCOPED};
+use crate::harrowgate::{Crew, Digest, Lane, Record, UNSCOPED};
 use crate::parallel;
 
 /// Who comes back, and how.
@@ -23,6 +25,9 @@ pub struct GroupOptions {
     /// Commit 50 small transactions a second on the depot throughout, and report their latency.
     #[arg(long)]
     pub stall: bool,
+    /// The first host has the depot, and each of the others the tablets of some regions.
+    #[command(flatten)]
+    pub hosts: HostOptions,
 }
 
 /// Runs `shift-end`: each tablet brings a seventh of a week.
@@ -35,60 +40,90 @@ pub fn week_end(options: &Options, group: &GroupOptions) -> Result<Report> {
     run("week-end", options, group, options.scaled(WEEK))
 }
 
+/// How the resync went for one node.
+#[derive(Serialize, Deserialize)]
+struct Outcome {
+    time: Duration,
+    cpu: Duration,
+    peak_resident: u64,
+    /// Up and down its link, if it is a tablet.
+    bytes: [u64; 2],
+}
+
 fn run(name: &str, options: &Options, group: &GroupOptions, rows_each: u64) -> Result<Report> {
-    let mut site = Site::start(options, group.tablets.into(), group.link)?;
-    site.go_offline()?;
-    let (dataset, depot, tablets) = (&site.dataset, &site.depot, &site.tablets);
-    let mut record = work_offline(&site, rows_each)?;
-    parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
+    let hosts = Hosts::meet(&group.hosts)?;
+    let mut share = Share::start(&hosts, options, group.tablets.into(), group.link)?;
+    site::go_offline(share.depot.as_ref(), &mut share.tablets)?;
+    let Share { dataset, depot, tablets, .. } = &share;
+    let digest: Digest = hosts.gather(work_offline(&share, rows_each)?)?.into_iter().collect();
 
     let mut report = Report::new(format!("{name} on {}, seed {}", group.link.name, options.seed));
+    report.count("hosts", hosts.count as u64);
     report.count("depot rows", dataset.size(&dataset.regions()));
-    report.count("tablets", tablets.len() as u64);
+    report.count("tablets", group.tablets.into());
     report.count("changed rows on each tablet", rows_each);
 
-    let mut watchers = vec![Watcher::new(depot, dataset.regions(), &record)?];
-    for tablet in tablets {
-        watchers.push(Watcher::new(&tablet.node, vec![tablet.region], &record)?);
-    }
+    let held = depot.iter().map(|depot| (depot, dataset.regions()));
+    let held: Vec<_> = held.chain(tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]))).collect();
+    let nodes: Vec<_> = held.iter().map(|&(node, _)| node).collect();
+    let mut watchers = parallel::map(held, 1, |(node, regions)| Watcher::new(node, regions, &digest))?;
     // Unscoped rows, because those reach every tablet.
-    let writer = group.stall.then(|| (depot, Crew::new(dataset, tablets.len() as u64 * CREWS, UNSCOPED, Lane::ONLY)));
-    let before = depot.usage()?;
-    let (times, meanwhile) = steady_writer::during(writer.into_iter().collect(), &mut report, || {
-        let start = Instant::now();
-        for tablet in tablets {
-            tablet.link.reset_traffic();
-            tablet.link.heal();
-        }
-        arrival::wait_for_all(&mut watchers, start)
-    })?;
+    let crew = || Crew::new(dataset, u64::from(group.tablets) * CREWS, UNSCOPED, Lane::ONLY);
+    let writers = depot.iter().filter(|_| group.stall).map(|depot| (depot, crew())).collect();
+    let (outcomes, meanwhile) =
+        steady_writer::during(writers, &mut report, || resync(&hosts, &nodes, tablets, &mut watchers))?;
+    report_outcomes(&outcomes, group.link, &mut report);
+    eprintln!("{}", report.unchecked());
 
-    let after = depot.usage()?;
-    report.seconds("depot cpu", after.cpu - before.cpu);
-    report.megabytes("depot peak resident", after.peak_resident);
-    let peaks = tablets.iter().map(|tablet| Ok(tablet.node.usage()?.peak_resident)).collect::<Result<Vec<_>>>()?;
-    report.megabytes("largest tablet peak resident", peaks.into_iter().max().unwrap_or(0));
-    let bytes = |direction| tablets.iter().map(move |tablet| tablet.link.traffic(direction).bytes);
-    report.count("bytes up", bytes(Direction::Up).sum());
-    report.count("bytes down", bytes(Direction::Down).sum());
-    let busiest = bytes(Direction::Up).chain(bytes(Direction::Down)).max().unwrap_or(0);
-    report.seconds("link floor", group.link.time_to_send(busiest));
-    report.seconds("depot shows all", times[0]);
-    report.seconds("fastest tablet", times[1..].iter().copied().min().unwrap_or_default());
-    report.seconds("slowest tablet", times[1..].iter().copied().max().unwrap_or_default());
-
-    arrival::verify_all(watchers, dataset, &record, &meanwhile)?;
-    record.add(meanwhile);
+    arrival::verify_digest(watchers, dataset, &digest, !group.stall)?;
+    let meanwhile: Digest = hosts.gather([dataset.digest(&meanwhile)])?.into_iter().collect();
     parallel::map(tablets, tablets.len(), |tablet| tablet.node.wait_for_sync())?;
-    site.verify(&record)?;
+    nodes.iter().try_for_each(|node| dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED]))?;
+    hosts.keep_step()?;
     Ok(report)
 }
 
 /// The tablets of a region take turns, so that the record knows whose write to a shared row is the latest.
-fn work_offline(site: &Site, rows_each: u64) -> Result<Record> {
-    let records = parallel::map(site.dataset.regions(), parallel::connections() / 2, |region| {
-        let mates = (0..).zip(&site.tablets).filter(|(_, tablet)| tablet.region == region);
-        mates.map(|(turn, tablet)| site::work(&site.dataset, &tablet.node, turn, region, rows_each)).collect()
+fn work_offline(Share { dataset, tablets, .. }: &Share, rows_each: u64) -> Result<Vec<Digest>> {
+    let digests = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
+        let mates = tablets.iter().filter(|tablet| tablet.region == region);
+        let turns = mates.map(|tablet| site::work(dataset, &tablet.node, tablet.number as u64, region, rows_each));
+        Ok(dataset.digest(&turns.collect::<Result<Record>>()?))
     })?;
-    Ok(records.into_iter().collect())
+    parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
+    Ok(digests)
+}
+
+/// Heals every link at once, and returns the outcomes on all hosts, the depot's first.
+fn resync(hosts: &Hosts, nodes: &[&Node], tablets: &[Tablet], watchers: &mut [Watcher]) -> Result<Vec<Outcome>> {
+    let before = parallel::map(nodes, 1, |node| node.usage())?;
+    hosts.keep_step()?;
+    let start = Instant::now();
+    for tablet in tablets {
+        tablet.link.reset_traffic();
+        tablet.link.heal();
+    }
+    let times = arrival::wait_for_all(watchers, start)?;
+    hosts.keep_step()?;
+    let outcomes = parallel::map(nodes.iter().zip(before).zip(times), 1, |((node, before), time)| {
+        let link = tablets.iter().find(|tablet| tablet.node.name() == node.name()).map(|tablet| &tablet.link);
+        let bytes = [Direction::Up, Direction::Down].map(|way| link.map_or(0, |link| link.traffic(way).bytes));
+        let after = node.usage()?;
+        Ok(Outcome { time, cpu: after.cpu - before.cpu, peak_resident: after.peak_resident, bytes })
+    })?;
+    hosts.gather(outcomes)
+}
+
+fn report_outcomes(outcomes: &[Outcome], link: Profile, report: &mut Report) {
+    let (depot, tablets) = (&outcomes[0], || outcomes[1..].iter());
+    report.seconds("depot cpu", depot.cpu);
+    report.megabytes("depot peak resident", depot.peak_resident);
+    report.seconds("most tablet cpu", tablets().map(|tablet| tablet.cpu).max().unwrap_or_default());
+    report.megabytes("largest tablet peak resident", tablets().map(|tablet| tablet.peak_resident).max().unwrap_or(0));
+    report.count("bytes up", tablets().map(|tablet| tablet.bytes[0]).sum());
+    report.count("bytes down", tablets().map(|tablet| tablet.bytes[1]).sum());
+    report.seconds("link floor", link.time_to_send(tablets().flat_map(|tablet| tablet.bytes).max().unwrap_or(0)));
+    report.seconds("depot shows all", depot.time);
+    report.seconds("fastest tablet", tablets().map(|tablet| tablet.time).min().unwrap_or_default());
+    report.seconds("slowest tablet", tablets().map(|tablet| tablet.time).max().unwrap_or_default());
 }

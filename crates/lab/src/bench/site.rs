@@ -4,12 +4,14 @@
 //! copy of their folders. RocksDB never changes a table file, so those are linked rather than copied.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
+use super::hosts::Hosts;
 use super::{Options, PATIENCE};
 use crate::harrowgate::{Crew, Dataset, Lane, Record, Region, Target};
 use crate::parallel;
@@ -21,71 +23,73 @@ const TABLET_CORES: usize = 2;
 pub(super) const CREWS: u64 = 8;
 
 pub(super) struct Tablet {
+    pub(super) number: usize,
     pub(super) node: Node,
     pub(super) link: Link,
     pub(super) region: Region,
 }
 
-pub(super) struct Site {
-    pub(super) options: Options,
+/// One host's part of a site. Among several hosts, the first has the depot and the others have whole regions.
+pub(super) struct Share {
     pub(super) dataset: Dataset,
-    pub(super) fleet: Fleet,
-    pub(super) depot: Node,
+    pub(super) depot: Option<Node>,
     pub(super) tablets: Vec<Tablet>,
+    fleet: Fleet,
 }
 
-impl Site {
+impl Share {
     /// Starts the depot and this many tablets, each behind a link with this profile.
-    pub(super) fn start(options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
+    pub(super) fn start(hosts: &Hosts, options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
         let dataset = options.dataset();
+        let host_of = |region: Region| (region as usize - 1).checked_rem(hosts.count - 1).map_or(0, |host| host + 1);
+        let own: Vec<_> = (0..tablets).filter(|&number| host_of(region_of(&dataset, number)) == hosts.own).collect();
         let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
         fs::create_dir_all(&parent)?;
         let fleet = Fleet::temporary_in(&options.binary, &parent)?;
         if options.keep.is_some() {
             let name = format!("seed-{}-rows-{}", options.seed, dataset.size(&dataset.regions()));
             let kept = Fleet::at(&options.binary, parent.join(name))?;
-            prepare(&kept, &dataset, tablets)?;
-            for name in ["depot".into()].into_iter().chain((0..tablets).map(tablet_name)) {
+            prepare(hosts, &kept, &dataset, &own)?;
+            for name in hosts.is_first().then(|| "depot".into()).into_iter().chain(own.iter().copied().map(tablet_name))
+            {
                 copy_folder(&kept.folder().join(&name), &fleet.folder().join(&name))?;
             }
         } else {
-            prepare(&fleet, &dataset, tablets)?;
+            prepare(hosts, &fleet, &dataset, &own)?;
         }
 
-        let depot = pinned(options, depot_settings(&fleet), 0..DEPOT_CORES).start()?;
-        let mut site = Self { options: options.clone(), dataset, fleet, depot, tablets: Vec::new() };
-        site.tablets = parallel::map(0..tablets, parallel::connections(), |number| {
-            let link = site.link(number, Profile::PERFECT)?;
-            let node = site.tablet(number).peer(link.address()).start()?;
+        let depot = pin(options, hosts.expose(depot_settings(&fleet)), DEPOT_CORES + TABLET_CORES, 0..DEPOT_CORES);
+        let depot = hosts.is_first().then(|| depot.start()).transpose()?;
+        let address = hosts.gather(depot.iter().map(Node::sync_address))?[0];
+        let tablets = parallel::map(own.into_iter().enumerate(), parallel::connections(), |(position, number)| {
+            let link = link(options, address, number, Profile::PERFECT)?;
+            let node = pin_tablet(options, tablet_settings(&fleet, number), depot.is_some(), position);
+            let node = node.peer(link.address()).start()?;
             node.wait_for_sync()?;
             link.set_profile(profile);
-            Ok(Tablet { node, link, region: region_of(&site.dataset, number) })
+            Ok(Tablet { number, node, link, region: region_of(&dataset, number) })
         })?;
-        Ok(site)
+        hosts.keep_step()?;
+        Ok(Self { dataset, depot, tablets, fleet })
+    }
+}
+
+/// A site that is all on this host.
+pub(super) struct Site {
+    pub(super) dataset: Dataset,
+    pub(super) depot: Node,
+    pub(super) tablets: Vec<Tablet>,
+    pub(super) fleet: Fleet,
+}
+
+impl Site {
+    pub(super) fn start(options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
+        let Share { dataset, depot, tablets, fleet } = Share::start(&Hosts::ALONE, options, tablets, profile)?;
+        Ok(Self { dataset, depot: depot.expect("the only host has the depot"), tablets, fleet })
     }
 
-    /// A link to the depot for the tablet with this number.
-    pub(super) fn link(&self, number: usize, profile: Profile) -> Result<Link> {
-        Ok(Link::start(self.depot.sync_address(), profile, (self.options.seed << 20) + number as u64)?)
-    }
-
-    /// How the tablet with this number is started. Tablets share cores when there are not enough.
-    pub(super) fn tablet(&self, number: usize) -> NodeBuilder {
-        let spare = cores().saturating_sub(DEPOT_CORES).max(1);
-        let own = (0..TABLET_CORES).map(|core| DEPOT_CORES + (number * TABLET_CORES + core) % spare);
-        pinned(&self.options, tablet_settings(&self.fleet, number), own)
-    }
-
-    /// Cuts every link. A connection can outlive a short cut and spare the tablet its handshake, which none would after
-    /// a week, so the tablets are restarted too.
     pub(super) fn go_offline(&mut self) -> Result<()> {
-        self.tablets.iter().for_each(|tablet| tablet.link.cut());
-        let threads = self.tablets.len();
-        parallel::map(&mut self.tablets, threads, |tablet| tablet.node.stop().and_then(|()| tablet.node.restart()))?;
-        let mut client = self.depot.connect()?;
-        wait_until("the depot notices that its tablets are gone", PATIENCE, || {
-            Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
-        })
+        go_offline(Some(&self.depot), &mut self.tablets)
     }
 
     /// Checks every row of every node, and that merging has broken no constraint.
@@ -98,6 +102,23 @@ impl Site {
         }
         Ok(())
     }
+}
+
+/// The seed of a link's losses comes from its number.
+pub(super) fn link(options: &Options, target: SocketAddr, number: usize, profile: Profile) -> Result<Link> {
+    Ok(Link::start(target, profile, (options.seed << 20) + number as u64)?)
+}
+
+/// Cuts every link. A connection can outlive a short cut and spare the tablet its handshake, which none would after a
+/// week, so the tablets are restarted too.
+pub(super) fn go_offline(depot: Option<&Node>, tablets: &mut [Tablet]) -> Result<()> {
+    tablets.iter().for_each(|tablet| tablet.link.cut());
+    let threads = tablets.len();
+    parallel::map(tablets, threads, |tablet| tablet.node.stop().and_then(|()| tablet.node.restart()))?;
+    let Some(mut client) = depot.map(Node::connect).transpose()? else { return Ok(()) };
+    wait_until("the depot notices that its tablets are gone", PATIENCE, || {
+        Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
+    })
 }
 
 /// Crews never break a constraint, even between them. They do update rows that others delete.
@@ -129,35 +150,43 @@ pub(super) fn settle(node: &Node) -> Result<()> {
     })
 }
 
-/// Makes those of the nodes that `fleet` lacks. A file beside a node's folder says that it is complete.
-fn prepare(fleet: &Fleet, dataset: &Dataset, tablets: usize) -> Result<()> {
+/// Makes those of this host's nodes that `fleet` lacks. A file beside a node's folder says that it is complete.
+fn prepare(hosts: &Hosts, fleet: &Fleet, dataset: &Dataset, own: &[usize]) -> Result<()> {
     let marker = |name: &str| fleet.folder().join(format!("{name}.ready"));
-    let missing: Vec<_> = (0..tablets).filter(|&number| !marker(&tablet_name(number)).exists()).collect();
-    let loaded = marker("depot").exists();
-    if loaded && missing.is_empty() {
-        return Ok(());
-    }
-    if !loaded {
+    if hosts.is_first() && !marker("depot").exists() {
         remove_folder(&fleet.folder().join("depot"))?;
-    }
-    let mut depot = depot_settings(fleet).start()?;
-    if !loaded {
+        let mut depot = depot_settings(fleet).start()?;
         dataset.load(&depot.url(), Target::Siding, &dataset.regions())?;
+        put_away(&mut depot)?;
         fs::write(marker("depot"), "")?;
     }
-    let progress = Progress::start("enrolling tablets", missing.len() as u64);
-    parallel::map(missing, parallel::connections() / 2, |number| {
+    let missing = hosts.gather(own.iter().copied().filter(|&number| !marker(&tablet_name(number)).exists()))?;
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let mut depot = hosts.is_first().then(|| hosts.expose(depot_settings(fleet)).start()).transpose()?;
+    let mut invites = Vec::new();
+    for (depot, &number) in depot.iter().flat_map(|depot| missing.iter().map(move |number| (depot, number))) {
+        invites.push((number, depot.invite(&[&region_of(dataset, number).to_string()])?, depot.sync_address()));
+    }
+    let mut invites = hosts.gather(invites)?;
+    invites.retain(|(number, ..)| own.contains(number));
+    let progress = Progress::start("enrolling tablets", invites.len() as u64);
+    parallel::map(invites, parallel::connections(), |(number, invite, address)| {
         remove_folder(&fleet.folder().join(tablet_name(number)))?;
-        let invite = depot.invite(&[&region_of(dataset, number).to_string()])?;
-        let mut tablet = tablet_settings(fleet, number).join(invite).peer(depot.sync_address()).start()?;
+        let mut tablet = tablet_settings(fleet, number).join(invite).peer(address).start()?;
         tablet.wait_for_sync()?;
-        settle(&tablet)?;
-        tablet.stop()?;
+        put_away(&mut tablet)?;
         progress.advance(1);
         Ok(fs::write(marker(tablet.name()), "")?)
     })?;
-    settle(&depot)?;
-    depot.stop()
+    hosts.keep_step()?;
+    depot.iter_mut().try_for_each(put_away)
+}
+
+fn put_away(node: &mut Node) -> Result<()> {
+    settle(node)?;
+    node.stop()
 }
 
 fn depot_settings(fleet: &Fleet) -> NodeBuilder {
@@ -181,8 +210,15 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn pinned(options: &Options, node: NodeBuilder, own: impl IntoIterator<Item = usize>) -> NodeBuilder {
-    if options.no_pinning || cores() < DEPOT_CORES + TABLET_CORES { node } else { node.cores(own) }
+/// Gives the tablet at this position on its host two cores that a depot does not have. They share if there are too few.
+pub(super) fn pin_tablet(options: &Options, node: NodeBuilder, beside_depot: bool, position: usize) -> NodeBuilder {
+    let first = if beside_depot { DEPOT_CORES } else { 0 };
+    let own = (0..TABLET_CORES).map(|core| first + (position * TABLET_CORES + core) % (cores() - first));
+    pin(options, node, first + TABLET_CORES, own)
+}
+
+fn pin(options: &Options, node: NodeBuilder, needed: usize, own: impl IntoIterator<Item = usize>) -> NodeBuilder {
+    if options.no_pinning || cores() < needed { node } else { node.cores(own) }
 }
 
 fn remove_folder(folder: &Path) -> Result<()> {

@@ -86,8 +86,9 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
 
     let crew = |number, earlier| Crew::new(dataset, 2 * CREWS + number, region, Lane { number, of: 2 }).after(earlier);
     let writers = if variant.stall { vec![(nodes[0], crew(0, &brought)), (depot, crew(1, &owed))] } else { Vec::new() };
+    let digest = dataset.digest(&record);
     let mut watchers =
-        vec![Watcher::new(nodes[0], vec![region], &record)?, Watcher::new(depot, vec![region], &record)?];
+        vec![Watcher::new(nodes[0], vec![region], &digest)?, Watcher::new(depot, vec![region], &digest)?];
     let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
@@ -103,7 +104,7 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     if variant.conflicts {
         list_and_repair(nodes, &mut report)?;
     }
-    arrival::verify_all(watchers, dataset, &record, &meanwhile)?;
+    arrival::verify_changes(watchers, dataset, &record, &meanwhile)?;
     record.add(meanwhile);
     tablet.node.wait_for_sync()?;
     site.verify(&record)?;

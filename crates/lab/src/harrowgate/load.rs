@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use postgres::{Client, NoTls};
 
 use super::schema::{self, Key, Table};
-use super::{Dataset, Place, Region, TABLES, line, parts};
+use super::{Dataset, Place, Region, TABLES, parts};
 use crate::parallel;
 use crate::progress::Progress;
 
@@ -64,7 +64,7 @@ impl Dataset {
         let mut client = Client::connect(url, NoTls)?;
         let mut copy = client.copy_in(&format!("COPY {} FROM STDIN", TABLES[table].name))?;
         for place in indexes.flat_map(|index| regions.iter().map(move |&region| Place { table, region, index })) {
-            writeln!(copy, "{}", line(&self.key(place), &self.cells(place)))?;
+            writeln!(copy, "{}", self.starting_line(place))?;
         }
         Ok(copy.finish()?)
     }

@@ -6,7 +6,6 @@ use std::io::BufRead;
 use anyhow::{Context, Result, bail};
 use postgres::{Client, NoTls};
 
-use super::record::holds;
 use super::{Dataset, Place, Record, Region, TABLES, hash, parts};
 use crate::parallel;
 use crate::progress::Progress;
@@ -15,14 +14,6 @@ const KEYS_IN_A_QUERY: usize = 1000;
 
 pub(super) fn row_query(table: usize, key: &str) -> String {
     format!("SELECT count(*) FROM {} WHERE id = '{key}'", TABLES[table].name)
-}
-
-impl Record {
-    /// For each crew in these regions, a query that counts 1 wherever its last insert has arrived.
-    pub fn arrival_queries(&self, regions: &[Region]) -> Vec<String> {
-        let held = self.last_inserts.iter().filter(|(region, ..)| holds(regions, *region));
-        held.map(|(_, table, key)| row_query(*table, key)).collect()
-    }
 }
 
 impl Dataset {
@@ -37,11 +28,6 @@ impl Dataset {
             Ok(())
         })?;
         Ok(())
-    }
-
-    /// The same over one connection, for a small database.
-    pub fn verify_on(&self, record: &Record, client: &mut Client, regions: &[Region]) -> Result<()> {
-        (0..TABLES.len()).try_for_each(|table| self.verify_table(record, client, table, regions))
     }
 
     /// Looks up every changed row by its key, except the rows that `except` has changed too.

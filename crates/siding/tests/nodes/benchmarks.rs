@@ -1,7 +1,7 @@
 //! Every benchmark, run small. Each checks its own answers; these tests add the counts, and look at no time.
 
-use siding_fleet::Profile;
-use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, Report, ReturnOptions};
+use siding_fleet::{Port, Profile};
+use siding_lab::bench::{self, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report, ReturnOptions};
 
 use crate::support::BINARY;
 
@@ -46,15 +46,30 @@ fn an_enrolled_tablet_has_everything_when_it_first_answers() {
     bench::enrol(&options(1.0, 0.001)).unwrap();
 }
 
+/// Runs a scenario as two hosts, which both happen to be this one.
+fn on_two_hosts(scenario: impl Fn(HostOptions) -> anyhow::Result<Report> + Sync) {
+    let port = Port::claim().unwrap();
+    let (hosts, meeting_port) = (vec!["127.0.0.1".to_owned(); 2], port.address().port());
+    let run = |host| scenario(HostOptions { hosts: hosts.clone(), host, meeting_port }).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| run(1));
+        run(0);
+    });
+}
+
 #[test]
 fn every_tablet_of_a_group_gets_its_mates_work() {
-    let group = GroupOptions { tablets: 12, link: Profile::YARD, stall: true };
-    bench::shift_end(&options(0.005, 0.0002), &group).unwrap();
+    on_two_hosts(|hosts| {
+        bench::shift_end(
+            &options(0.005, 0.0002),
+            &GroupOptions { tablets: 12, link: Profile::YARD, stall: true, hosts },
+        )
+    });
 }
 
 #[test]
 fn a_split_fleet_heals() {
-    bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3 }).unwrap();
+    on_two_hosts(|hosts| bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3, hosts }));
 }
 
 #[test]

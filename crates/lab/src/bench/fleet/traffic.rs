@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use postgres::Client;
+use siding_fleet::Node;
 
 use super::layout::Layout;
 use crate::bench::arrival;
@@ -29,48 +30,43 @@ pub(super) struct Traffic<'a> {
     layout: &'a Layout,
     depots: Vec<Mutex<Writer<'a>>>,
     tablets: Vec<Mutex<Writer<'a>>>,
-    rate: u64,
+    rate: f64,
     started: AtomicU64,
 }
 
 impl<'a> Traffic<'a> {
-    /// `rate` is in transactions a second.
-    pub(super) fn new(dataset: &'a Dataset, layout: &'a Layout, rate: u64) -> Result<Self> {
-        let regions = dataset.regions();
-        let depots = layout.depots.iter().enumerate().map(|(number, depot)| {
-            (depot, vec![regions[2 * number % regions.len()], regions[(2 * number + 1) % regions.len()], UNSCOPED])
-        });
-        let posts: Vec<_> =
-            depots.chain(layout.tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]))).collect();
+    /// `rate` is this host's share of the transactions each second.
+    pub(super) fn new(dataset: &'a Dataset, layout: &'a Layout, rate: f64) -> Result<Self> {
+        let plan = layout.plan;
+        let region = |number: usize| (number % plan.scopes) as Region + 1;
+        let depots = (0..plan.depots).map(|number| vec![region(2 * number), region(2 * number + 1), UNSCOPED]);
+        let posts: Vec<_> = depots.chain((0..plan.tablets).map(|number| vec![plan.region_of(number)])).collect();
 
-        // All work at once, so the crews of a region each get a lane.
-        let mut lanes = BTreeMap::<Region, Lane>::new();
-        for &region in posts.iter().flat_map(|(_, regions)| regions) {
-            lanes.entry(region).or_insert(Lane { number: 0, of: 0 }).of += 1;
+        // All work at once, so the crews of a region each get a lane. Every host deals them out in the same way.
+        let mut crews_of = BTreeMap::<Region, Vec<usize>>::new();
+        for (post, regions) in posts.iter().enumerate() {
+            regions.iter().for_each(|&region| crews_of.entry(region).or_default().push(post));
         }
-        let mut crews_made = 0;
-        let mut crew = |region: Region| {
-            let next = lanes.get_mut(&region).expect("every region was counted");
-            let crew = Crew::new(dataset, crews_made, region, *next);
-            next.number += 1;
-            crews_made += 1;
-            crew
-        };
-        let mut depots = Vec::new();
-        for (node, regions) in posts {
-            depots.push(Mutex::new(Writer {
+        let writer = |(post, node): (usize, &Node)| {
+            let crew = |(position, &region): (usize, &Region)| {
+                let all = &crews_of[&region];
+                let lane = Lane { number: all.partition_point(|&other| other < post) as u64, of: all.len() as u64 };
+                Crew::new(dataset, (3 * post + position) as u64, region, lane)
+            };
+            Ok(Mutex::new(Writer {
                 client: node.connect()?,
-                crews: regions.into_iter().map(&mut crew).collect(),
-            }));
-        }
-        let tablets = depots.split_off(layout.depots.len());
-        Ok(Self { layout, depots, tablets, rate, started: AtomicU64::new(0) })
+                crews: posts[post].iter().enumerate().map(crew).collect(),
+            }))
+        };
+        let depots = parallel::map(layout.depots.iter().map(|(number, node)| (*number, node)), THREADS, writer)?;
+        let tablets = layout.tablets.iter().map(|tablet| (plan.depots + tablet.number, &tablet.node));
+        Ok(Self { layout, depots, tablets: parallel::map(tablets, THREADS, writer)?, rate, started: AtomicU64::new(0) })
     }
 
     pub(super) fn run(&self, time: Duration) -> Result<()> {
-        let (start, total) = (Instant::now(), (time.as_secs_f64() * self.rate as f64) as u64);
+        let (start, total) = (Instant::now(), (time.as_secs_f64() * self.rate) as u64);
         parallel::map(0..total, THREADS, |number| {
-            thread::sleep(Duration::from_secs_f64(number as f64 / self.rate as f64).saturating_sub(start.elapsed()));
+            thread::sleep(Duration::from_secs_f64(number as f64 / self.rate).saturating_sub(start.elapsed()));
             self.commit_one()
         })?;
         Ok(())
