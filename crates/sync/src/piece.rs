@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::frame::Frame;
 use crate::manifest::{Cursor, Manifest, Span};
 use crate::sets::position;
-use crate::staging::StagingFile;
+use crate::staging::{Finding, StagingFile};
 
 /// About what a head, or a cell of the catalog, takes in memory while it waits.
 const KEPT_BYTES: usize = 256;
@@ -41,6 +41,8 @@ pub(crate) struct Piece {
     pub fate: OnceLock<Fate>,
     /// Whether it is complete, and waits for something that is not on its way to being published.
     pub is_held: AtomicBool,
+    /// Held from a frame's arrival until the inbox knows of it. Taken after a session's lock, and before the inbox's.
+    pub arrival: Mutex<()>,
     /// `None` once it has been taken for publishing, or thrown away.
     pub contents: Mutex<Option<Contents>>,
 }
@@ -105,10 +107,11 @@ impl Contents {
     }
 
     fn receive(&mut self, store: &Store, manifest: &Manifest, frame: Frame, bytes: &[u8]) -> Result<Addition> {
+        self.file.iter_mut().try_for_each(|file| file.append(bytes))?;
         let mut addition = self.add(store, manifest, frame, Trust::None)?;
         addition.bytes += bytes.len() as u64;
         if let Some(file) = &mut self.file {
-            file.append(bytes, !addition.catalog.is_empty())?;
+            file.approve(bytes, !addition.catalog.is_empty())?;
             if addition.is_last {
                 file.close();
             }
@@ -122,12 +125,12 @@ impl Contents {
         store: &Store,
         manifest: &Manifest,
         mut frame: Frame,
-        has_catalog: bool,
+        finding: Finding,
     ) -> Result<Addition> {
-        if !has_catalog {
+        if finding == Finding::Plain {
             frame.chunk = &[];
         }
-        self.add(store, manifest, frame, Trust::Staged)
+        self.add(store, manifest, frame, if finding == Finding::Unchecked { Trust::None } else { Trust::Staged })
     }
 
     /// Frees the memory and scratch space of the items, if the file has them too.

@@ -127,6 +127,13 @@ impl Replica {
         Judge::new(&inbox, &snapshot, &*self.authority).awaited(*peer).unwrap_or_default()
     }
 
+    /// Waits for the frames that an earlier connection to `peer` left half checked, so that they are not asked for again.
+    pub(crate) fn await_arrivals(&self, peer: NodeId) {
+        let is_arriving = |entry: &&Entry| entry.piece.peer == peer && entry.piece.is_on_disk && entry.stage != Stage::Complete;
+        let pieces = Vec::from_iter(self.inbox.lock().entries.values().filter(is_arriving).map(|entry| entry.piece.clone()));
+        pieces.iter().for_each(|piece| drop(piece.arrival.lock()));
+    }
+
     fn next_task(&self, schedule: &mut Schedule, inbox: &mut Inbox) -> Result<Option<Task>> {
         let is_quiet = !schedule.is_small_running && !schedule.is_large_running;
         if schedule.hand_over.is_some() {
@@ -223,8 +230,8 @@ impl Replica {
         let conditions = Vec::from_iter(unshown.iter().filter(|_| is_on_disk).flat_map(|piece| piece.basis()));
         let file = is_on_disk.then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
         let contents = Mutex::new(Some(Contents::new(&self.store, file.transpose()?)));
-        let (fate, is_held) = Default::default();
-        let piece = Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, contents });
+        let (fate, is_held, arrival) = Default::default();
+        let piece = Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, arrival, contents });
         inbox.entries.insert(number, Entry::new(piece.clone(), now));
         Ok(Some(piece))
     }
@@ -244,14 +251,14 @@ fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Optio
         let (peer, conditions, records) = file.read()?;
         let mut records = records.peekable();
         let (_, manifest) = Frame::decode(&records.peek()?.frame).ok()?.beginning?;
-        let (fate, is_held, contents) = Default::default();
+        let (fate, is_held, arrival, contents) = Default::default();
         let piece =
-            Piece { number, peer, manifest, after: None, conditions, is_on_disk: true, fate, is_held, contents };
+            Piece { number, peer, manifest, after: None, conditions, is_on_disk: true, fate, is_held, arrival, contents };
         let (mut entry, mut contents) = (Entry::new(Arc::new(piece), now), Contents::default());
         entry.stage = Stage::Broken;
         for record in records {
             let Ok(frame) = Frame::decode(&record.frame) else { break };
-            let mut addition = contents.recover(store, &entry.piece.manifest, frame, record.has_catalog).ok()?;
+            let mut addition = contents.recover(store, &entry.piece.manifest, frame, record.finding).ok()?;
             addition.bytes += record.frame.len() as u64;
             entry.add(addition, now);
         }

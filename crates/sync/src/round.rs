@@ -81,6 +81,7 @@ impl Round {
     pub fn new(number: u64, setting: Setting, scopes: Holdings) -> Result<Self> {
         let Setting { replica, peer, view, follows, .. } = &setting;
         let reads = view.reads.intersection(&scopes);
+        replica.await_arrivals(*peer);
         // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
         // snapshot's.
         let inbox = replica.inbox.lock();

@@ -133,15 +133,18 @@ impl Session {
     }
 
     fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
+        let arrival = piece.arrival.lock();
         let addition = piece.add(&self.replica.store, frame, bytes)?;
         let is_over = addition.as_ref().is_none_or(|addition| addition.is_last);
-        let mut state = self.state.lock();
+        let items = addition.as_ref().map_or(0, |addition| addition.items);
         if let Some(addition) = addition {
-            state.status.rows_received += addition.items;
             let mut inbox = self.replica.inbox.lock();
             inbox.record(piece.number, addition, now);
             inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
         }
+        drop(arrival);
+        let mut state = self.state.lock();
+        state.status.rows_received += items;
         if let Some(round) = &mut state.round {
             round.inflow.current.take_if(|current| is_over && Arc::ptr_eq(current, piece));
         }

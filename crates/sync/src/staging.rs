@@ -2,14 +2,18 @@
 //!
 //! ```text
 //! file:   | record ... |                         the first holds the header, the rest a frame each
-//! record: | length: u32 | flag: u8 | frame |     the flag says that the frame has catalog rows
+//! record: | length: u32 | flag: u8 | frame |     the flag is a `Finding`
 //! header: | peer | conditions |                  in postcard's encoding, sealed like a frame
 //! ```
+//!
+//! A frame is written as soon as it arrives, and its flag once it is checked. Checking takes far longer, and a crash
+//! meanwhile would lose the frame.
 //!
 //! Nothing here is synced to disk. The peer still has the rows, and the checksums show where a torn file ends.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use siding_store::{Need, NodeId};
@@ -26,8 +30,16 @@ pub(crate) struct StagingFile {
     appender: Option<File>,
 }
 
+/// What checking a frame showed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Finding {
+    Plain = 0,
+    HasCatalog = 1,
+    Unchecked = 2,
+}
+
 pub(crate) struct Record {
-    pub has_catalog: bool,
+    pub finding: Finding,
     pub frame: Vec<u8>,
 }
 
@@ -36,7 +48,7 @@ impl StagingFile {
         let path = folder.join(number.to_string()).with_extension(EXTENSION);
         let mut file = Self { appender: Some(File::create(&path)?), path };
         let header = seal(postcard::to_stdvec(&(peer, conditions)).expect("headers serialise"));
-        file.append(&header, false).inspect_err(|_| file.remove())?;
+        file.append(&header).inspect_err(|_| file.remove())?;
         Ok(file)
     }
 
@@ -54,10 +66,18 @@ impl StagingFile {
         Ok(files)
     }
 
-    pub fn append(&mut self, frame: &[u8], has_catalog: bool) -> Result<()> {
+    pub fn append(&mut self, frame: &[u8]) -> Result<()> {
         let Some(file) = &mut self.appender else { return Ok(()) };
-        file.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &[has_catalog.into()]].concat())?;
+        file.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &[Finding::Unchecked as u8]].concat())?;
         Ok(file.write_all(frame)?)
+    }
+
+    /// Records that `frame`, which was the last to be appended, has passed its checks.
+    pub fn approve(&mut self, frame: &[u8], has_catalog: bool) -> Result<()> {
+        let Some(file) = &mut self.appender else { return Ok(()) };
+        let finding = if has_catalog { Finding::HasCatalog } else { Finding::Plain };
+        let flag_offset = file.stream_position()? - frame.len() as u64 - 1;
+        Ok(file.write_all_at(&[finding as u8], flag_offset)?)
     }
 
     pub fn close(&mut self) {
@@ -94,5 +114,6 @@ fn read_record(file: &mut impl Read) -> io::Result<Record> {
     if file.take(length as u64).read_to_end(&mut frame)? < length {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    Ok(Record { has_catalog: flag != 0, frame })
+    let finding = [Finding::Plain, Finding::HasCatalog].get(usize::from(flag)).copied().unwrap_or(Finding::Unchecked);
+    Ok(Record { finding, frame })
 }
