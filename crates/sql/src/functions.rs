@@ -71,7 +71,7 @@ fn declare_session(library: &mut Library) {
             })
         })
         .volatile();
-    library.scalar("pg_trigger_depth() -> int4", |call| Ok(runner(call)?.triggers.depth.get().into())).stable();
+    library.scalar("pg_trigger_depth() -> int4", |call| Ok(runner(call)?.triggers.depth().into())).stable();
     library.scalar("txid_current() -> int8", |call| Ok(runner(call)?.id().into())).stable();
     library.scalar("pg_current_xact_id() -> xid8", |call| Ok(runner(call)?.id().into())).stable();
     library.scalar("pg_notify(text, text) -> void", notify).volatile().accepts_null();

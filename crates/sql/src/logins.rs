@@ -12,7 +12,8 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use siding_store::Store;
-use siding_values::{Error, Result};
+use siding_tables::Transaction;
+use siding_values::{Error, Result, bail};
 
 const KEY: &[u8] = b"sql/roles";
 
@@ -28,7 +29,7 @@ pub struct Login {
 }
 
 /// What SCRAM-SHA-256 needs to check a password, without the password (RFC 5802).
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Verifier {
     pub iterations: u32,
     pub salt: Vec<u8>,
@@ -37,7 +38,7 @@ pub struct Verifier {
 }
 
 /// A role. Each may read all that the node holds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Role {
     pub oid: u32,
     pub name: String,
@@ -51,9 +52,31 @@ pub struct Role {
 
 pub type Roles = BTreeMap<String, Role>;
 
+/// The creation, alteration or dropping of a role.
+#[derive(Clone)]
+pub struct RoleChange {
+    pub name: String,
+    pub before: Option<Role>,
+    pub after: Option<Role>,
+}
+
+impl RoleChange {
+    pub fn apply(self, roles: &mut Roles) {
+        match self.after {
+            Some(role) => roles.insert(self.name, role),
+            None => roles.remove(&self.name),
+        };
+    }
+}
+
 impl Role {
     pub fn login(&self) -> Login {
         Login { name: self.name.clone(), verifier: self.verifier.clone().filter(|_| self.can_login) }
+    }
+
+    /// All but the OID, which is settled at the commit.
+    fn terms(&self) -> Self {
+        Self { oid: 0, ..self.clone() }
     }
 
     /// An OID that none of these has. The first is that of PostgreSQL's first superuser, and the rest are below those
@@ -110,45 +133,56 @@ pub struct Logins {
 
 impl Logins {
     pub fn open(store: Arc<Store>) -> Result<Self> {
-        let stored = store.snapshot().local(KEY).map_err(siding_tables::from_store)?;
-        let roles = stored.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-        let roles = roles.map_err(|_| Error::corrupt("the node's logins cannot be read"))?.unwrap_or_default();
-        Ok(Self { store, roles: RwLock::new(roles), writing: Mutex::new(()) })
+        Ok(Self { roles: RwLock::new(read(&store)?), store, writing: Mutex::new(()) })
     }
 
     pub fn roles(&self) -> Arc<Roles> {
         Arc::clone(&self.roles.read())
     }
 
-    /// Defines and drops roles, and returns once that is on disk.
-    pub fn apply(&self, changes: Vec<(String, Option<Role>)>) -> Result<()> {
+    /// Commits a transaction and its changes to roles in one step.
+    ///
+    /// It fails if another has changed one of those roles meanwhile. Otherwise a user could keep a change of password
+    /// open, and by committing it take back rights that had been taken away.
+    pub fn commit(&self, transaction: &Transaction, changes: Vec<RoleChange>) -> Result<()> {
+        if changes.is_empty() {
+            return transaction.commit();
+        }
+        // Before the lock is taken, since a check may wait for a transaction that wants it.
+        transaction.set_constraints(None, false)?;
         let _writing = self.writing.lock();
-        let roles = changed(&self.roles(), changes);
+        let mut roles = Roles::clone(&self.roles());
+        for mut change in changes {
+            if roles.get(&change.name).map(Role::terms) != change.before.as_ref().map(Role::terms) {
+                bail!(SERIALIZATION_FAILURE, "role \"{}\" was changed by another transaction", change.name);
+            }
+            let oid = roles.get(&change.name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
+            change.after.iter_mut().for_each(|role| role.oid = oid);
+            change.apply(&mut roles);
+        }
+        let outcome = transaction.commit_with(KEY, postcard::to_stdvec(&roles).map_err(Error::internal)?);
+        // In strict mode, a commit can have happened in spite of an error.
+        *self.roles.write() = read(&self.store)?;
+        outcome
+    }
+
+    pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
+        let _writing = self.writing.lock();
+        let mut roles = Roles::clone(&self.roles());
+        let oid = roles.get(name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
+        let verifier = Some(Verifier::new(password));
+        let role = Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true };
+        roles.insert(name.to_owned(), role);
         let mut draft = self.store.draft(&self.store.snapshot());
         draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);
-        draft.skip_gate();
         self.store.commit(draft).map_err(siding_tables::from_store)?;
         *self.roles.write() = Arc::new(roles);
         Ok(())
     }
-
-    pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
-        let roles = self.roles();
-        let oid = roles.get(name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
-        let verifier = Some(Verifier::new(password));
-        let role = Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true };
-        self.apply(vec![(name.to_owned(), Some(role))])
-    }
 }
 
-/// The roles after some are defined and others dropped.
-pub fn changed(roles: &Roles, changes: Vec<(String, Option<Role>)>) -> Roles {
-    let mut roles = roles.clone();
-    for (name, role) in changes {
-        match role {
-            Some(role) => roles.insert(name, role),
-            None => roles.remove(&name),
-        };
-    }
-    roles
+fn read(store: &Store) -> Result<Arc<Roles>> {
+    let stored = store.snapshot().local(KEY).map_err(siding_tables::from_store)?;
+    let roles = stored.map(|bytes| postcard::from_bytes(&bytes)).transpose();
+    Ok(roles.map_err(|_| Error::corrupt("the node's logins cannot be read"))?.unwrap_or_default())
 }

@@ -6,7 +6,7 @@
 use siding_syntax::ast::{self, RoleOptions};
 use siding_values::{Error, Result, bail, error};
 
-use crate::logins::{Role, Roles, Verifier, changed};
+use crate::logins::{Role, RoleChange, Roles, Verifier};
 use crate::runner::{Effect, Runner};
 
 const READER: &str = "pg_read_all_data";
@@ -19,7 +19,13 @@ fn undefined_role(name: &str) -> Error {
 impl Runner {
     /// With this transaction's changes.
     pub fn roles(&self) -> Roles {
-        changed(&self.engine().logins.roles(), self.role_changes())
+        let mut roles = Roles::clone(&self.engine().logins.roles());
+        self.role_changes().into_iter().for_each(|change| change.apply(&mut roles));
+        roles
+    }
+
+    fn change_role(&self, name: &str, before: Option<Role>, after: Option<Role>) {
+        self.defer(Effect::Role(Box::new(RoleChange { name: name.to_owned(), before, after })));
     }
 
     pub fn session_user(&self) -> String {
@@ -88,7 +94,13 @@ impl Runner {
         } else if name.starts_with("pg_") {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
-        self.save_role(Role { oid: Role::free_oid(&roles), name: name.to_owned(), ..Role::default() }, options)
+        let role =
+            self.with_options(Role { oid: Role::free_oid(&roles), name: name.to_owned(), ..Role::default() }, options)?;
+        if role.can_login && !role.superuser {
+            self.notice(error!(SUCCESSFUL_COMPLETION, "role \"{name}\" may read every table").with_hint(rights_hint()));
+        }
+        self.change_role(name, None, Some(role));
+        Ok(())
     }
 
     pub fn alter_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
@@ -96,10 +108,12 @@ impl Runner {
         if name != self.current_user() || !only_password {
             self.check_superuser("alter roles")?;
         }
-        self.save_role(self.role(name)?, options)
+        let role = self.role(name)?;
+        self.change_role(name, Some(role.clone()), Some(self.with_options(role, options)?));
+        Ok(())
     }
 
-    fn save_role(&self, mut role: Role, options: &RoleOptions) -> Result<()> {
+    fn with_options(&self, mut role: Role, options: &RoleOptions) -> Result<Role> {
         if options.valid_until.as_ref().is_some_and(|until| until != "infinity") {
             return Err(Error::unsupported("VALID UNTIL"));
         } else if options.connection_limit.is_some_and(|limit| limit >= 0) {
@@ -112,8 +126,7 @@ impl Runner {
         }
         role.can_login = options.login.unwrap_or(role.can_login);
         role.superuser = options.superuser.unwrap_or(role.superuser);
-        self.defer(Effect::Role(role.name.clone(), Some(role)));
-        Ok(())
+        Ok(role)
     }
 
     pub fn drop_role(&self, name: &str, if_exists: bool) -> Result<()> {
@@ -123,7 +136,7 @@ impl Runner {
         } else if let Err(error) = self.role(name) {
             return self.fail_or_skip(error, if_exists);
         }
-        self.defer(Effect::Role(name.to_owned(), None));
+        self.change_role(name, Some(self.role(name)?), None);
         Ok(())
     }
 
@@ -131,7 +144,8 @@ impl Runner {
     pub fn grant_roles(&self, granted: &[String], members: &[ast::Role], revoke: bool) -> Result<()> {
         self.check_superuser("grant roles")?;
         for member in members {
-            let mut member = self.role(&self.role_name(member))?;
+            let before = self.role(&self.role_name(member))?;
+            let mut member = before.clone();
             for name in granted {
                 match name.as_str() {
                     WRITER => member.writes = !revoke,
@@ -144,20 +158,39 @@ impl Runner {
                     }
                 }
             }
-            self.defer(Effect::Role(member.name.clone(), Some(member)));
+            self.change_role(&before.name, Some(before.clone()), Some(member));
         }
         Ok(())
     }
 
-    /// Privileges on objects are not kept. A dump grants them to roles of another server, so a GRANT only warns. A
-    /// REVOKE fails if it would have taken something from one of this node's roles.
+    /// Privileges on objects are not kept, and many drivers hide warnings. So a statement fails if it suggests that one
+    /// of this node's roles may do more or less than it may. Only a dump, which cannot be asked to do otherwise, gets
+    /// away with a warning; it is known by its turning `check_function_bodies` off.
     pub fn grant(&self, grant: &ast::Grant) -> Result<()> {
-        let hint = format!("Every role may read everything. A role may write once it is granted {WRITER}.");
-        let is_ordinary = |role| self.role(&self.role_name(role)).is_ok_and(|role| !role.superuser);
-        if grant.revoke && grant.grantees.iter().any(is_ordinary) {
-            return Err(Error::unsupported("revoking a privilege on single objects").with_hint(hint));
+        let names = Vec::from_iter(grant.grantees.iter().map(|role| self.role_name(role)));
+        let is_public = grant.grantees.contains(&ast::Role::Public);
+        let misleads = |role: &Role| match grant.revoke {
+            true => names.contains(&role.name) || (is_public && role.can_login),
+            false => names.contains(&role.name) && !is_true_of(grant, role),
+        };
+        let is_restoring = self.values().get("check_function_bodies") == Some("off");
+        if !is_restoring && self.roles().values().any(|role| !role.superuser && misleads(role)) {
+            return Err(Error::unsupported("a privilege on single objects").with_hint(rights_hint()));
         }
-        self.warn(error!(WARNING, "privileges on single objects are not kept").with_hint(hint));
+        self.warn(error!(WARNING, "privileges on single objects are not kept").with_hint(rights_hint()));
         Ok(())
     }
+}
+
+fn rights_hint() -> String {
+    format!("Every role may read everything. A role may write once it is granted {WRITER}.")
+}
+
+/// Whether a role already has what a GRANT gives, and the GRANT does not single out some tables from the rest.
+fn is_true_of(grant: &ast::Grant, role: &Role) -> bool {
+    let reads = |(privilege, _): &(String, _)| ["select", "usage", "connect", "execute"].contains(&privilege.as_str());
+    let only_reads = !grant.privileges.is_empty() && grant.privileges.iter().all(reads);
+    let names_tables = matches!(&grant.target, ast::GrantTarget::Objects(objects)
+        if objects.iter().any(|object| matches!(object, ast::Object::Relation(..))));
+    (only_reads || role.writes) && !names_tables
 }

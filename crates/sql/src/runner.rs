@@ -11,12 +11,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use elsa::FrozenVec;
-use siding_query::{Firing, Host, Relation};
+use siding_query::{Firing, Host, Prepared, Relation};
 use siding_syntax::ast::{self, OnCommit, TransactionModes};
+use siding_tables::catalog::TEMPORARY_SCHEMA;
 use siding_tables::{Catalog, Oid, Snapshot, Transaction};
 use siding_values::{Call, Context, Error, Function, Result, Settings, Type, Value, bail, error};
 
-use crate::logins::Role;
+use crate::logins::RoleChange;
 use crate::procedural::{Postponed, TriggerState};
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
@@ -44,6 +45,8 @@ pub struct Runner {
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
+    /// The writes that are running, the innermost last.
+    pub writing: RefCell<Vec<Rc<Prepared>>>,
     started_at: i64,
     stack_base: usize,
     id: OnceCell<i64>,
@@ -63,13 +66,12 @@ pub enum Effect {
     Listen(String),
     /// With no channel, all of them.
     Unlisten(Option<String>),
-    /// Defines the role with this name, or drops it.
-    Role(String, Option<Role>),
+    Role(Box<RoleChange>),
     /// A constraint trigger is to fire before the commit.
     Postponed(Rc<Postponed>),
     /// It has fired, and a rollback of its work makes it due again.
     Fired(Rc<Postponed>),
-    /// A sequence was restarted. That has happened already, and a rollback puts back this position.
+    /// A temporary sequence was restarted. That has happened already, and a rollback puts back this position.
     Restarted {
         sequence: Oid,
         last_value: i64,
@@ -105,6 +107,7 @@ impl Runner {
             in_stable_function: Cell::new(false),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
+            writing: RefCell::default(),
             started_at: now,
             stack_base: stack_position(),
             id: OnceCell::new(),
@@ -246,9 +249,9 @@ impl Runner {
     }
 
     /// The roles that this transaction has defined or dropped, in order.
-    pub fn role_changes(&self) -> Vec<(String, Option<Role>)> {
+    pub fn role_changes(&self) -> Vec<RoleChange> {
         let change = |effect: &Effect| match effect {
-            Effect::Role(name, role) => Some((name.clone(), role.clone())),
+            Effect::Role(change) => Some(RoleChange::clone(change)),
             _ => None,
         };
         self.effects.borrow().iter().filter_map(change).collect()
@@ -274,6 +277,11 @@ impl Runner {
         }
     }
 
+    /// RELEASE. All that was done since the mark stays, except that READ ONLY ends with the savepoint that it was set in.
+    pub fn release(&self, mark: &Mark) {
+        self.modes.set(Modes { read_only: mark.modes.read_only, ..self.modes() });
+    }
+
     pub fn roll_back_to(&self, mark: &Mark) {
         self.close_portals_since(mark.first_portal);
         self.undo_effects_since(mark.effects);
@@ -285,10 +293,11 @@ impl Runner {
 
     /// RESTART, which unlike `setval` is undone by a rollback.
     pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
-        let (last_value, is_called) = self.transaction.sequence_position(sequence)?;
-        self.transaction.set_value(sequence, value, false)?;
-        self.defer(Effect::Restarted { sequence, last_value, is_called });
-        Ok(())
+        if self.catalog().sequence(sequence).is_some_and(|sequence| sequence.schema == TEMPORARY_SCHEMA) {
+            let (last_value, is_called) = self.transaction.sequence_position(sequence)?;
+            self.defer(Effect::Restarted { sequence, last_value, is_called });
+        }
+        self.transaction.restart_sequence(sequence, value)
     }
 
     fn undo_effects_since(&self, first: usize) {
@@ -318,10 +327,11 @@ impl Runner {
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
-        self.transaction.commit()?;
+        self.engine().logins.commit(&self.transaction, self.role_changes())?;
         self.first_portal = u64::MAX;
         self.session.values.replace(Rc::clone(&self.lasting_values.borrow()));
-        self.apply_effects()
+        self.apply_effects();
+        Ok(())
     }
 
     fn clear_temporary_tables(&self) -> Result<()> {
@@ -334,8 +344,7 @@ impl Runner {
         })
     }
 
-    fn apply_effects(&self) -> Result<()> {
-        let roles = self.role_changes();
+    fn apply_effects(&self) {
         let channels = &self.session.activity.channels;
         let (mut notifications, mut seen) = (Vec::new(), HashSet::new());
         for effect in self.effects.take() {
@@ -350,7 +359,6 @@ impl Runner {
         if !notifications.is_empty() {
             self.engine().notify(&notifications);
         }
-        if roles.is_empty() { Ok(()) } else { self.engine().logins.apply(roles) }
     }
 }
 

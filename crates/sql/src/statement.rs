@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
+use siding_tables::Table;
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
 use crate::runner::Runner;
@@ -30,7 +31,8 @@ pub struct PlanCache(RefCell<Option<CachedPlan>>);
 
 struct CachedPlan {
     catalog_version: u64,
-    search_path: Rc<[String]>,
+    /// With the user, for whom `"$user"` in it stands.
+    search_path: (Rc<[String]>, Rc<str>),
     types: Vec<Type>,
     plan: Rc<Prepared>,
 }
@@ -118,7 +120,7 @@ impl Runner {
             self.binding_call.set(matches!(tree, ast::Statement::Call(_)));
             let plan = Prepared::new(self, &part, &parameters);
             self.binding_call.set(false);
-            let (plan, search_path) = (Rc::new(plan?), Rc::clone(&self.values().search_path));
+            let (plan, search_path) = (Rc::new(plan?), self.written_search_path());
             statement.parameter_types = plan.parameter_types().to_vec();
             statement.columns = plan.columns().map(<[_]>::to_vec);
             let types = statement.parameter_types.clone();
@@ -146,10 +148,15 @@ impl Runner {
         Ok(())
     }
 
+    fn written_search_path(&self) -> (Rc<[String]>, Rc<str>) {
+        let values = self.values();
+        (Rc::clone(&values.search_path), Rc::clone(&values.current_user))
+    }
+
     /// A plan that is good for the current schema, with its tables locked so that it stays good.
     fn locked_plan(&self, inputs: Inputs, bind: impl Fn(&Parameters) -> Result<Prepared>) -> Result<Rc<Prepared>> {
         loop {
-            let (catalog_version, search_path) = (self.catalog().version(), &self.values().search_path);
+            let (catalog_version, search_path) = (self.catalog().version(), &self.written_search_path());
             let is_good = |cached: &&CachedPlan| {
                 cached.catalog_version == catalog_version
                     && cached.search_path == *search_path
@@ -160,7 +167,7 @@ impl Runner {
                 Some(plan) => plan,
                 None => {
                     let plan = Rc::new(bind(&inputs.parameters())?);
-                    let (search_path, types) = (Rc::clone(search_path), inputs.types.to_vec());
+                    let (search_path, types) = (search_path.clone(), inputs.types.to_vec());
                     inputs.cache.0.replace(Some(CachedPlan {
                         catalog_version,
                         search_path,
@@ -189,8 +196,35 @@ impl Runner {
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {
         self.check_may_run(&plan)?;
-        let rows = plan.run(self, self.snapshot(), values.to_vec())?;
+        let rows = self.while_running(&plan, || plan.run(self, self.snapshot(), values.to_vec()))?;
         Ok(Results::Running { plan, rows })
+    }
+
+    /// Does some of a plan's work, and if it writes, keeps its tables from being altered by the functions that it calls.
+    fn while_running<T>(&self, plan: &Rc<Prepared>, work: impl FnOnce() -> T) -> T {
+        if !plan.writes() {
+            return work();
+        }
+        self.writing.borrow_mut().push(Rc::clone(plan));
+        let outcome = work();
+        self.writing.borrow_mut().pop();
+        outcome
+    }
+
+    /// Fails if a table is being written, or has checks or triggers still to come, so that it must stay as it is.
+    pub fn check_not_in_use(&self, table: &Table, command: &str) -> Result<()> {
+        let (oid, name) = (table.oid, &table.name);
+        if self.triggers.is_firing_on(oid)
+            || self.writing.borrow().iter().any(|plan| plan.dependencies().contains(&oid))
+        {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot {command} \"{name}\" because it is being used by active queries in this session"
+            );
+        } else if self.transaction.has_pending_checks(oid) || self.postponed().iter().any(|it| it.table() == oid) {
+            bail!(OBJECT_IN_USE, "cannot {command} \"{name}\" because it has pending trigger events");
+        }
+        Ok(())
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
@@ -248,7 +282,9 @@ impl Results {
 
     pub fn next_with_columns(&mut self, runner: &Runner) -> Result<Option<(&[Value], &[OutputColumn])>> {
         Ok(match self {
-            Self::Running { plan, rows } => rows.next(runner)?.map(|row| (row, plan.columns().unwrap_or_default())),
+            Self::Running { plan, rows } => {
+                runner.while_running(plan, || rows.next(runner))?.map(|row| (row, plan.columns().unwrap_or_default()))
+            }
             Self::Listed { columns, rows, next, .. } => {
                 *next += 1;
                 rows.get(*next - 1).map(|row| (row.as_slice(), columns.as_deref().unwrap_or_default()))

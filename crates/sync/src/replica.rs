@@ -129,8 +129,10 @@ impl Replica {
 
     /// Waits for the frames that an earlier connection to `peer` left half checked, so that they are not asked for again.
     pub(crate) fn await_arrivals(&self, peer: NodeId) {
-        let is_arriving = |entry: &&Entry| entry.piece.peer == peer && entry.piece.is_on_disk && entry.stage != Stage::Complete;
-        let pieces = Vec::from_iter(self.inbox.lock().entries.values().filter(is_arriving).map(|entry| entry.piece.clone()));
+        let is_arriving =
+            |entry: &&Entry| entry.piece.peer == peer && entry.piece.is_on_disk && entry.stage != Stage::Complete;
+        let pieces =
+            Vec::from_iter(self.inbox.lock().entries.values().filter(is_arriving).map(|entry| entry.piece.clone()));
         pieces.iter().for_each(|piece| drop(piece.arrival.lock()));
     }
 
@@ -231,7 +233,8 @@ impl Replica {
         let file = is_on_disk.then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
         let contents = Mutex::new(Some(Contents::new(&self.store, file.transpose()?)));
         let (fate, is_held, arrival) = Default::default();
-        let piece = Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, arrival, contents });
+        let piece =
+            Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, arrival, contents });
         inbox.entries.insert(number, Entry::new(piece.clone(), now));
         Ok(Some(piece))
     }
@@ -252,8 +255,18 @@ fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Optio
         let mut records = records.peekable();
         let (_, manifest) = Frame::decode(&records.peek()?.frame).ok()?.beginning?;
         let (fate, is_held, arrival, contents) = Default::default();
-        let piece =
-            Piece { number, peer, manifest, after: None, conditions, is_on_disk: true, fate, is_held, arrival, contents };
+        let piece = Piece {
+            number,
+            peer,
+            manifest,
+            after: None,
+            conditions,
+            is_on_disk: true,
+            fate,
+            is_held,
+            arrival,
+            contents,
+        };
         let (mut entry, mut contents) = (Entry::new(Arc::new(piece), now), Contents::default());
         entry.stage = Stage::Broken;
         for record in records {

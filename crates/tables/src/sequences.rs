@@ -8,12 +8,13 @@
 //!   fewer there is no room for that, so the node leaves a *mark* with its peers, again some values ahead, and a
 //!   folder that has caught up goes on from its newest mark.
 //!
-//! Marks and `setval` travel in the next commit, so `nextval` never waits for a peer.
+//! Marks and `setval` travel in the next commit, so `nextval` never waits for a peer. RESTART is transactional: it works
+//! on a copy of the counter, which nothing saves but its transaction's commit.
 
 mod counter;
 mod lanes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -65,6 +66,7 @@ struct Saved {
     counter: Counter,
 }
 
+#[derive(Clone)]
 struct Running {
     counter: Counter,
     run: u64,
@@ -79,6 +81,10 @@ struct Running {
     last_merge: Option<u64>,
 }
 
+/// A transaction's own copy of a sequence that it has restarted.
+#[derive(Clone)]
+pub(crate) struct Restart(Arc<Mutex<Running>>);
+
 /// What a commit has taken along.
 pub(crate) struct News(Vec<(Oid, Saved)>);
 
@@ -88,6 +94,7 @@ pub(crate) struct Subject<'a> {
     pub store: &'a Store,
     pub catalog: &'a Catalog,
     pub sequence: &'a Sequence,
+    pub restart: Option<&'a Restart>,
 }
 
 impl Sequences {
@@ -105,7 +112,8 @@ impl Sequences {
 
     fn with<T>(&self, subject: Subject, act: impl FnOnce(&mut Running) -> Result<T>) -> Result<T> {
         let oid = subject.sequence.oid;
-        let known = self.running.lock().get(&oid).cloned();
+        let copy = subject.restart.map(|restart| Arc::clone(&restart.0));
+        let known = copy.or_else(|| self.running.lock().get(&oid).cloned());
         let running = match known {
             Some(running) => running,
             None => {
@@ -173,6 +181,39 @@ impl Sequences {
         })
     }
 
+    /// A copy of the sequence as it stands, for a RESTART.
+    pub fn fork(&self, subject: Subject) -> Result<Restart> {
+        self.with(subject, |running| Ok(Restart(Arc::new(Mutex::new(running.clone())))))
+    }
+
+    /// Adds these restarts to a draft, and puts them in force if `commit` says that it has committed it.
+    pub fn commit_restarts(
+        &self,
+        store: &Store,
+        restarts: &BTreeMap<Oid, Restart>,
+        mut draft: Draft,
+        commit: impl FnOnce(Draft) -> bool,
+    ) -> Result<()> {
+        let shared = |(oid, restart)| Some((oid, self.running.lock().get(oid).cloned()?, restart));
+        let shared = Vec::from_iter(restarts.iter().filter_map(shared));
+        // Held throughout, or another session could save the old position over the new.
+        let mut held = Vec::new();
+        for (oid, running, Restart(copy)) in &shared {
+            let (running, mut copy) = (running.lock(), copy.lock().clone());
+            let taken = copy.taken.max(running.taken);
+            (copy.taken, copy.saved_until, copy.marked_until, copy.counter.has_news) = (taken, taken, 0, false);
+            draft.put_local(&local_key(**oid), &to_bytes(&copy.saved(0)));
+            if let Some(anchor) = copy.counter.anchor {
+                write(&store.snapshot(), &mut draft, anchor_key(**oid), ScopeId::GLOBAL, &anchor)?;
+            }
+            held.push((running, copy));
+        }
+        if commit(draft) {
+            held.into_iter().for_each(|(mut running, copy)| *running = copy);
+        }
+        Ok(())
+    }
+
     pub fn position(&self, subject: Subject) -> Result<(i64, bool)> {
         self.with(subject, |running| Ok((running.counter.last, running.counter.is_called)))
     }
@@ -183,6 +224,7 @@ impl Sequences {
         store: &Store,
         catalog: &Catalog,
         mut used: BTreeSet<Oid>,
+        restarts: &BTreeMap<Oid, Restart>,
         scope: Option<ScopeId>,
         draft: &mut Draft,
     ) -> Result<News> {
@@ -190,7 +232,7 @@ impl Sequences {
         if scope.is_some() {
             used.append(&mut self.waiting.lock());
         }
-        for oid in used.into_iter().filter(|oid| catalog.sequence(*oid).is_some()) {
+        for oid in used.into_iter().filter(|oid| catalog.sequence(*oid).is_some() && !restarts.contains_key(oid)) {
             let Some(running) = self.running.lock().get(&oid).cloned() else { continue };
             let running = running.lock();
             let needs_mark = !running.lanes.is_wide() && running.taken > running.marked_until;
@@ -231,7 +273,8 @@ impl Sequences {
 
     /// Saves every counter where it stands, so that the next run leaves no gap.
     pub fn save_exactly(&self, store: &Store) -> Result<()> {
-        let all: Vec<_> = self.running.lock().iter().map(|(oid, running)| (*oid, Arc::clone(running))).collect();
+        let all: BTreeMap<_, _> =
+            self.running.lock().iter().map(|(oid, running)| (*oid, Arc::clone(running))).collect();
         // Held until the write is done, or a value could be taken and saved, and then that save be overwritten.
         let mut held: Vec<_> = all.iter().map(|(oid, running)| (*oid, running.lock())).collect();
         let mut draft = store.draft(&store.snapshot());
@@ -309,10 +352,12 @@ impl Running {
         Saved { run: self.run, taken: self.taken, ahead, counter: self.counter.clone() }
     }
 
-    fn save(&mut self, Subject { store, sequence, .. }: Subject, ahead: u64) -> Result<()> {
-        let mut draft = store.draft(&store.snapshot());
-        draft.put_local(&local_key(sequence.oid), &to_bytes(&self.saved(ahead)));
-        store.commit(draft).map_err(from_store)?;
+    fn save(&mut self, Subject { store, sequence, restart, .. }: Subject, ahead: u64) -> Result<()> {
+        if restart.is_none() {
+            let mut draft = store.draft(&store.snapshot());
+            draft.put_local(&local_key(sequence.oid), &to_bytes(&self.saved(ahead)));
+            store.commit(draft).map_err(from_store)?;
+        }
         self.saved_until = self.taken + ahead;
         Ok(())
     }

@@ -36,6 +36,7 @@ use crate::catalog::{Catalog, Oid};
 use crate::connection::Connection;
 use crate::database::Database;
 use crate::locks::Target;
+use crate::sequences::Restart;
 use crate::serializable::Participant;
 use crate::snapshot::{Reader, Snapshot};
 use crate::writes::Tick;
@@ -81,6 +82,9 @@ struct State {
     dismissed: Vec<(Tick, Dismissal)>,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
+    restarts: Vec<(Tick, Oid, Restart)>,
+    /// Keys and values of the node's own, to be stored with the commit.
+    local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
     warnings: Vec<String>,
 }
@@ -201,6 +205,7 @@ impl Transaction {
         }
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
+        state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();
         drop(state);
         self.forget_parents();

@@ -3,7 +3,7 @@
 use postgres::{Client, NoTls};
 use siding_fleet::Node;
 
-use crate::support::{Sql, enrol, fleet, found};
+use crate::support::{Sql, enrol, fleet, found, session};
 
 fn log_in(node: &Node, user: &str, password: &str) -> Result<Client, postgres::Error> {
     let port = node.sql_address().port();
@@ -69,4 +69,18 @@ fn logins_outlive_a_crash_stay_on_their_node_and_lose_their_rights_at_once() {
     {
         assert_eq!(app.batch_execute(sql).unwrap_err().code().unwrap().code(), "42501");
     }
+}
+
+#[test]
+fn a_crash_undoes_a_restart_of_a_sequence_unless_it_was_committed() {
+    let mut node =
+        found(&fleet(), "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t SELECT FROM generate_series(1, 50)");
+    let open = session(&node);
+    open.run("BEGIN; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES");
+    node.restart().unwrap();
+    node.expect("INSERT INTO t DEFAULT VALUES RETURNING id > 50", &["t"]);
+
+    node.run("TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES");
+    node.restart().unwrap();
+    node.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["2"]);
 }

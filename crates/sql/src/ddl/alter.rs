@@ -86,6 +86,7 @@ impl Runner {
             return self.fail_or_skip(error, alter.if_exists);
         };
         if let Relation::Table(table) = &relation {
+            self.check_not_in_use(table, "ALTER TABLE")?;
             check_conversions(table, &alter.actions)?;
         }
         let mut actions: Vec<&TableAction> = alter.actions.iter().collect();

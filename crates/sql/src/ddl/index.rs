@@ -73,6 +73,7 @@ impl Runner {
             self.check_outside_block("CREATE INDEX CONCURRENTLY")?;
         }
         let table = self.lock_any_table(&create.table, TableLock::Share)?;
+        self.check_not_in_use(&table, "CREATE INDEX")?;
         match &create.name {
             Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => Ok(()),
             _ => self.build_index(&table, create, "idx").map(drop),

@@ -132,6 +132,11 @@ impl Runner {
                 (Err(error), _) => self.fail_or_skip(error.clone(), if_exists && is_absence(&error))?,
             }
         }
+        let catalog = self.catalog();
+        found
+            .iter()
+            .filter_map(|oid| catalog.table(*oid))
+            .try_for_each(|table| self.check_not_in_use(table, "DROP TABLE"))?;
         self.drop_with_dependents(found, cascade)
     }
 

@@ -135,6 +135,9 @@ impl Runner {
             None => routine.volatility,
         };
         routine.strict = options.strict.unwrap_or(routine.strict);
+        if options.security_definer == Some(true) {
+            self.warn(error!(WARNING, "functions have no owner here, so this one runs with its caller's rights"));
+        }
         routine.security_definer = options.security_definer.unwrap_or(routine.security_definer);
         for (name, value) in &options.settings {
             routine.settings.retain(|(other, _)| other != name);

@@ -170,6 +170,7 @@ impl Runner {
     pub fn truncate(&self, names: &[ast::Name], restart_identity: bool, cascade: bool) -> Result<()> {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
+        tables.iter().try_for_each(|table| self.check_not_in_use(table, "TRUNCATE"))?;
         tables.iter().try_for_each(|table| self.fire_truncate_triggers(table, Timing::Before))?;
         for table in &tables {
             self.transaction.truncate(table.oid)?;

@@ -51,6 +51,12 @@ pub struct Postponed {
     pub has_fired: Cell<bool>,
 }
 
+impl Postponed {
+    pub fn table(&self) -> Oid {
+        self.trigger.table
+    }
+}
+
 /// The old or the new rows of a statement, under the name that a trigger gave them.
 type TransitionTable = (Arc<VirtualRelation>, Arc<Vec<Vec<Value>>>);
 
@@ -60,12 +66,21 @@ const TRANSITION_TABLES: [Oid; 2] = [SIDING_SCHEMA + 90, SIDING_SCHEMA + 91];
 /// What a transaction knows of the triggers that are running.
 #[derive(Default)]
 pub struct TriggerState {
-    /// `pg_trigger_depth()`.
-    pub depth: Cell<i32>,
+    /// Their tables, the innermost last.
+    tables: RefCell<Vec<Oid>>,
     transition_tables: RefCell<Vec<TransitionTable>>,
 }
 
 impl TriggerState {
+    /// `pg_trigger_depth()`.
+    pub fn depth(&self) -> i32 {
+        self.tables.borrow().len() as i32
+    }
+
+    pub fn is_firing_on(&self, table: Oid) -> bool {
+        self.tables.borrow().contains(&table)
+    }
+
     pub fn transition_table(&self, name: &ast::Name) -> Option<Relation> {
         let tables = self.transition_tables.borrow();
         let (relation, _) = tables.iter().find(|(relation, _)| name.schema.is_none() && relation.name == name.name)?;
@@ -180,11 +195,11 @@ impl Runner {
             for (slot, variable) in rows.chain(description(trigger, row_type, operation)).enumerate() {
                 frame.give(slot, variable, false);
             }
-            let TriggerState { depth, transition_tables } = &self.triggers;
+            let TriggerState { tables: firing_on, transition_tables } = &self.triggers;
             transition_tables.replace(tables);
-            depth.set(depth.get() + 1);
+            firing_on.borrow_mut().push(trigger.table);
             let result = frame.run();
-            depth.set(depth.get() - 1);
+            firing_on.borrow_mut().pop();
             result
         })
     }

@@ -118,7 +118,9 @@ impl Session {
     }
 
     fn release(&mut self, name: &str) -> Result<&'static str> {
-        self.savepoints.truncate(self.find_savepoint(name, "RELEASE SAVEPOINT")?);
+        let index = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
+        self.runner()?.release(&self.savepoints[index].1);
+        self.savepoints.truncate(index);
         Ok("RELEASE")
     }
 

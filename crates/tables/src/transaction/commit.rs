@@ -37,10 +37,18 @@ impl Transaction {
         outcome
     }
 
+    /// The same, and stores a value in the node's own key space in the same step.
+    pub fn commit_with(&self, key: &[u8], value: Vec<u8>) -> Result<()> {
+        self.state.lock().local.push((key.to_vec(), value));
+        self.commit()
+    }
+
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
         let state = self.state.lock();
-        let has_written = self.connection.0.state.lock().tick != self.start || !state.sequences.is_empty();
+        let has_written =
+            self.connection.0.state.lock().tick != self.start || !state.sequences.is_empty() || !state.local.is_empty();
+        let restarts = BTreeMap::from_iter(state.restarts.iter().map(|(_, oid, restart)| (*oid, restart.clone())));
         let (participant, sequences) = (state.participant.clone(), state.sequences.clone());
         drop(state);
         if !has_written {
@@ -50,11 +58,15 @@ impl Transaction {
 
         let (database, catalog) = (self.database(), self.catalog());
         let (mut draft, scope) = self.draft(&catalog)?;
-        let news = database.sequences.announce(database.store(), &catalog, sequences, scope, &mut draft)?;
+        let news = database.sequences.announce(database.store(), &catalog, sequences, &restarts, scope, &mut draft)?;
         let write = || {
-            let outcome = database.store().commit(draft);
-            *is_committed = matches!(outcome, Ok(_) | Err(siding_store::Error::Unconfirmed(_)));
-            outcome.map(drop).map_err(from_store)
+            let mut outcome = Ok(());
+            database.sequences.commit_restarts(database.store(), &restarts, draft, |draft| {
+                outcome = database.store().commit(draft).map(drop);
+                *is_committed = matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
+                *is_committed
+            })?;
+            outcome.map_err(from_store)
         };
         let outcome = match participant {
             Some(participant) => participant.commit(write),
@@ -74,6 +86,7 @@ impl Transaction {
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
         let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
+        state.local.iter().for_each(|(key, value)| draft.put_local(key, value));
         let mut definitions = BTreeMap::<Oid, Cells>::new();
         for (_, oid, cells) in state.definitions.iter().filter(|(_, oid, _)| !identity::is_temporary(*oid)) {
             definitions.entry(*oid).or_default().extend(cells.clone());

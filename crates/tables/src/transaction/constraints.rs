@@ -6,7 +6,7 @@
 //! After a merge, two parents can have the same key. The children then belong to both, and either may go as long as
 //! the other stays: no action runs and no check fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -34,6 +34,8 @@ pub(super) struct Check {
     table: Oid,
     constraint: Oid,
     demand: Demand,
+    /// The table whose write asked for it, until SET CONSTRAINTS has had it run.
+    pending_on: Option<Oid>,
 }
 
 #[derive(Clone)]
@@ -93,7 +95,17 @@ impl Transaction {
         drop(state);
         let catalog = self.catalog();
         due.retain(|check| !self.waits(&catalog, check));
-        self.run_checks(&catalog, &due)
+        self.run_checks(&catalog, &due)?;
+        let settled = BTreeSet::from_iter(due.iter().map(|check| (check.tick, check.constraint)));
+        let checks = &mut self.state.lock().checks;
+        let settled = checks.iter_mut().filter(|check| settled.contains(&(check.tick, check.constraint)));
+        settled.for_each(|check| check.pending_on = None);
+        Ok(())
+    }
+
+    /// Whether a write to this table has left a check that has yet to run.
+    pub fn has_pending_checks(&self, table: Oid) -> bool {
+        self.state.lock().checks.iter().any(|check| check.pending_on == Some(table))
     }
 
     /// Whether a constraint or constraint trigger is deferred at the moment.
@@ -119,8 +131,10 @@ impl Transaction {
     /// Queues what a write that has just been logged leaves to be checked.
     pub(super) fn queue_checks(&self, change: Change, tick: Tick) -> Result<()> {
         let table = change.table;
-        let queue =
-            |table, constraint, demand| self.state.lock().checks.push(Check { tick, table, constraint, demand });
+        let pending_on = Some(table.oid);
+        let queue = |table, constraint, demand| {
+            self.state.lock().checks.push(Check { tick, table, constraint, demand, pending_on })
+        };
         if table.constraints.iter().any(|it| it.deferral != Deferral::NotDeferrable && it.index().is_some()) {
             change.new_keys(|index, _| {
                 table.deferrable(index).inspect(|constraint| queue(table.oid, *constraint, Demand::Row(change.row)));

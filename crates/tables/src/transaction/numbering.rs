@@ -1,4 +1,4 @@
-//! A transaction's calls of `nextval` and `setval`. As in PostgreSQL, rolling back does not undo them.
+//! A transaction's calls of `nextval` and `setval`. As in PostgreSQL, rolling back undoes only a RESTART.
 
 use siding_values::{Result, Value, bail};
 
@@ -22,7 +22,21 @@ impl Transaction {
         Ok(value)
     }
 
-    /// `setval`, and `RESTART`.
+    /// RESTART. Other transactions see it once it is committed. A temporary sequence is restarted for good.
+    pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
+        self.with_sequence(
+            sequence,
+            |_, _| Ok(()),
+            |subject| {
+                let restart = (self.connection.0.take_tick(), sequence, self.database().sequences.fork(subject)?);
+                self.state.lock().restarts.push(restart);
+                Ok(())
+            },
+        )?;
+        self.set_value(sequence, value, false)
+    }
+
+    /// `setval`.
     pub fn set_value(&self, sequence: Oid, value: i64, is_called: bool) -> Result<()> {
         let catalog = self.catalog();
         let Sequence { name, minimum, maximum, .. } =
@@ -67,7 +81,9 @@ impl Transaction {
         let catalog = self.catalog();
         let sequence = catalog.sequence(oid).ok_or_else(|| vanished(oid))?;
         if sequence.schema != TEMPORARY_SCHEMA {
-            return shared(Subject { store: self.database().store(), catalog: &catalog, sequence });
+            let restart = self.state.lock().restarts.iter().rfind(|(_, of, _)| *of == oid).map(|(.., it)| it.clone());
+            let (store, restart) = (self.database().store(), restart.as_ref());
+            return shared(Subject { store, catalog: &catalog, sequence, restart });
         }
         let mut connection = self.connection.0.state.lock();
         temporary(connection.temporary_sequences.entry(oid).or_insert_with(|| Counter::new(sequence)), sequence)

@@ -184,3 +184,14 @@ INSERT INTO t VALUES (99, 0);
 > INSERT 0 1
 COMMIT;
 > COMMIT
+
+-- READ ONLY ends with the savepoint that it was set in.
+BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; SHOW transaction_read_only; COMMIT;
+> BEGIN
+> SAVEPOINT
+> SET
+> RELEASE
+> transaction_read_only text
+> off
+> SHOW
+> COMMIT

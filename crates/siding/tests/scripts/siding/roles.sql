@@ -2,8 +2,10 @@
 CREATE TABLE t (id serial);
 > CREATE TABLE
 CREATE USER reader PASSWORD 'secret';
+> NOTICE 00000
 > CREATE ROLE
 CREATE USER application PASSWORD 'secret';
+> NOTICE 00000
 > CREATE ROLE
 CREATE USER reader;
 > ERROR 42710
@@ -54,9 +56,49 @@ DROP ROLE reader;
 DROP ROLE siding;
 > ERROR 55006
 
--- Privileges on single objects are not kept, and that is never silent.
-GRANT SELECT ON t TO application;
+-- A change of password that was left open does not bring back a right that was taken away meanwhile.
+b: SET ROLE application;
+> SET
+b: BEGIN; ALTER ROLE application PASSWORD 'other';
+> BEGIN
+> ALTER ROLE
+REVOKE pg_write_all_data FROM application;
+> REVOKE ROLE
+b: COMMIT;
+> ERROR 40001
+b: INSERT INTO t DEFAULT VALUES;
+> ERROR 42501
+
+-- A prepared statement follows "$user".
+CREATE SCHEMA application; CREATE TABLE application.t AS SELECT 7 AS id; PREPARE p AS SELECT id FROM t;
+> CREATE SCHEMA
+> SELECT 1
+> PREPARE
+SET ROLE application; EXECUTE p; RESET ROLE;
+> SET
+> id int4
+> 7
+> RESET
+
+-- Privileges on single objects are not kept. What would suggest that they are fails, unless it comes from a dump.
+GRANT SELECT ON ALL TABLES IN SCHEMA public TO application;
 > WARNING 01000
 > GRANT
+GRANT INSERT ON ALL TABLES IN SCHEMA public TO application;
+> ERROR 0A000
+GRANT SELECT ON t TO application;
+> ERROR 0A000
 REVOKE INSERT ON t FROM application;
 > ERROR 0A000
+REVOKE ALL ON t FROM PUBLIC;
+> ERROR 0A000
+SET check_function_bodies = false; GRANT SELECT ON t TO application;
+> SET
+> WARNING 01000
+> GRANT
+CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.t';
+> WARNING 01000
+> CREATE FUNCTION
+SET ROLE application; SELECT wipe();
+> SET
+> ERROR 42501
