@@ -154,9 +154,14 @@ impl NodeBuilder {
 
     /// Starts the node without waiting for it.
     pub fn spawn(self) -> Result<Node> {
-        let mut node = Node { process: None, port: Port::claim()?, settings: self };
+        let mut node = self.stopped()?;
         node.respawn()?;
         Ok(node)
+    }
+
+    /// Gives the node its addresses, and leaves it to be started later.
+    pub fn stopped(self) -> Result<Node> {
+        Ok(Node { process: None, port: Port::claim()?, settings: self })
     }
 }
 
@@ -248,6 +253,11 @@ impl Node {
         let status = self.process()?.wait(patience).with_context(|| self.log_tail())?;
         self.process = None;
         Ok(status)
+    }
+
+    /// How it ended, if it has done so of its own accord since it was last started.
+    pub fn exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self.process.as_mut().map(Process::exit_status).transpose()?.flatten())
     }
 
     /// Ends it with SIGKILL, as a crash would.

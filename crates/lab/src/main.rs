@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Parser;
 use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
 use siding_lab::compare;
+use siding_lab::faults;
 use siding_lab::harrowgate::{Dataset, Target};
 use siding_lab::regress;
 
@@ -48,6 +49,10 @@ enum Command {
     Local(Scenario<LocalOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
     Compare(compare::Options),
+    /// Hurt a fleet while clients use it, and fail if what they saw breaks a promise.
+    Faults(faults::Options),
+    /// Check the record that a fault run left behind.
+    CheckRecord { record: std::path::PathBuf },
     /// Run PostgreSQL's regression files on a node and on PostgreSQL, and compare.
     Regress(regress::Options),
 }
@@ -73,6 +78,20 @@ fn main() -> Result<()> {
             let tally = compare::compare(&options)?;
             print!("{tally}");
             anyhow::ensure!(tally.differences.is_empty(), "some answers differ from PostgreSQL's");
+        }
+        Command::Faults(options) => {
+            let mut failed = Vec::new();
+            for seed in options.seed..options.seed + options.runs {
+                let verdict = faults::run(&options, seed)?;
+                print!("seed {seed}: {verdict}");
+                failed.extend((!verdict.is_clean()).then_some(seed));
+            }
+            anyhow::ensure!(failed.is_empty(), "promises were broken with the seeds {failed:?}");
+        }
+        Command::CheckRecord { record } => {
+            let verdict = faults::check_record(&record)?;
+            print!("{verdict}");
+            anyhow::ensure!(verdict.is_clean(), "promises were broken");
         }
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),

@@ -1,0 +1,154 @@
+//! Hurts a fleet of real nodes while clients use it, and checks what the clients saw against each promise.
+//!
+//! ```text
+//! trouble ---> machines (nodes, links, hardware) <--- clients (writer, reader)
+//!     `------------------> record <--------------------'
+//!                             `---> check ---> Verdict
+//! ```
+//!
+//! The seed fixes what each client and each source of faults draws, but not how threads and processes interleave. So a
+//! run that fails leaves its record, logs and folders behind. docs/guarantees.md lists the promises.
+
+mod check;
+mod clients;
+mod hardware;
+mod machines;
+mod reader;
+mod record;
+mod sql;
+mod trouble;
+mod writer;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use siding_fleet::wait_until;
+use tempfile::TempDir;
+
+pub use check::Verdict;
+use clients::Clients;
+use machines::Machines;
+use record::{Event, Member, REGIONS, Recorder};
+pub use trouble::Fault;
+
+/// What to run.
+#[derive(Clone, clap::Args)]
+pub struct Options {
+    /// The node's binary.
+    #[arg(long, default_value = "target/release/siding")]
+    pub binary: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How many runs to make, each with the next seed.
+    #[arg(long, default_value_t = 1)]
+    pub runs: u64,
+    /// Three are depots, one is strict and the rest are tablets. At least 7.
+    #[arg(long, default_value_t = 20)]
+    pub nodes: usize,
+    /// How long the faults go on.
+    #[arg(long, default_value_t = 120)]
+    pub seconds: u64,
+    /// Only these faults. Default: all.
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Fault>,
+    /// How long nodes have to agree after the last write.
+    #[arg(long, default_value_t = 60)]
+    pub limit_seconds: u64,
+    /// Where each run makes a folder for its nodes and its record. Default: the system's temporary folder.
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Start and hurt no nodes, but use these, which something else hurts for --seconds. They are a new fleet whose
+    /// clocks agree within 0.2 s. The first is a depot. A tablet's URL ends with its scopes, from 0 to 3: `#0,1`.
+    #[arg(long = "url")]
+    pub urls: Vec<String>,
+}
+
+/// Makes one run with `seed`. Its folder is kept if the verdict has a violation.
+pub fn run(options: &Options, seed: u64) -> Result<Verdict> {
+    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
+    let folder = TempDir::with_prefix_in(format!("siding-faults-{seed}-"), std::path::absolute(parent)?)?;
+    let record = folder.path().join("record.jsonl");
+    let recorder = Recorder::create(&record)?;
+    eprintln!("seed {seed}: {} s of faults in {}", options.seconds, folder.path().display());
+    match options.urls.is_empty() {
+        true => run_own_fleet(options, seed, folder.path(), recorder)?,
+        false => run_given_fleet(options, seed, recorder)?,
+    }
+    let verdict = check_record(&record)?;
+    if !verdict.is_clean() {
+        eprintln!("seed {seed}: the record, logs and folders stay in {}", folder.keep().display());
+    }
+    Ok(verdict)
+}
+
+/// Checks the record of an earlier run.
+pub fn check_record(path: &Path) -> Result<Verdict> {
+    check::check(&record::load(path)?)
+}
+
+fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder) -> Result<()> {
+    let fleet = Machines::start(&options.binary, folder, options.nodes, seed)?;
+    let urls = fleet.machines.iter().map(|machine| machine.lock().node.url()).collect();
+    let clients = Clients::new(recorder, fleet.members.clone(), urls);
+    prepare(&clients, fleet.clone_index(), Duration::from_millis(1))?;
+
+    let faults = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults };
+    let (threads, is_over) = (clients.start(seed), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let supervisor = scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                trouble::supervise(&fleet, &clients)?;
+                thread::sleep(Duration::from_millis(250));
+            }
+            Ok(())
+        });
+        let outcome = trouble::cause(&fleet, &clients, faults, seed, Duration::from_secs(options.seconds));
+        clients.finish(threads, Duration::from_secs(options.limit_seconds));
+        is_over.store(true, Ordering::Relaxed);
+        outcome.and(supervisor.join().expect("the supervisor panicked"))
+    })?;
+
+    for (node, machine) in fleet.machines.iter().enumerate() {
+        for line in machine.lock().node.log().lines().filter(|line| line.contains("panicked")) {
+            clients.recorder.add(&Event::Panic { node, line: line.into() });
+        }
+    }
+    clients.recorder.flush()
+}
+
+fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<()> {
+    let (mut members, mut urls) = (Vec::new(), Vec::new());
+    for (index, text) in options.urls.iter().enumerate() {
+        let (url, regions) = match text.split_once('#') {
+            Some((url, scopes)) => (url, scopes.split(',').map(str::parse).collect::<Result<_, _>>()?),
+            None => (text.as_str(), (0..REGIONS).collect()),
+        };
+        members.push(Member { name: format!("url-{index}"), regions, guarantors: Vec::new(), is_narrow: false });
+        urls.push(url.to_owned());
+    }
+    let clients = Clients::new(recorder, members, urls);
+    prepare(&clients, options.urls.len(), Duration::from_millis(200))?;
+    let threads = clients.start(seed);
+    thread::sleep(Duration::from_secs(options.seconds));
+    clients.finish(threads, Duration::from_secs(options.limit_seconds));
+    clients.recorder.flush()
+}
+
+/// Makes the tables, and waits until the first `running` nodes have them.
+fn prepare(clients: &Arc<Clients>, running: usize, clock_error: Duration) -> Result<()> {
+    let mut depot = clients.connect(0).context("could not connect to the first node")?;
+    writer::create_tables(&mut depot)?;
+    reader::check_plans(&mut depot)?;
+    for node in 0..running {
+        let has_rows = |mut client: postgres::Client| client.query_one("SELECT FROM cells LIMIT 1", &[]).is_ok();
+        let what = format!("{} has the tables", clients.members[node].name);
+        wait_until(&what, Duration::from_secs(120), || Ok(clients.connect(node).is_some_and(has_rows)))?;
+    }
+    clients.recorder.add(&Event::Start { members: clients.members.clone(), clock_error: record::micros(clock_error) });
+    Ok(())
+}

@@ -1,0 +1,226 @@
+//! Tests a record against the promises. It uses no code of the node's, and knows nothing of versions or of sync.
+//!
+//! Each module is one kind of evidence: [`snapshots`] looks at each read alone, [`durability`] at a node's reads and
+//! writes in turn, [`order`] at who overwrote whom anywhere, and [`ending`] at the last reads.
+
+mod durability;
+mod ending;
+mod order;
+mod snapshots;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+
+use anyhow::{Context, Result};
+
+pub use ending::disagreement;
+
+use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Write};
+
+/// How many violations of each promise are shown.
+const EXAMPLES: usize = 4;
+/// What a statement may be told in a healthy fleet: its node is stopping, or it lost a race for a row, a key or a column.
+const EVERYDAY_CODES: [&str; 8] = ["57P01", "40001", "40P01", "23505", "23503", "42501", "42703", "42704"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Promise {
+    Durability,
+    WholeTransactions,
+    Refusals,
+    StrictCopies,
+    MergeRule,
+    ConflictsListed,
+    Indexes,
+    SerialKeys,
+    Convergence,
+    KeepsRunning,
+}
+
+/// What a run did, and the promises that it broke.
+#[derive(Default)]
+pub struct Verdict {
+    counts: BTreeMap<String, u64>,
+    violations: BTreeMap<Promise, (u64, Vec<String>)>,
+}
+
+impl Verdict {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    /// How often something happened, by the name that it is printed with.
+    pub fn count(&self, name: &str) -> u64 {
+        self.counts.get(name).copied().unwrap_or(0)
+    }
+
+    fn tally(&mut self, name: impl Into<String>, amount: u64) {
+        *self.counts.entry(name.into()).or_default() += amount;
+    }
+
+    fn violate(&mut self, promise: Promise, how: String) {
+        let (count, examples) = self.violations.entry(promise).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES {
+            examples.push(how);
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let counts = Vec::from_iter(self.counts.iter().map(|(name, count)| format!("{name} {count}")));
+        writeln!(out, "{}", counts.join(", "))?;
+        for (promise, (count, examples)) in &self.violations {
+            writeln!(out, "VIOLATED {promise:?}, {count} times:")?;
+            examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
+        }
+        if self.is_clean() { writeln!(out, "no violation") } else { Ok(()) }
+    }
+}
+
+/// What the client can conclude from how its transaction ended.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Acknowledged,
+    /// Committed on its own node, and perhaps not on the strict peers.
+    Unconfirmed,
+    Refused,
+    Unknown,
+}
+
+impl Write {
+    fn fate(&self) -> Fate {
+        if self.sent.last().is_none_or(|sql| sql != "COMMIT") {
+            return Fate::Refused;
+        }
+        match self.failure.as_ref().map(|failure| failure.code.as_deref()) {
+            None => Fate::Acknowledged,
+            Some(Some("08007")) => Fate::Unconfirmed,
+            Some(None | Some("58030" | "57P01")) => Fate::Unknown,
+            Some(Some(_)) => Fate::Refused,
+        }
+    }
+}
+
+impl Read {
+    /// The transactions that have a mark in any region.
+    fn visible(&self) -> Ids {
+        let mut visible = Ids::default();
+        self.marks.iter().for_each(|marks| visible.add_all(marks));
+        visible
+    }
+}
+
+/// The record, arranged for looking things up.
+struct History<'a> {
+    events: &'a [Event],
+    members: &'a [Member],
+    clock_error: Micros,
+    /// When each was made, and how far out it put the clock.
+    clock_steps: Vec<(Micros, i64)>,
+    writes: HashMap<Id, &'a Write>,
+    /// Each node's, in the order in which they were made.
+    reads: Vec<Vec<&'a Read>>,
+}
+
+impl History<'_> {
+    fn describe(&self, id: Id) -> String {
+        self.writes.get(&id).map_or(format!("transaction {id}"), |write| {
+            let code = write.failure.as_ref().map_or("ok", |failure| failure.code.as_deref().unwrap_or("no answer"));
+            format!("transaction {id} ({}, {code})", self.place(write.node, write.end))
+        })
+    }
+
+    fn place(&self, node: usize, at: Micros) -> String {
+        format!("{} at {:.3} s", self.members[node].name, at as f64 / 1e6)
+    }
+
+    /// Whether `first` was over before `second` began, by any clock that could have had a say in their order.
+    fn is_surely_before(&self, first: &Write, second: &Write) -> bool {
+        let (mut ahead, mut behind) = (0, 0);
+        for &(at, offset) in &self.clock_steps {
+            ahead = if at < first.end { offset.max(ahead) } else { ahead };
+            behind = if at < second.end { offset.min(behind) } else { behind };
+        }
+        first.end + self.clock_error + ahead.abs_diff(behind) < second.start
+    }
+
+    fn has_bad_disk(&self, node: usize, time: Micros) -> bool {
+        self.events.iter().any(|event| match *event {
+            Event::BadDisk { node: bad, at, until } => bad == node && (at..until).contains(&time),
+            _ => false,
+        })
+    }
+
+    /// Whether a node in this state may fail a statement in this way.
+    fn excuses(&self, node: usize, at: Micros, failure: &Failure, is_write: bool) -> bool {
+        match failure.code.as_deref() {
+            None | Some("57P01") => true,
+            Some("58030" | "XX001") => self.has_bad_disk(node, at),
+            Some("53100") => is_write,
+            Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
+            Some(code) => is_write && EVERYDAY_CODES.contains(&code),
+        }
+    }
+}
+
+pub fn check(events: &[Event]) -> Result<Verdict> {
+    let start = events.iter().find_map(|event| match event {
+        Event::Start { members, clock_error } => Some((members, *clock_error)),
+        _ => None,
+    });
+    let (members, clock_error) = start.context("the record has no start")?;
+    let reads = vec![Vec::new(); members.len()];
+    let mut history = History { events, members, clock_error, clock_steps: Vec::new(), writes: HashMap::new(), reads };
+    for event in events {
+        match event {
+            Event::Write(write) => _ = history.writes.insert(write.id, write),
+            Event::Read(read) => history.reads[read.node].push(read),
+            Event::ClockStep { at, offset } => history.clock_steps.push((*at, *offset)),
+            _ => {}
+        }
+    }
+    let mut verdict = Verdict::default();
+    check_health(&history, &mut verdict);
+    for node in 0..members.len() {
+        snapshots::check(&history, node, &mut verdict);
+        durability::check(&history, node, &mut verdict);
+    }
+    order::check(&history, &mut verdict);
+    ending::check(&history, &mut verdict);
+    Ok(verdict)
+}
+
+/// Counts what happened, and finds the errors, exits and panics that no fault explains.
+fn check_health(history: &History<'_>, verdict: &mut Verdict) {
+    for event in history.events {
+        let failed = match event {
+            Event::Write(write) => {
+                let code = write.failure.as_ref().map(|failure| failure.code.as_deref().unwrap_or("lost"));
+                let success = if write.fate() == Fate::Acknowledged { "commits" } else { "rollbacks" };
+                verdict.tally(code.map_or(success.into(), |code| format!("error-{code}")), 1);
+                write.failure.as_ref().map(|failure| (write.node, write.end, failure, true))
+            }
+            Event::FailedRead { node, at, failure } => Some((*node, *at, failure, false)),
+            _ => None,
+        };
+        if let Some((node, at, failure, is_write)) = failed
+            && !history.excuses(node, at, failure, is_write)
+        {
+            let what = if is_write { "write" } else { "read" };
+            verdict.violate(Promise::KeepsRunning, format!("a {what} on {} got {failure:?}", history.place(node, at)));
+        }
+        match event {
+            Event::Read(_) => verdict.tally("reads", 1),
+            Event::Fault { name, .. } => verdict.tally(format!("fault-{name}"), 1),
+            Event::Exit { node, at, status } if !history.has_bad_disk(*node, *at) => {
+                verdict.violate(Promise::KeepsRunning, format!("{} ended: {status}", history.place(*node, *at)));
+            }
+            Event::Panic { node, line } => {
+                verdict.violate(Promise::KeepsRunning, format!("{}: {line}", history.members[*node].name));
+            }
+            Event::Stuck(what) => verdict.violate(Promise::KeepsRunning, format!("after the faults, {what}")),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What must hold once the faults and the writes are over.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::{History, Promise, Verdict};
+use crate::faults::record::{Event, Id, Member, Read, Thing, Write};
+
+pub fn check(history: &History<'_>, verdict: &mut Verdict) {
+    let reads = Vec::from_iter(history.reads.iter().flatten().copied().filter(|read| read.closing.is_some()));
+    if let Some(how) = disagreement(history.members, &reads) {
+        verdict.violate(Promise::Convergence, how);
+    }
+    if let Some(Event::End { after, limit }) = history.events.iter().find(|event| matches!(event, Event::End { .. })) {
+        verdict.tally("agreed-after-ms", after / 1000);
+        if after > limit {
+            verdict.violate(Promise::Convergence, format!("the nodes did not agree within {} s", limit / 1_000_000));
+        }
+    }
+    for read in &reads {
+        for row in read.closing.iter().flat_map(|closing| &closing.disagreements) {
+            verdict.violate(Promise::Indexes, format!("siding.check() on {}: {row}", history.members[read.node].name));
+        }
+    }
+    if let Some(depot) = reads.first().filter(|read| read.node == 0) {
+        let visible = depot.visible();
+        let mut writes = Vec::from_iter(history.writes.values().copied().filter(|write| visible.contains(write.id)));
+        writes.sort_by_key(|write| write.id);
+        check_serial_keys(history, &writes, verdict);
+        check_lost_updates(history, &writes, depot, verdict);
+        depot.conflicts.iter().for_each(|conflict| verdict.tally(format!("conflict-{}", conflict.kind), 1));
+    }
+}
+
+/// How the nodes' last reads differ, if they do. The first node is a depot.
+pub fn disagreement(members: &[Member], reads: &[&Read]) -> Option<String> {
+    if let Some(silent) = (0..members.len()).find(|node| !reads.iter().any(|read| read.node == *node)) {
+        return Some(format!("{} cannot be read", members[silent].name));
+    }
+    reads.iter().find_map(|read| {
+        let member = &members[read.node];
+        let like = reads.iter().find(|other| members[other.node].regions == member.regions)?;
+        let mut digests = read.closing.as_ref()?.digests.iter().zip(&like.closing.as_ref()?.digests);
+        let by_query = digests.find(|(own, other)| own != other).map(|((sql, _), _)| (like.node, sql.clone()));
+        let (other, what) = unlike_depot(member, read, reads[0]).map(|what| (0, what)).or(by_query)?;
+        Some(format!("{} and {} differ in {what}", member.name, members[other].name))
+    })
+}
+
+/// A node must have exactly the depot's rows of its regions.
+fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
+    let holds = |region: &u32| member.regions.contains(region);
+    for &region in &member.regions {
+        let (own, other) = (&read.marks[region as usize], &depot.marks[region as usize]);
+        if own != other {
+            let (more, fewer) = (own.without(other), other.without(own));
+            let some = |ids: &[Id]| format!("{} such as {:?}", ids.len(), ids.first());
+            return Some(format!("the marks of region {region}: {} more, {} fewer", some(&more), some(&fewer)));
+        }
+    }
+    let cells = Vec::from_iter(depot.cells.iter().filter(|cell| holds(&cell.1)));
+    let odd = read.cells.iter().find(|cell| !cells.contains(cell));
+    if let Some(cell) = odd.or(cells.iter().copied().find(|cell| !read.cells.contains(cell))) {
+        return Some(format!("{cell:?}"));
+    }
+    let things = BTreeSet::from_iter(depot.things.iter().filter(|thing| match thing {
+        Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => holds(region),
+        Thing::Tag { cell, .. } => cells.iter().any(|row| row.0 == *cell),
+        Thing::Addition { .. } => true,
+    }));
+    things.symmetric_difference(&read.things.iter().collect()).next().map(|thing| format!("{thing:?}"))
+}
+
+/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits.
+fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
+    let copied = BTreeSet::from_iter(history.events.iter().flat_map(|event| match *event {
+        Event::Rewind { node, to, .. } if to > 0 => vec![node],
+        Event::Clone { node, original } => vec![node, original],
+        _ => Vec::new(),
+    }));
+    let mut takers = HashMap::new();
+    for write in writes {
+        for key in write.serials.iter().flat_map(|&(large, small)| [(64, large), (32, small)]) {
+            if let Some(other) = takers.insert(key, write)
+                && !(key.0 == 32 && copied.contains(&write.node) && copied.contains(&other.node))
+            {
+                let (first, second) = (history.describe(other.id), history.describe(write.id));
+                verdict.violate(Promise::SerialKeys, format!("{first} and {second} both got {}", key.1));
+            }
+        }
+    }
+}
+
+/// A deleted site is listed if its latest note is one that no deleter saw, and is not if all of them saw it.
+fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, verdict: &mut Verdict) {
+    let (mut notes, mut seen) = (BTreeMap::<Id, Vec<&Write>>::new(), BTreeMap::<Id, Vec<Id>>::new());
+    for write in writes {
+        if let Some(site) = write.noted {
+            notes.entry(site).or_default().push(write);
+        }
+        if let Some((Thing::Site { made, .. }, note)) = write.deleted.last().zip(write.deleted_note) {
+            seen.entry(*made).or_default().push(note);
+        }
+    }
+    let listed = depot.conflicts.iter().filter(|entry| entry.kind == "update_delete" && entry.table == "sites");
+    let listed = BTreeSet::from_iter(listed.map(|entry| entry.made));
+    for site in listed.iter().filter(|site| !seen.contains_key(site)) {
+        verdict.violate(Promise::ConflictsListed, format!("site {site} is listed as deleted, and is not"));
+    }
+    for (site, seen) in &seen {
+        let notes = notes.get(site).map_or(&[][..], Vec::as_slice);
+        let may_be_latest = |note: &&&Write| !notes.iter().any(|other| history.is_surely_before(note, other));
+        let latest = Vec::from_iter(notes.iter().filter(may_be_latest).map(|note| note.id));
+        let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));
+        let may = latest.iter().any(|note| seen.iter().any(|saw| saw != note));
+        if if listed.contains(site) { !may } else { must } {
+            let how = format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and it is listed: {}", !must);
+            verdict.violate(Promise::ConflictsListed, how);
+        }
+    }
+}

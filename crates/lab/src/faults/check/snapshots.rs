@@ -1,0 +1,159 @@
+//! What each snapshot must show, given the transactions whose marks are in it.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use super::{Fate, History, Promise, Verdict};
+use crate::faults::record::{CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, SETTLED_PER_REGION};
+use crate::faults::record::{Member, Read, Thing, Update, Write};
+
+pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
+    let mut expected = Expected::default();
+    for &read in &history.reads[node] {
+        let (visible, place) = (read.visible(), history.place(node, read.start));
+        let mut violate = |promise, how: String| verdict.violate(promise, format!("{place}: {how}"));
+        let mut snapshot = Snapshot { history, member: &history.members[node], read, visible, violate: &mut violate };
+        // Only what is new is looked at, unless something has gone. Whether it may go is a question of durability.
+        if expected.marks.iter().zip(&read.marks).any(|(before, now)| !before.without(now).is_empty()) {
+            expected = Expected::default();
+        }
+        snapshot.check_arrivals(&mut expected);
+        snapshot.check_cells();
+        snapshot.check_things(&expected);
+        snapshot.check_conflicts();
+        for (by_index, by_table) in read.probes.iter().filter(|(by_index, by_table)| by_index != by_table) {
+            violate(Promise::Indexes, format!("an index gave {by_index} and its table {by_table}"));
+        }
+    }
+}
+
+/// What follows from the node's last read.
+#[derive(Default)]
+struct Expected {
+    marks: Vec<Ids>,
+    visible: Ids,
+    things: BTreeSet<Thing>,
+    deleted: BTreeSet<Thing>,
+}
+
+struct Snapshot<'a> {
+    history: &'a History<'a>,
+    member: &'a Member,
+    read: &'a Read,
+    visible: Ids,
+    violate: &'a mut dyn FnMut(Promise, String),
+}
+
+impl Snapshot<'_> {
+    fn check_arrivals(&mut self, expected: &mut Expected) {
+        if self.read.mark_rows != self.read.marks.iter().map(Ids::count).sum::<u64>() {
+            (self.violate)(Promise::WholeTransactions, "a mark is there twice".into());
+        }
+        for id in self.visible.without(&expected.visible) {
+            let Some(write) = self.history.writes.get(&id) else {
+                (self.violate)(Promise::Refusals, format!("nobody sent transaction {id}"));
+                continue;
+            };
+            self.check_arrival(write);
+            expected.deleted.extend(&write.deleted);
+            expected.things.extend(write.inserted.iter().filter(|thing| !expected.deleted.contains(thing)));
+            write.deleted.iter().for_each(|thing| _ = expected.things.remove(thing));
+        }
+        (expected.marks, expected.visible) = (self.read.marks.clone(), self.visible.clone());
+    }
+
+    fn check_arrival(&mut self, write: &Write) {
+        let name = || self.history.describe(write.id);
+        if write.fate() == Fate::Refused || write.start > self.read.end {
+            (self.violate)(Promise::Refusals, format!("{} is visible", name()));
+        }
+        for (region, marks) in (0..).zip(&self.read.marks) {
+            if marks.contains(write.id) != (write.marks.contains(&region) && self.member.regions.contains(&region)) {
+                (self.violate)(Promise::WholeTransactions, format!("{} is wrong in region {region}", name()));
+            }
+        }
+        for &Update(row, _, saw) in write.updates.iter().filter(|update| self.member.is_sure_of(update.0)) {
+            if saw != 0 && !self.visible.contains(saw) {
+                let how = format!("{} is here without {}, which it read in row {row}", name(), self.history.describe(saw));
+                (self.violate)(Promise::WholeTransactions, how);
+            }
+        }
+    }
+
+    fn check_cells(&mut self) {
+        let mut ids = Vec::from_iter(self.read.cells.iter().map(|cell| cell.0));
+        ids.sort_unstable();
+        let is_missing = |row: &u32| self.member.is_sure_of(*row) && ids.binary_search(row).is_err();
+        if let Some(row) = (0..CELLS).find(is_missing).or(ids.windows(2).find(|two| two[0] == two[1]).map(|two| two[0])) {
+            (self.violate)(Promise::WholeTransactions, format!("row {row} is missing, or there twice"));
+        }
+        for &Cell(row, region, values) in &self.read.cells {
+            let start = if row < FIRST_ROAMER { row / SETTLED_PER_REGION } else { row % self.read.marks.len() as u32 };
+            let home = self.history.writes.get(&values[MOVER]).and_then(|write| write.moved_to).unwrap_or(start);
+            if region != home || !self.member.regions.contains(&region) {
+                (self.violate)(Promise::MergeRule, format!("row {row} is in region {region}, and was put in {home}"));
+            }
+            for (column, id) in values.into_iter().enumerate().filter(|(_, id)| *id != 0) {
+                let has_written = |write: &&&Write| write.updates.iter().any(|it| (it.0, it.1) == (row, column));
+                let write = self.history.writes.get(&id).filter(has_written);
+                let name = || self.history.describe(id);
+                if write.is_none_or(|write| write.fate() == Fate::Refused) {
+                    (self.violate)(Promise::Refusals, format!("row {row} has a value of {}", name()));
+                } else if self.member.is_sure_of(row) && !self.visible.contains(id) {
+                    (self.violate)(Promise::WholeTransactions, format!("row {row} shows {} without its mark", name()));
+                }
+            }
+        }
+    }
+
+    fn check_things(&mut self, expected: &Expected) {
+        let is_known = |thing: &&Thing| match thing {
+            Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => {
+                self.member.regions.contains(region)
+            }
+            Thing::Tag { .. } => self.member.holds_everything(),
+            Thing::Addition { .. } => self.read.closing.is_some(),
+        };
+        let is_tag = |thing: &&Thing| matches!(thing, Thing::Tag { .. });
+        let wanted = Vec::from_iter(expected.things.iter().filter(is_known));
+        let found = Vec::from_iter(self.read.things.iter().filter(|thing| is_known(thing) || !is_tag(thing)));
+        if wanted != found {
+            let missing = Vec::from_iter(wanted.iter().filter(|thing| !found.contains(thing)).take(3));
+            let extra = Vec::from_iter(found.iter().filter(|thing| !wanted.contains(thing)).take(3));
+            (self.violate)(Promise::WholeTransactions, format!("{missing:?} are missing and {extra:?} are too many"));
+        }
+    }
+
+    /// The list must be exactly what the snapshot's own rows call for.
+    fn check_conflicts(&mut self) {
+        let (mut codes, mut sites) = (HashMap::<u32, u32>::new(), HashSet::new());
+        for thing in &self.read.things {
+            if let Thing::Site { made, code, .. } = *thing {
+                *codes.entry(code).or_default() += 1;
+                sites.insert(made);
+            }
+        }
+        let entry = |kind: &str, table: &str, made: Id| Some(Conflict { kind: kind.into(), table: table.into(), made });
+        let mut wanted = Vec::from_iter(self.read.things.iter().filter_map(|thing| match *thing {
+            Thing::Site { made, code, .. } if codes[&code] > 1 => entry("unique", "sites", made),
+            Thing::Visit { made, site, .. } if !sites.contains(&site) => entry("foreign_key", "visits", made),
+            Thing::Tag { made, cell } if !self.read.cells.iter().any(|row| row.0 == cell) => entry("foreign_key", "tags", made),
+            _ => None,
+        }));
+        // Those of deleted rows are checked at the end.
+        let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| it.kind != "update_delete").cloned());
+        wanted.sort();
+        found.sort();
+        if wanted != found {
+            let missing = Vec::from_iter(wanted.iter().filter(|entry| !found.contains(entry)).take(3));
+            let extra = Vec::from_iter(found.iter().filter(|entry| !wanted.contains(entry)).take(3));
+            (self.violate)(Promise::ConflictsListed, format!("{missing:?} are not listed and {extra:?} should not be"));
+        }
+    }
+}
+
+impl Member {
+    /// Whether it has this row of `cells`, and the marks of all who wrote it, whatever has moved.
+    pub(super) fn is_sure_of(&self, row: u32) -> bool {
+        self.holds_everything() || (row < FIRST_ROAMER && self.regions.contains(&(row / SETTLED_PER_REGION)))
+    }
+}

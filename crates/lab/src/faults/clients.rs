@@ -1,0 +1,167 @@
+//! The clients of a run: two writers and a reader for each node, and one that brings large loads and schema changes.
+//!
+//! They know nothing of the faults. One that loses its connection makes another.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::{RwLock, RwLockWriteGuard};
+use postgres::{Client, NoTls};
+use rand::prelude::*;
+
+use super::check::disagreement;
+use super::reader;
+use super::record::{Event, Member, Read, Recorder, Write, micros};
+use super::writer::{Transaction, Work};
+use crate::parallel;
+
+/// Large enough that a node merges it as sorted files, and not in a group commit.
+const LOAD_ROWS: u32 = 12_000;
+/// Pauses grow with the fleet, so that the whole of it sends about 200 transactions and 25 reads a second.
+const WRITER_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
+const READER_PAUSE_PER_NODE: Duration = Duration::from_millis(40);
+const HEAVY_PAUSE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// What the clients share.
+pub struct Clients {
+    pub recorder: Recorder,
+    pub members: Vec<Member>,
+    urls: Vec<String>,
+    /// A writer holds its node's lock for reading.
+    turnstiles: Vec<RwLock<()>>,
+    last_id: AtomicU32,
+    is_over: AtomicBool,
+}
+
+impl Clients {
+    pub fn new(recorder: Recorder, members: Vec<Member>, urls: Vec<String>) -> Arc<Self> {
+        let turnstiles = urls.iter().map(|_| RwLock::new(())).collect();
+        Arc::new(Self { recorder, members, urls, turnstiles, last_id: 0.into(), is_over: false.into() })
+    }
+
+    /// Starts them all. Their threads are not scoped, so that a node which hangs cannot hang the run.
+    pub fn start(self: &Arc<Self>, seed: u64) -> Vec<JoinHandle<()>> {
+        let (mut threads, mut seeds, count) = (Vec::new(), StdRng::seed_from_u64(seed), self.members.len() as u32);
+        let mut repeat = |pause: Duration, mut step: Box<dyn FnMut(&Self, &mut StdRng) + Send>| {
+            let (clients, mut random) = (self.clone(), StdRng::from_rng(&mut seeds));
+            threads.push(thread::spawn(move || {
+                while !clients.is_over.load(Relaxed) {
+                    step(&clients, &mut random);
+                    thread::sleep(pause.mul_f64(random.random_range(0.0..2.0)));
+                }
+            }));
+        };
+        for node in 0..self.members.len() {
+            for mut client in [None, None] {
+                let step = move |all: &Self, random: &mut _| _ = all.write(node, &mut client, random, Work::Everyday);
+                repeat(WRITER_PAUSE_PER_NODE * count, Box::new(step));
+            }
+            let mut client = None;
+            repeat(READER_PAUSE_PER_NODE * count, Box::new(move |all, _| all.read_and_record(node, &mut client)));
+        }
+        repeat(HEAVY_PAUSE, Box::new(Self::load));
+        repeat(HEAVY_PAUSE, Box::new(Self::change_schema));
+        threads
+    }
+
+    /// Sends a large transaction to some node.
+    pub fn load(&self, random: &mut StdRng) {
+        self.write(random.random_range(0..self.members.len()), &mut None, random, Work::Load(LOAD_ROWS));
+    }
+
+    /// Keeps the node's writers waiting, if those at work finish soon.
+    pub fn hold_writers(&self, node: usize) -> Option<RwLockWriteGuard<'_, ()>> {
+        self.turnstiles[node].try_write_for(Duration::from_secs(5))
+    }
+
+    pub fn connect(&self, node: usize) -> Option<Client> {
+        Client::connect(&self.urls[node], NoTls).ok()
+    }
+
+    /// Stops the clients, has every node take one more write, and reads them all until they agree or `limit` has passed.
+    pub fn finish(self: &Arc<Self>, threads: Vec<JoinHandle<()>>, limit: Duration) {
+        self.is_over.store(true, Relaxed);
+        let (clients, started) = (self.clone(), Instant::now());
+        let ending = thread::spawn(move || {
+            threads.into_iter().for_each(|thread| thread.join().expect("a client panicked"));
+            clients.on_every_node(|node| clients.write_at_last(node, limit));
+            clients.converge(limit);
+        });
+        while !ending.is_finished() {
+            if started.elapsed() > 3 * limit {
+                return self.recorder.add(&Event::Stuck("a client is still waiting for an answer".into()));
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        ending.join().expect("a client panicked");
+    }
+
+    fn write_at_last(&self, node: usize, limit: Duration) {
+        let (started, mut random) = (Instant::now(), StdRng::seed_from_u64(node as u64));
+        while !self.write(node, &mut None, &mut random, Work::Everyday) {
+            if started.elapsed() > limit {
+                return self.recorder.add(&Event::Stuck(format!("{} takes no writes", self.members[node].name)));
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn converge(&self, limit: Duration) {
+        let started = Instant::now();
+        loop {
+            let after = started.elapsed();
+            let reads = Vec::from_iter(self.on_every_node(|node| self.read(node, &mut None, true)).into_iter().flatten());
+            if disagreement(&self.members, &Vec::from_iter(&reads)).is_none() || after > limit {
+                reads.into_iter().for_each(|read| self.recorder.add(&Event::Read(read)));
+                return self.recorder.add(&Event::End { after: micros(after), limit: micros(limit) });
+            }
+            thread::sleep(5 * RETRY_PAUSE);
+        }
+    }
+
+    fn on_every_node<T: Send>(&self, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        parallel::map(0..self.members.len(), self.members.len(), |node| Ok(work(node))).expect("the work cannot fail")
+    }
+
+    fn change_schema(&self, random: &mut StdRng) {
+        let may = |node: &usize| self.members[*node].holds_everything() && !self.members[*node].is_narrow;
+        if let Some(node) = (0..self.members.len()).filter(may).choose(random) {
+            self.write(node, &mut None, random, Work::SchemaChange);
+        }
+    }
+
+    /// Returns whether the node acknowledged a commit.
+    fn write(&self, node: usize, connection: &mut Option<Client>, random: &mut StdRng, work: Work) -> bool {
+        let Some(mut client) = connection.take().or_else(|| self.connect(node)) else { return false };
+        let _turn = self.turnstiles[node].read();
+        let id = self.last_id.fetch_add(1, Relaxed) + 1;
+        let mut write = Write { id, node, start: self.recorder.now(), ..Write::default() };
+        let transaction = Transaction { client: &mut client, member: &self.members[node], random, write: &mut write };
+        write.failure = transaction.run(work).err();
+        write.end = self.recorder.now();
+        if write.failure.is_none() || client.batch_execute("ROLLBACK").is_ok() {
+            *connection = Some(client);
+        }
+        let is_committed = write.failure.is_none() && write.sent.last().is_some_and(|sql| sql == "COMMIT");
+        self.recorder.add(&Event::Write(write));
+        is_committed
+    }
+
+    fn read_and_record(&self, node: usize, connection: &mut Option<Client>) {
+        if let Some(read) = self.read(node, connection, false) {
+            self.recorder.add(&Event::Read(read));
+        }
+    }
+
+    fn read(&self, node: usize, connection: &mut Option<Client>, is_closing: bool) -> Option<Read> {
+        let mut client = connection.take().or_else(|| self.connect(node))?;
+        let start = self.recorder.now();
+        let failed = |failure| self.recorder.add(&Event::FailedRead { node, at: self.recorder.now(), failure });
+        let read = reader::read(&mut client, is_closing).map_err(failed).ok()?;
+        *connection = Some(client);
+        Some(Read { node, start, end: self.recorder.now(), ..read })
+    }
+}

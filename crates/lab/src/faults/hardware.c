@@ -1,0 +1,97 @@
+// Loaded into a node with LD_PRELOAD, to give it a bad clock and a bad disk. hardware.rs is the other half.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+// In the order of `Switch`.
+enum { CLOCK_OFFSET, DISK_FULL, FSYNC_FAILS, FATAL_FSYNC, SWITCHES };
+
+static int64_t all_off[SWITCHES];
+static volatile int64_t *switches = all_off;
+static int synced_lengths = -1;
+static int (*real_clock_gettime)(clockid_t, struct timespec *);
+
+__attribute__((constructor)) static void start(void) {
+    int file = open(getenv("HARDWARE_SWITCHES"), O_RDWR | O_CLOEXEC);
+    switches = mmap(NULL, sizeof all_off, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    synced_lengths = open(getenv("HARDWARE_SYNCED"), O_WRONLY | O_APPEND | O_CLOEXEC);
+    if (switches == MAP_FAILED || synced_lengths < 0) abort();
+    close(file);
+    real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = real_clock_gettime ? real_clock_gettime(clock, time) : syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += switches[CLOCK_OFFSET];
+    return result;
+}
+
+static int fail(int code) {
+    errno = code;
+    return -1;
+}
+
+// The log is taken to be on another disk.
+static int is_full(int file) {
+    struct stat status;
+    return switches[DISK_FULL] && file > STDERR_FILENO && fstat(file, &status) == 0 && S_ISREG(status.st_mode);
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    return is_full(file) ? fail(ENOSPC) : syscall(SYS_write, file, bytes, count);
+}
+
+ssize_t writev(int file, const struct iovec *parts, int count) {
+    return is_full(file) ? fail(ENOSPC) : syscall(SYS_writev, file, parts, count);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    return is_full(file) ? fail(ENOSPC) : syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+
+ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
+    return pwrite64(file, bytes, count, offset);
+}
+
+int statvfs(const char *path, struct statvfs *status) {
+    int (*real)(const char *, struct statvfs *) = dlsym(RTLD_NEXT, "statvfs");
+    int result = real(path, status);
+    if (switches[DISK_FULL]) status->f_bfree = status->f_bavail = 0;
+    return result;
+}
+
+// Tables and the list of them are synced in the course of a large publish, a flush or a compaction.
+static int is_table_or_list(int file) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && (strstr(path, ".sst") || strstr(path, "MANIFEST"));
+}
+
+static int sync_file(long call, int file) {
+    if (switches[FATAL_FSYNC] > 0 && is_table_or_list(file) && --switches[FATAL_FSYNC] == 0) raise(SIGKILL);
+    if (switches[FSYNC_FAILS]) return fail(EIO);
+    struct statx status = {0};
+    statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_SIZE | STATX_BTIME, &status);
+    if (syscall(call, file) != 0) return -1;
+    uint64_t entry[] = {status.stx_ino, status.stx_btime.tv_sec * 1000000000 + status.stx_btime.tv_nsec, status.stx_size};
+    if (syscall(SYS_write, synced_lengths, entry, sizeof entry) != sizeof entry) abort();
+    return 0;
+}
+
+int fsync(int file) { return sync_file(SYS_fsync, file); }
+
+int fdatasync(int file) { return sync_file(SYS_fdatasync, file); }

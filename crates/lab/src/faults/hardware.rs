@@ -1,0 +1,107 @@
+//! A node's clock and disk, which fail when they are told to.
+//!
+//! `hardware.c` stands between the unchanged binary and the C library. It obeys switches in a file that both sides share,
+//! and logs how long each file was when it was synced. That log makes a power cut possible: a node only ever appends to
+//! its files, so cutting them back to those lengths loses what a real one could. Renames and deletions are not undone.
+
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+use siding_fleet::NodeBuilder;
+
+/// Each is a 64-bit number, and 0 is off.
+#[derive(Clone, Copy)]
+pub enum Switch {
+    /// In seconds.
+    ClockOffset,
+    DiskFull,
+    FsyncFails,
+    /// The process is killed as it starts to sync the n-th table from now.
+    FatalFsync,
+}
+
+/// Compiles the library into `folder`.
+pub fn build_library(folder: &Path) -> Result<PathBuf> {
+    let (source, library) = (folder.join("hardware.c"), folder.join("hardware.so"));
+    fs::write(&source, include_str!("hardware.c"))?;
+    let mut compiler = Command::new("cc");
+    compiler.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+    ensure!(compiler.status().context("could not run cc")?.success(), "could not compile {}", source.display());
+    Ok(library)
+}
+
+/// One node's.
+pub struct Hardware {
+    switches: File,
+    /// Entries of three 64-bit numbers: a file's inode, its time of birth in nanoseconds, and its length.
+    synced: PathBuf,
+}
+
+impl Hardware {
+    /// Keeps its files beside `data`, the node's folder.
+    pub fn install(library: &Path, data: &Path, node: NodeBuilder) -> Result<(Self, NodeBuilder)> {
+        let (switches, synced) = (data.with_extension("switches"), data.with_extension("synced"));
+        let hardware = Self { switches: File::create(&switches)?, synced: synced.clone() };
+        hardware.set(Switch::FatalFsync, 0)?;
+        File::create(&synced)?;
+        let node = node.environment("HARDWARE_SWITCHES", switches).environment("HARDWARE_SYNCED", synced);
+        Ok((hardware, node.environment("LD_PRELOAD", library)))
+    }
+
+    pub fn set(&self, switch: Switch, value: i64) -> Result<()> {
+        Ok(self.switches.write_all_at(&value.to_ne_bytes(), switch as u64 * 8)?)
+    }
+
+    /// Takes all that is now in the stopped node's folder to be on the disk.
+    pub fn settle(&self, data: &Path) -> Result<()> {
+        let mut log = Vec::new();
+        for path in files(data)? {
+            let metadata = fs::metadata(path)?;
+            let (inode, birth) = identity(&metadata);
+            log.extend([inode, birth, metadata.len()].into_iter().flat_map(u64::to_ne_bytes));
+        }
+        Ok(fs::write(&self.synced, log)?)
+    }
+
+    /// Drops what the dead node had not synced: all of it, or for some files a part.
+    pub fn cut_power(&self, data: &Path, random: &mut StdRng) -> Result<()> {
+        let log = Vec::from_iter(fs::read(&self.synced)?.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let mut lengths = HashMap::new();
+        for &[inode, birth, length] in log.as_chunks().0 {
+            let longest = lengths.entry((inode, birth)).or_insert(0);
+            *longest = length.max(*longest);
+        }
+        for path in files(data)? {
+            let metadata = fs::metadata(&path)?;
+            let synced = lengths.get(&identity(&metadata)).copied().unwrap_or(0);
+            if synced < metadata.len() {
+                let kept = if random.random() { synced } else { random.random_range(synced..metadata.len()) };
+                File::options().write(true).open(path)?.set_len(kept)?;
+            }
+        }
+        self.settle(data)
+    }
+}
+
+/// Inodes are soon used again, so the time of birth goes with them.
+fn identity(metadata: &Metadata) -> (u64, u64) {
+    let birth = metadata.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    (metadata.ino(), birth.unwrap_or_default().as_nanos() as u64)
+}
+
+/// All the files under a folder, if there is one.
+pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let path = entry?.path();
+        if path.is_dir() { found.extend(files(&path)?) } else { found.push(path) }
+    }
+    found.sort();
+    Ok(found)
+}

@@ -1,0 +1,105 @@
+//! Reads all of a node's data in one snapshot, with several statements.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use postgres::Client;
+
+use super::record::{Cell, Closing, Conflict, Failure, Id, Ids, REGIONS, Read, Thing};
+use super::sql::{number, numbers, texts};
+
+pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
+    WHERE attrelid = 'sites'::regclass AND attname LIKE 'added%' AND NOT attisdropped";
+
+/// Each is asked twice. With nothing for `?` an index answers, and with `+ 0` the table does.
+const PROBES: [&str; 5] = [
+    "SELECT count(*), sum(a::bigint * id) FROM cells WHERE a ? BETWEEN 0 AND 2000000000",
+    "SELECT count(*), sum(a::bigint * b) FROM cells WHERE b ? BETWEEN 0 AND 2000000000",
+    "SELECT count(*), sum(made::bigint * code) FROM sites WHERE code ? BETWEEN 0 AND 2000000000",
+    "SELECT count(*), sum(made::bigint * site) FROM visits WHERE site ? BETWEEN 0 AND 2000000000",
+    "SELECT count(*), sum(made::bigint * number) FROM loads WHERE number ? BETWEEN 100 AND 300",
+];
+
+/// Nodes that hold the same regions must answer these alike, the order of rows included.
+const CLOSING_QUERIES: [&str; 10] = [
+    "SELECT _row_id, * FROM marks",
+    "SELECT _row_id, * FROM cells",
+    "SELECT _row_id, * FROM tags",
+    "SELECT _row_id, * FROM sites",
+    "SELECT _row_id, * FROM visits",
+    "SELECT _row_id, * FROM loads",
+    "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
+    "SELECT * FROM siding.conflicts",
+    "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",
+    "SELECT siding.fingerprint()",
+];
+
+/// Fails unless the probes really do compare an index with a table.
+pub fn check_plans(client: &mut Client) -> anyhow::Result<()> {
+    for (probe, (addition, by_index)) in PROBES.iter().flat_map(|probe| [(probe, ("", true)), (probe, ("+ 0", false))]) {
+        let sql = format!("EXPLAIN {}", probe.replace('?', addition));
+        let plan = texts(client, &sql).map_err(|failure| anyhow::anyhow!(failure.message))?.concat().join("\n");
+        anyhow::ensure!(plan.contains("Index") == by_index, "{sql} is not planned as the run needs:\n{plan}");
+    }
+    Ok(())
+}
+
+/// The caller fills in the node and the times.
+pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
+    let mut read = Read { marks: vec![Ids::default(); REGIONS as usize], ..Read::default() };
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+    let sql = "SELECT region, string_agg(made::text, ' ') FROM marks GROUP BY region";
+    for row in texts(client, sql)? {
+        let marks = &mut read.marks[number(&row[0], sql)? as usize];
+        for id in row[1].split(' ') {
+            marks.insert(number(id, sql)? as Id);
+            read.mark_rows += 1;
+        }
+    }
+    let cells = small_numbers(client, "SELECT id, region, a, b, mover FROM cells")?;
+    read.cells = cells.iter().map(|row| Cell(row[0], row[1], [row[2], row[3], row[4]])).collect();
+    read.things = things(client, is_closing)?;
+    let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
+    for row in texts(client, sql)? {
+        read.conflicts.push(Conflict { kind: row[0].clone(), table: row[1].clone(), made: number(&row[2], sql)? as Id });
+    }
+    for probe in PROBES {
+        let mut ask = |addition| texts(client, &probe.replace('?', addition)).map(|rows| rows.concat().join(" "));
+        read.probes.push((ask("")?, ask("+ 0")?));
+    }
+    if is_closing {
+        read.closing = Some(closing(client)?);
+    }
+    client.batch_execute("COMMIT")?;
+    Ok(read)
+}
+
+fn things(client: &mut Client, is_closing: bool) -> Result<Vec<Thing>, Failure> {
+    let mut things = Vec::new();
+    let mut add = |sql, thing: fn(&[u32]) -> Thing| {
+        small_numbers(client, sql).map(|rows| things.extend(rows.iter().map(|row| thing(row))))
+    };
+    add("SELECT made, region, code FROM sites", |row| Thing::Site { made: row[0], region: row[1], code: row[2] })?;
+    add("SELECT made, region, site FROM visits", |row| Thing::Visit { made: row[0], region: row[1], site: row[2] })?;
+    add("SELECT made, cell FROM tags", |row| Thing::Tag { made: row[0], cell: row[1] })?;
+    let loads = "SELECT made, region, count(*) FROM loads GROUP BY made, region";
+    add(loads, |row| Thing::Load { made: row[0], region: row[1], rows: row[2] })?;
+    // As in PostgreSQL, the schema is not promised to be that of a transaction's snapshot.
+    if is_closing {
+        add(ADDED_COLUMNS, |row| Thing::Addition { made: row[0] })?;
+    }
+    things.sort();
+    Ok(things)
+}
+
+fn closing(client: &mut Client) -> Result<Closing, Failure> {
+    let mut digests = Vec::new();
+    for sql in CLOSING_QUERIES {
+        digests.push((sql.to_owned(), BuildHasherDefault::<DefaultHasher>::new().hash_one(texts(client, sql)?)));
+    }
+    let disagreements = texts(client, "SELECT * FROM siding.check()")?.iter().map(|row| row.join(" ")).collect();
+    Ok(Closing { digests, disagreements })
+}
+
+fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {
+    Ok(numbers(client, sql)?.into_iter().map(|row| row.into_iter().map(|value| value as u32).collect()).collect())
+}

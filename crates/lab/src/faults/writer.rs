@@ -1,0 +1,230 @@
+//! The transactions that clients send. Each records what its statements said that they did.
+
+use postgres::Client;
+use rand::prelude::*;
+
+use super::record::{CELLS, COLUMNS, FIRST_ROAMER, MOVER, REGIONS, SETTLED_PER_REGION};
+use super::record::{Failure, Id, Member, Region, Thing, Update, Write};
+use super::sql::numbers;
+
+/// The rows of each region that the smallest transactions fight over.
+const HOT_ROWS: u32 = 3;
+/// So few that nodes which are apart often choose the same.
+const CODES_PER_REGION: u32 = 40;
+/// Added columns and indexes are dropped again once there are this many.
+const ADDITIONS_MAX: usize = 2;
+
+type Outcome<T = ()> = Result<T, Failure>;
+
+/// What a transaction is to do.
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// Any of the small kinds.
+    Everyday,
+    /// Replace the last bulk load with one of this many rows.
+    Load(u32),
+    SchemaChange,
+}
+
+/// Makes the tables and their first rows.
+pub fn create_tables(client: &mut Client) -> Result<(), postgres::Error> {
+    client.batch_execute(include_str!("schema.sql"))?;
+    client.batch_execute(&format!(
+        "INSERT INTO cells (id, region)
+         SELECT id, CASE WHEN id < {FIRST_ROAMER} THEN id / {SETTLED_PER_REGION} ELSE id % {REGIONS} END
+         FROM generate_series(0, {CELLS} - 1) AS id"
+    ))
+}
+
+/// One transaction on its way.
+pub struct Transaction<'a> {
+    pub client: &'a mut Client,
+    pub member: &'a Member,
+    pub random: &'a mut StdRng,
+    pub write: &'a mut Write,
+}
+
+impl Transaction<'_> {
+    /// Runs it to its COMMIT, or to its first error.
+    pub fn run(mut self, work: Work) -> Outcome {
+        let isolation = if self.random.random_bool(0.2) { "REPEATABLE READ" } else { "READ COMMITTED" };
+        self.send(format!("BEGIN ISOLATION LEVEL {isolation}"))?;
+        match work {
+            Work::Everyday => self.everyday()?,
+            Work::Load(rows) => self.load(rows)?,
+            Work::SchemaChange => self.change_schema()?,
+        }
+        self.mark()?;
+        let end = if self.random.random_bool(0.02) { "ROLLBACK" } else { "COMMIT" };
+        self.send(end.to_owned()).map(drop)
+    }
+
+    fn everyday(&mut self) -> Outcome {
+        let region = self.any_region();
+        self.write.marks.push(region);
+        let settled = region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION;
+        match self.random.random_range(0..if self.member.is_narrow { 75 } else { 100 }) {
+            0..25 => self.overwrite(settled, 50),
+            25..45 => self.overwrite(settled.start..settled.start + HOT_ROWS, 1),
+            45..55 => self.add_site(region),
+            55..62 => self.add_visit(region),
+            62..69 => self.note_site(region),
+            69..75 => self.delete_site(region),
+            75..86 => self.overwrite(0..CELLS, 50),
+            86..91 => self.overwrite(FIRST_ROAMER..CELLS, 5),
+            91..95 => self.move_cell(region),
+            _ => self.replace_tag(region),
+        }
+    }
+
+    /// Writes one or both of `a` and `b` in some of these rows, as far as the node has them.
+    fn overwrite(&mut self, rows: impl Iterator<Item = u32>, count: usize) -> Outcome {
+        let rows = list(rows.choose_multiple(self.random, count));
+        let columns = *[&[0][..], &[1], &[0, 1]].choose(self.random).expect("there are three");
+        let before = self.send(format!("SELECT id, a, b FROM cells WHERE id IN ({rows}) ORDER BY id FOR UPDATE"))?;
+        if before.is_empty() {
+            return Ok(());
+        }
+        let changes = list(columns.iter().map(|&column| format!("{} = {}", COLUMNS[column], self.write.id)));
+        let rows = list(before.iter().map(|row| row[0]));
+        for row in self.send(format!("UPDATE cells SET {changes} WHERE id IN ({rows}) RETURNING id, region"))? {
+            let old = before.iter().find(|old| old[0] == row[0]).expect("only those rows were asked for");
+            self.write.updates.extend(columns.iter().map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)));
+            self.write.marks.push(row[1] as Region);
+        }
+        Ok(())
+    }
+
+    fn move_cell(&mut self, from: Region) -> Outcome {
+        let (to, id) = (self.any_region(), self.write.id);
+        let roamers = self.send(format!("SELECT id, mover FROM cells WHERE id >= {FIRST_ROAMER} AND region = {from}"))?;
+        let Some(&[cell, saw]) = roamers.choose(self.random).map(Vec::as_slice).filter(|_| to != from) else {
+            return Ok(());
+        };
+        let sql = format!("UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id");
+        if !self.send(sql)?.is_empty() {
+            self.write.updates.push(Update(cell as u32, MOVER, saw as Id));
+            self.write.moved_to = Some(to);
+            self.write.marks.push(to);
+        }
+        Ok(())
+    }
+
+    fn replace_tag(&mut self, region: Region) -> Outcome {
+        let Some(cell) = self.any(format!("SELECT id FROM cells WHERE id >= {FIRST_ROAMER} AND region = {region}"))? else {
+            return Ok(());
+        };
+        let made = self.write.id;
+        if self.random.random_bool(0.4) {
+            let gone = self.send(format!("DELETE FROM tags WHERE cell = {cell} RETURNING made"))?;
+            self.write.deleted.extend(gone.iter().map(|row| Thing::Tag { made: row[0] as Id, cell }));
+        }
+        self.send(format!("INSERT INTO tags VALUES ({made}, {cell})"))?;
+        self.write.inserted.push(Thing::Tag { made, cell });
+        Ok(())
+    }
+
+    fn add_site(&mut self, region: Region) -> Outcome {
+        let (made, code) = (self.write.id, region * CODES_PER_REGION + self.random.random_range(0..CODES_PER_REGION));
+        self.send(format!("INSERT INTO sites (made, region, code) VALUES ({made}, {region}, {code})"))?;
+        self.write.inserted.push(Thing::Site { made, region, code });
+        Ok(())
+    }
+
+    fn add_visit(&mut self, region: Region) -> Outcome {
+        let Some(site) = self.any_site(region)? else { return Ok(()) };
+        let made = self.write.id;
+        self.send(format!("INSERT INTO visits VALUES ({made}, {region}, {site})"))?;
+        self.write.inserted.push(Thing::Visit { made, region, site });
+        Ok(())
+    }
+
+    fn note_site(&mut self, region: Region) -> Outcome {
+        let Some(site) = self.any_site(region)? else { return Ok(()) };
+        let sql = format!("UPDATE sites SET note = {} WHERE made = {site} RETURNING made", self.write.id);
+        self.write.noted = self.any(sql)?;
+        Ok(())
+    }
+
+    fn delete_site(&mut self, region: Region) -> Outcome {
+        let Some(site) = self.any_site(region)? else { return Ok(()) };
+        let visits = self.send(format!("DELETE FROM visits WHERE site = {site} RETURNING made"))?;
+        self.write.deleted.extend(visits.iter().map(|row| Thing::Visit { made: row[0] as Id, region, site }));
+        for row in self.send(format!("DELETE FROM sites WHERE made = {site} RETURNING code, note"))? {
+            self.write.deleted.push(Thing::Site { made: site, region, code: row[0] as u32 });
+            self.write.deleted_note = Some(row[1] as Id);
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, rows: u32) -> Outcome {
+        let count = if self.member.is_narrow { 1 } else { 2 };
+        let regions = Vec::from_iter(self.member.regions.choose_multiple(self.random, count).copied());
+        let (made, rows) = (self.write.id, rows / regions.len() as u32);
+        for region in regions {
+            let gone = self.send(format!(
+                "WITH gone AS (DELETE FROM loads WHERE region = {region} RETURNING made)
+                 SELECT made, count(*) FROM gone GROUP BY made"
+            ))?;
+            let gone = gone.iter().map(|row| Thing::Load { made: row[0] as Id, region, rows: row[1] as u32 });
+            self.write.deleted.extend(gone);
+            self.send(format!(
+                "INSERT INTO loads SELECT {made}, {region}, number, repeat('ballast ', 20) || number
+                 FROM generate_series(1, {rows}) AS number"
+            ))?;
+            self.write.inserted.push(Thing::Load { made, region, rows });
+            self.write.marks.push(region);
+        }
+        Ok(())
+    }
+
+    /// The schema is on every node, so this leaves its mark in every region.
+    fn change_schema(&mut self) -> Outcome {
+        self.write.marks.extend(0..REGIONS);
+        let present = self.send(super::reader::ADDED_COLUMNS.to_owned())?;
+        for row in present.iter().skip(ADDITIONS_MAX - 1) {
+            let made = row[0] as Id;
+            self.send(format!("ALTER TABLE sites DROP COLUMN added_{made}; DROP INDEX added_{made}"))?;
+            self.write.deleted.push(Thing::Addition { made });
+        }
+        let made = self.write.id;
+        self.send(format!(
+            "ALTER TABLE sites ADD COLUMN added_{made} int DEFAULT {made};
+             CREATE INDEX added_{made} ON loads (made, (number + {made}))"
+        ))?;
+        self.write.inserted.push(Thing::Addition { made });
+        Ok(())
+    }
+
+    fn mark(&mut self) -> Outcome {
+        self.write.marks.sort_unstable();
+        self.write.marks.dedup();
+        let rows = list(self.write.marks.iter().map(|region| format!("({}, {region})", self.write.id)));
+        let serials = self.send(format!("INSERT INTO marks (made, region) VALUES {rows} RETURNING id, small"))?;
+        self.write.serials = serials.iter().map(|row| (row[0], row[1])).collect();
+        Ok(())
+    }
+
+    fn any_region(&mut self) -> Region {
+        *self.member.regions.choose(self.random).expect("a node holds some region")
+    }
+
+    fn any_site(&mut self, region: Region) -> Outcome<Option<Id>> {
+        self.any(format!("SELECT made FROM sites WHERE region = {region}"))
+    }
+
+    /// One of the query's values.
+    fn any(&mut self, sql: String) -> Outcome<Option<u32>> {
+        Ok(self.send(sql)?.choose(self.random).map(|row| row[0] as u32))
+    }
+
+    fn send(&mut self, sql: String) -> Outcome<Vec<Vec<i64>>> {
+        let rows = numbers(self.client, &sql);
+        self.write.sent.push(sql);
+        rows
+    }
+}
+
+fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
+}
