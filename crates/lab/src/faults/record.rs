@@ -101,6 +101,8 @@ pub struct Write {
     pub moved_to: Option<Region>,
     pub inserted: Vec<Thing>,
     pub deleted: Vec<Thing>,
+    /// The added columns that the site which it inserted had.
+    pub filled: Vec<Id>,
     /// The site whose note it wrote.
     pub noted: Option<Id>,
     /// The note of the site that it deleted.

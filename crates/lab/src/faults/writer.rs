@@ -11,6 +11,8 @@ use super::sql::numbers;
 const HOT_ROWS: u32 = 3;
 /// So few that nodes which are apart often choose the same.
 const CODES_PER_REGION: u32 = 40;
+/// The columns that `sites` starts with. Each later one has the number of the transaction that added it as its default.
+const SITE_COLUMNS: usize = 4;
 /// Added columns and indexes are dropped again once there are this many.
 const ADDITIONS_MAX: usize = 2;
 
@@ -126,7 +128,8 @@ impl Transaction<'_> {
 
     fn add_site(&mut self, region: Region) -> Outcome {
         let (made, code) = (self.write.id, region * CODES_PER_REGION + self.random.random_range(0..CODES_PER_REGION));
-        self.send(format!("INSERT INTO sites (made, region, code) VALUES ({made}, {region}, {code})"))?;
+        let sql = format!("INSERT INTO sites (made, region, code) VALUES ({made}, {region}, {code}) RETURNING *");
+        self.write.filled = self.send(sql)?.concat().into_iter().skip(SITE_COLUMNS).map(|value| value as Id).collect();
         self.write.inserted.push(Thing::Site { made, region, code });
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! What each snapshot must show, given the transactions whose marks are in it.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::{Fate, History, Promise, Verdict};
 use crate::faults::record::{CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, SETTLED_PER_REGION};
-use crate::faults::record::{Member, Read, Thing, Update, Write};
+use crate::faults::record::{Member, Micros, Read, Thing, Update, Write};
 
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
     let mut expected = Expected::default();
@@ -20,6 +20,7 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
         snapshot.check_cells();
         snapshot.check_things(&expected);
         snapshot.check_conflicts();
+        snapshot.check_late_writes(&expected);
         for (by_index, by_table) in read.probes.iter().filter(|(by_index, by_table)| by_index != by_table) {
             violate(Promise::Indexes, format!("an index gave {by_index} and its table {by_table}"));
         }
@@ -32,7 +33,8 @@ struct Expected {
     marks: Vec<Ids>,
     visible: Ids,
     things: BTreeSet<Thing>,
-    deleted: BTreeSet<Thing>,
+    /// With the time by which all who deleted it were done.
+    deleted: BTreeMap<Thing, Micros>,
 }
 
 struct Snapshot<'a> {
@@ -54,9 +56,12 @@ impl Snapshot<'_> {
                 continue;
             };
             self.check_arrival(write);
-            expected.deleted.extend(&write.deleted);
-            expected.things.extend(write.inserted.iter().filter(|thing| !expected.deleted.contains(thing)));
-            write.deleted.iter().for_each(|thing| _ = expected.things.remove(thing));
+            expected.things.extend(write.inserted.iter().filter(|thing| !expected.deleted.contains_key(thing)));
+            for thing in &write.deleted {
+                expected.things.remove(thing);
+                let done = expected.deleted.entry(*thing).or_default();
+                *done = write.end.max(*done);
+            }
         }
         (expected.marks, expected.visible) = (self.read.marks.clone(), self.visible.clone());
     }
@@ -139,14 +144,32 @@ impl Snapshot<'_> {
             Thing::Tag { made, cell } if !self.read.cells.iter().any(|row| row.0 == cell) => entry("foreign_key", "tags", made),
             _ => None,
         }));
-        // Those of deleted rows are checked at the end.
-        let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| it.kind != "update_delete").cloned());
+        let is_checked_elsewhere = |it: &Conflict| it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind);
+        let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| !is_checked_elsewhere(it)).cloned());
         wanted.sort();
         found.sort();
         if wanted != found {
             let missing = Vec::from_iter(wanted.iter().filter(|entry| !found.contains(entry)).take(3));
             let extra = Vec::from_iter(found.iter().filter(|entry| !wanted.contains(entry)).take(3));
             (self.violate)(Promise::ConflictsListed, format!("{missing:?} are not listed and {extra:?} should not be"));
+        }
+    }
+
+    /// A site may be listed as `schema` if it had a column that is now dropped, and must be if it was made after that.
+    fn check_late_writes(&mut self, expected: &Expected) {
+        let listed = BTreeSet::from_iter(self.read.conflicts.iter().filter(|it| it.kind == "schema").map(|it| it.made));
+        let sites = self.read.things.iter().filter_map(|thing| match thing {
+            Thing::Site { made, .. } => Some(*made),
+            _ => None,
+        });
+        for site in sites.chain(listed.iter().copied()) {
+            let write = self.history.writes.get(&site);
+            let columns = write.into_iter().flat_map(|write| &write.filled);
+            let dropped = columns.filter_map(|&made| expected.deleted.get(&Thing::Addition { made })).min();
+            let is_late = write.zip(dropped).is_some_and(|(write, dropped)| *dropped < write.start);
+            if if listed.contains(&site) { dropped.is_none() } else { is_late } {
+                (self.violate)(Promise::ConflictsListed, format!("site {site} is wrongly listed as `schema`, or is not"));
+            }
         }
     }
 }
