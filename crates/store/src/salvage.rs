@@ -51,7 +51,7 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
         fs::remove_file(folder.path().join(LIMPING))?;
     }
     let engine = Engine::new(Engine::open_database(&folder, options)?, folder);
-    let (wreck, mut writes) = (Wreck::open(&damaged)?, Writes::default());
+    let (wreck, mut writes) = (Wreck::open(&damaged, &engine.scratch())?, Writes::default());
     for space in [keys::LOCAL, keys::SETTING] {
         wreck.scan(space, |key, value| {
             writes.put(key, value);
@@ -92,7 +92,7 @@ impl Store {
         if !self.needs_salvage() {
             return Ok(Salvaged::default());
         }
-        let (wreck, snapshot) = (Wreck::open(&damaged)?, self.snapshot());
+        let (wreck, snapshot) = (Wreck::open(&damaged, &self.shared.engine.scratch())?, self.snapshot());
         let (mut coverage, mut draft) =
             (Coverage { snapshot: &snapshot, known: HashMap::new() }, self.draft(&snapshot));
         draft.skip_gate();

@@ -1,8 +1,15 @@
 //! Reading what can be read of a damaged RocksDB database.
+//!
+//! RocksDB reads all of its files together, so a bad block hides the whole range of keys that it spans, in the sound files and
+//! the log too. One block of a small file can span nearly every key. So the files are also read one by one, each as a
+//! database of its own.
 
-use std::path::Path;
+use std::cell::OnceCell;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use rocksdb::{DB, DBRawIterator, DBRecoveryMode};
+use tempfile::TempDir;
 
 use crate::Result;
 use crate::engine::reading_options;
@@ -10,56 +17,119 @@ use crate::engine::reading_options;
 /// No key that is salvaged needs more bytes than this to tell it from its neighbours.
 const STEPPED_BYTES: usize = 32;
 
-pub(crate) struct Wreck(DB);
+pub(crate) struct Wreck {
+    /// `None` if the files cannot be opened together.
+    whole: Option<DB>,
+    /// Whether its list of files had to be made anew. That loses the order of ingested files, so an old value can hide a new one.
+    is_repaired: bool,
+    /// Each sound table and log by itself, oldest first.
+    parts: OnceCell<Vec<DB>>,
+    path: PathBuf,
+    /// Last, since the parts are in it.
+    workshop: TempDir,
+}
 
 impl Wreck {
-    pub(crate) fn open(path: &Path) -> Result<Self> {
-        let mut options = reading_options(DBRecoveryMode::SkipAnyCorruptedRecord);
-        options.set_paranoid_checks(false);
-        // Where the list of files is itself damaged, RocksDB can make a new one from the files.
-        let repaired = |_| DB::repair(&options, path).and_then(|()| DB::open_for_read_only(&options, path, false));
-        Ok(Self(DB::open_for_read_only(&options, path, false).or_else(repaired)?))
+    /// `scratch` is a folder on the same disk.
+    pub(crate) fn open(path: &Path, scratch: &Path) -> Result<Self> {
+        let whole = DB::open_for_read_only(&options(), path, false).or_else(|_| open_repaired(path)).ok();
+        // A repair leaves this folder behind.
+        let is_repaired = path.join("lost").exists();
+        let workshop = TempDir::new_in(scratch)?;
+        Ok(Self { whole, is_repaired, parts: OnceCell::new(), path: path.to_owned(), workshop })
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key).ok().flatten()
+        self.whole.as_ref()?.get(key).ok().flatten()
     }
 
-    /// Calls `visit` with each readable key in `space` and its value, not always in order.
+    /// Calls `visit` with each readable key in `space` and its value, not always in order. Where damage hides which value
+    /// of a key is the latest, it gets all that can be read, oldest first.
     pub(crate) fn scan(&self, space: u8, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        let (mut last, mut forward) = (vec![space], self.seek(&[space]));
-        loop {
-            while let Some((key, value)) = forward.item().filter(|(key, _)| key[0] == space) {
-                visit(key, value)?;
-                key.clone_into(&mut last);
-                forward.next();
-            }
-            if forward.status().is_ok() {
-                return Ok(());
-            }
-            // Leap ever further until a key can be read, then walk back to the far edge of the damage.
-            let landing = leaps(&last).into_iter().find(|start| self.seek(start).status().is_ok());
-            let landing = landing.unwrap_or_else(|| vec![space + 1]);
-            let mut backward = self.0.raw_iterator();
-            backward.seek_for_prev(&landing);
-            while let Some((key, value)) = backward.item().filter(|(key, _)| *key > &last[..]) {
-                if key < &landing[..] {
-                    visit(key, value)?;
-                }
-                backward.prev();
-            }
-            if landing[0] != space {
-                return Ok(());
-            }
-            (forward, last) = (self.seek(&landing), landing);
+        if self.whole.as_ref().map_or(Ok(false), |whole| scan(whole, space, &mut visit))? && !self.is_repaired {
+            return Ok(());
         }
+        for part in self.parts()? {
+            scan(part, space, &mut |key, value| match self.whole.as_ref().map(|whole| whole.get(key)) {
+                Some(Ok(None)) => Ok(()),
+                Some(Ok(Some(latest))) if latest != value && !self.is_repaired => Ok(()),
+                _ => visit(key, value),
+            })?;
+        }
+        Ok(())
     }
 
-    fn seek(&self, start: &[u8]) -> DBRawIterator<'_> {
-        let mut iterator = self.0.raw_iterator();
-        iterator.seek(start);
-        iterator
+    fn parts(&self) -> Result<&[DB]> {
+        if let Some(parts) = self.parts.get() {
+            return Ok(parts);
+        }
+        let mut files = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        files.retain(|file| file.extension().is_some_and(|extension| extension == "sst" || extension == "log"));
+        // Names are numbers that rise, and a log is newer than any table.
+        files.sort_by_key(|file| (file.extension() == Some("log".as_ref()), file.as_os_str().len(), file.clone()));
+        let mut parts = Vec::new();
+        for (number, file) in files.iter().enumerate() {
+            let folder = self.workshop.path().join(number.to_string());
+            fs::create_dir_all(&folder)?;
+            let link = folder.join(file.file_name().unwrap_or_default());
+            fs::hard_link(file, &link).or_else(|_| fs::copy(file, &link).map(drop))?;
+            match open_repaired(&folder) {
+                // A full disk must not be taken for damage.
+                Err(error) if error.kind() == rocksdb::ErrorKind::IOError => return Err(error.into()),
+                opened => parts.extend(opened.ok()),
+            }
+        }
+        Ok(self.parts.get_or_init(|| parts))
     }
+}
+
+/// Makes a new list of files from the files, and leaves damaged tables off it.
+fn open_repaired(path: &Path) -> Result<DB, rocksdb::Error> {
+    DB::repair(&options(), path)?;
+    DB::open_for_read_only(&options(), path, false)
+}
+
+fn options() -> rocksdb::Options {
+    let mut options = reading_options(DBRecoveryMode::SkipAnyCorruptedRecord);
+    options.set_paranoid_checks(false);
+    options
+}
+
+/// Visits the keys in `space` that a scan can reach, and tells whether those were all.
+fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<bool> {
+    let (mut last, mut forward, mut is_sound) = (vec![space], seek(db, &[space]), true);
+    loop {
+        while let Some((key, value)) = forward.item().filter(|(key, _)| key[0] == space) {
+            visit(key, value)?;
+            key.clone_into(&mut last);
+            forward.next();
+        }
+        if forward.status().is_ok() {
+            return Ok(is_sound);
+        }
+        is_sound = false;
+        // Leap ever further until a key can be read, then walk back to the far edge of the damage.
+        let landing = leaps(&last).into_iter().find(|start| seek(db, start).status().is_ok());
+        let landing = landing.unwrap_or_else(|| vec![space + 1]);
+        let mut backward = db.raw_iterator();
+        backward.seek_for_prev(&landing);
+        while let Some((key, value)) = backward.item().filter(|(key, _)| *key > &last[..]) {
+            if key < &landing[..] {
+                visit(key, value)?;
+            }
+            backward.prev();
+        }
+        if landing[0] != space {
+            return Ok(false);
+        }
+        (forward, last) = (seek(db, &landing), landing);
+    }
+}
+
+fn seek<'a>(db: &'a DB, start: &[u8]) -> DBRawIterator<'a> {
+    let mut iterator = db.raw_iterator();
+    iterator.seek(start);
+    iterator
 }
 
 /// Keys after `key` in its space, each about twice as far from it as the one before.

@@ -64,6 +64,27 @@ fn a_damaged_block_is_noticed_and_costs_no_unsynced_write_outside_it() {
     }
 }
 
+/// The one block of a small file spans every key between its first and its last, and a file's footer stands for all of it.
+#[test]
+fn a_damaged_small_file_does_not_hide_the_sound_ones() {
+    for percent in [1, 100] {
+        let (depot, tablet, keys) = pair();
+        let tablet = tablet.restart();
+        depot.set(&[keys[2], keys[9_999]], LEFT, 3);
+        tablet.pull(&depot);
+        let tablet = tablet.restart();
+        tablet.set(&keys[3..4], LEFT, 4);
+        let expected = tablet.rows();
+        tablet.store.condemn().unwrap();
+        let tablet = tablet.restart_after(|rows| {
+            let files = fs::read_dir(rows).unwrap().map(|entry| entry.unwrap().path());
+            spoil(&files.filter(|path| path.extension() == Some("sst".as_ref())).max().unwrap(), percent);
+        });
+        recover(&tablet, &depot);
+        assert_eq!(tablet.rows(), expected);
+    }
+}
+
 #[test]
 fn a_damaged_list_of_files_loses_nothing() {
     let (depot, tablet, _) = pair();
