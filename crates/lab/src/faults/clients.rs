@@ -113,7 +113,8 @@ impl Clients {
         let started = Instant::now();
         loop {
             let after = started.elapsed();
-            let reads = Vec::from_iter(self.on_every_node(|node| self.read(node, &mut None, true)).into_iter().flatten());
+            let reads =
+                Vec::from_iter(self.on_every_node(|node| self.read(node, &mut None, true)).into_iter().flatten());
             if disagreement(&self.members, &Vec::from_iter(&reads)).is_none() || after > limit {
                 reads.into_iter().for_each(|read| self.recorder.add(&Event::Read(read)));
                 return self.recorder.add(&Event::End { after: micros(after), limit: micros(limit) });

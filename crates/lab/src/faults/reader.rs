@@ -35,7 +35,8 @@ const CLOSING_QUERIES: [&str; 10] = [
 
 /// Fails unless the probes really do compare an index with a table.
 pub fn check_plans(client: &mut Client) -> anyhow::Result<()> {
-    for (probe, (addition, by_index)) in PROBES.iter().flat_map(|probe| [(probe, ("", true)), (probe, ("+ 0", false))]) {
+    for (probe, (addition, by_index)) in PROBES.iter().flat_map(|probe| [(probe, ("", true)), (probe, ("+ 0", false))])
+    {
         let sql = format!("EXPLAIN {}", probe.replace('?', addition));
         let plan = texts(client, &sql).map_err(|failure| anyhow::anyhow!(failure.message))?.concat().join("\n");
         anyhow::ensure!(plan.contains("Index") == by_index, "{sql} is not planned as the run needs:\n{plan}");
@@ -60,7 +61,11 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
     read.things = things(client, is_closing)?;
     let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
-        read.conflicts.push(Conflict { kind: row[0].clone(), table: row[1].clone(), made: number(&row[2], sql)? as Id });
+        read.conflicts.push(Conflict {
+            kind: row[0].clone(),
+            table: row[1].clone(),
+            made: number(&row[2], sql)? as Id,
+        });
     }
     for probe in PROBES {
         let mut ask = |addition| texts(client, &probe.replace('?', addition)).map(|rows| rows.concat().join(" "));

@@ -32,25 +32,60 @@ pub const MOVER: usize = 2;
 /// One line of the record.
 #[derive(Serialize, Deserialize)]
 pub enum Event {
-    Start { members: Vec<Member>, clock_error: Micros },
+    Start {
+        members: Vec<Member>,
+        clock_error: Micros,
+    },
     Write(Write),
     Read(Read),
-    FailedRead { node: usize, at: Micros, failure: Failure },
-    Fault { node: usize, at: Micros, name: String },
+    FailedRead {
+        node: usize,
+        at: Micros,
+        failure: Failure,
+    },
+    Fault {
+        node: usize,
+        at: Micros,
+        name: String,
+    },
     /// The node's folder was replaced with what it was at time `to`.
-    Rewind { node: usize, to: Micros, at: Micros },
+    Rewind {
+        node: usize,
+        to: Micros,
+        at: Micros,
+    },
     /// The node starts from a copy of another's folder, so the two can repeat each other's 32-bit serial values.
-    Clone { node: usize, original: usize },
-    ClockStep { at: Micros, offset: i64 },
+    Clone {
+        node: usize,
+        original: usize,
+    },
+    ClockStep {
+        at: Micros,
+        offset: i64,
+    },
     /// The node's disk was failing or damaged from `at` until `until`.
-    BadDisk { node: usize, at: Micros, until: Micros },
+    BadDisk {
+        node: usize,
+        at: Micros,
+        until: Micros,
+    },
     /// The node's process ended of its own accord.
-    Exit { node: usize, at: Micros, status: String },
-    Panic { node: usize, line: String },
+    Exit {
+        node: usize,
+        at: Micros,
+        status: String,
+    },
+    Panic {
+        node: usize,
+        line: String,
+    },
     /// Something that should have happened once the faults were over did not.
     Stuck(String),
     /// The nodes were last read this long after the last write.
-    End { after: Micros, limit: Micros },
+    End {
+        after: Micros,
+        limit: Micros,
+    },
 }
 
 /// A node, as its clients know it.

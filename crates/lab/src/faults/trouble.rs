@@ -69,7 +69,8 @@ pub fn cause(fleet: &Machines, clients: &Clients, faults: &[Fault], seed: u64, d
     };
     thread::sleep(Duration::from_secs(1));
     make_clone(fleet, clients)?;
-    let hands = Vec::from_iter((0..fleet.machines.len().div_ceil(NODES_PER_FAULT)).map(|_| StdRng::from_rng(&mut seeds)));
+    let hands =
+        Vec::from_iter((0..fleet.machines.len().div_ceil(NODES_PER_FAULT)).map(|_| StdRng::from_rng(&mut seeds)));
     parallel::map(hands, usize::MAX, |mut random| {
         while started.elapsed() < duration {
             thread::sleep(Duration::from_millis(random.random_range(0..1000)));
@@ -198,7 +199,9 @@ impl Victim<'_> {
         for route in &routes {
             match fault {
                 Fault::Partition => route.link.cut(),
-                Fault::OneWay => route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down }),
+                Fault::OneWay => {
+                    route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down })
+                }
                 _ => route.link.set_profile(profile),
             }
         }
@@ -290,7 +293,8 @@ impl Victim<'_> {
     /// A commit that exists only in a damaged block cannot be saved, so the file is one that holds only what the peers have.
     fn damage(&mut self) -> Result<bool> {
         let Some(held) = self.clients.hold_writers(self.node) else { return Ok(false) };
-        let mut tables = Vec::from_iter(fs::read_dir(self.machine.node.data().join("rows")).into_iter().flatten().flatten());
+        let mut tables =
+            Vec::from_iter(fs::read_dir(self.machine.node.data().join("rows")).into_iter().flatten().flatten());
         tables.retain(|entry| entry.path().extension().is_some_and(|extension| extension == "sst"));
         tables.retain(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0));
         let sync = |mut client: postgres::Client| client.query_one("SELECT siding.wait_for_sync('3 s')", &[]).ok();

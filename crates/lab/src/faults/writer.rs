@@ -91,7 +91,9 @@ impl Transaction<'_> {
         let rows = list(before.iter().map(|row| row[0]));
         for row in self.send(format!("UPDATE cells SET {changes} WHERE id IN ({rows}) RETURNING id, region"))? {
             let old = before.iter().find(|old| old[0] == row[0]).expect("only those rows were asked for");
-            self.write.updates.extend(columns.iter().map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)));
+            self.write
+                .updates
+                .extend(columns.iter().map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)));
             self.write.marks.push(row[1] as Region);
         }
         Ok(())
@@ -99,11 +101,13 @@ impl Transaction<'_> {
 
     fn move_cell(&mut self, from: Region) -> Outcome {
         let (to, id) = (self.any_region(), self.write.id);
-        let roamers = self.send(format!("SELECT id, mover FROM cells WHERE id >= {FIRST_ROAMER} AND region = {from}"))?;
+        let roamers =
+            self.send(format!("SELECT id, mover FROM cells WHERE id >= {FIRST_ROAMER} AND region = {from}"))?;
         let Some(&[cell, saw]) = roamers.choose(self.random).map(Vec::as_slice).filter(|_| to != from) else {
             return Ok(());
         };
-        let sql = format!("UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id");
+        let sql =
+            format!("UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id");
         if !self.send(sql)?.is_empty() {
             self.write.updates.push(Update(cell as u32, MOVER, saw as Id));
             self.write.moved_to = Some(to);
@@ -113,7 +117,8 @@ impl Transaction<'_> {
     }
 
     fn replace_tag(&mut self, region: Region) -> Outcome {
-        let Some(cell) = self.any(format!("SELECT id FROM cells WHERE id >= {FIRST_ROAMER} AND region = {region}"))? else {
+        let Some(cell) = self.any(format!("SELECT id FROM cells WHERE id >= {FIRST_ROAMER} AND region = {region}"))?
+        else {
             return Ok(());
         };
         let made = self.write.id;

@@ -6,6 +6,7 @@ mod contention;
 mod copied_folders;
 mod damage;
 mod durability;
+mod faults;
 mod local_fleet;
 mod logins;
 mod merging;

@@ -8,10 +8,15 @@ use crate::faults::record::{Event, Id, Ids, Micros, Read};
 
 enum Step<'a> {
     /// The node is known to have these, from an exchange that began at `since`.
-    Has { ids: Vec<Id>, since: Micros },
+    Has {
+        ids: Vec<Id>,
+        since: Micros,
+    },
     Showed(&'a Read),
     Reads(&'a Read),
-    Rewinds { to: Micros },
+    Rewinds {
+        to: Micros,
+    },
 }
 
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {

@@ -113,7 +113,8 @@ fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, ve
         let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));
         let may = latest.iter().any(|note| seen.iter().any(|saw| saw != note));
         if if listed.contains(site) { !may } else { must } {
-            let how = format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and it is listed: {}", !must);
+            let how =
+                format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and it is listed: {}", !must);
             verdict.violate(Promise::ConflictsListed, how);
         }
     }

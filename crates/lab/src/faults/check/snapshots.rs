@@ -78,7 +78,8 @@ impl Snapshot<'_> {
         }
         for &Update(row, _, saw) in write.updates.iter().filter(|update| self.member.is_sure_of(update.0)) {
             if saw != 0 && !self.visible.contains(saw) {
-                let how = format!("{} is here without {}, which it read in row {row}", name(), self.history.describe(saw));
+                let how =
+                    format!("{} is here without {}, which it read in row {row}", name(), self.history.describe(saw));
                 (self.violate)(Promise::WholeTransactions, how);
             }
         }
@@ -88,7 +89,8 @@ impl Snapshot<'_> {
         let mut ids = Vec::from_iter(self.read.cells.iter().map(|cell| cell.0));
         ids.sort_unstable();
         let is_missing = |row: &u32| self.member.is_sure_of(*row) && ids.binary_search(row).is_err();
-        if let Some(row) = (0..CELLS).find(is_missing).or(ids.windows(2).find(|two| two[0] == two[1]).map(|two| two[0])) {
+        if let Some(row) = (0..CELLS).find(is_missing).or(ids.windows(2).find(|two| two[0] == two[1]).map(|two| two[0]))
+        {
             (self.violate)(Promise::WholeTransactions, format!("row {row} is missing, or there twice"));
         }
         for &Cell(row, region, values) in &self.read.cells {
@@ -141,10 +143,13 @@ impl Snapshot<'_> {
         let mut wanted = Vec::from_iter(self.read.things.iter().filter_map(|thing| match *thing {
             Thing::Site { made, code, .. } if codes[&code] > 1 => entry("unique", "sites", made),
             Thing::Visit { made, site, .. } if !sites.contains(&site) => entry("foreign_key", "visits", made),
-            Thing::Tag { made, cell } if !self.read.cells.iter().any(|row| row.0 == cell) => entry("foreign_key", "tags", made),
+            Thing::Tag { made, cell } if !self.read.cells.iter().any(|row| row.0 == cell) => {
+                entry("foreign_key", "tags", made)
+            }
             _ => None,
         }));
-        let is_checked_elsewhere = |it: &Conflict| it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind);
+        let is_checked_elsewhere =
+            |it: &Conflict| it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind);
         let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| !is_checked_elsewhere(it)).cloned());
         wanted.sort();
         found.sort();
@@ -168,7 +173,10 @@ impl Snapshot<'_> {
             let dropped = columns.filter_map(|&made| expected.deleted.get(&Thing::Addition { made })).min();
             let is_late = write.zip(dropped).is_some_and(|(write, dropped)| *dropped < write.start);
             if if listed.contains(&site) { dropped.is_none() } else { is_late } {
-                (self.violate)(Promise::ConflictsListed, format!("site {site} is wrongly listed as `schema`, or is not"));
+                (self.violate)(
+                    Promise::ConflictsListed,
+                    format!("site {site} is wrongly listed as `schema`, or is not"),
+                );
             }
         }
     }
