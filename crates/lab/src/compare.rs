@@ -128,9 +128,7 @@ impl Round<'_> {
             self.on_both(&statement)?;
         }
         self.clients[1].batch_execute(&format!("ANALYZE {}", tables::NAMES.join(", ")))?;
-        for (client, limit) in self.clients.iter_mut().zip(TIME_LIMITS) {
-            client.batch_execute(&format!("SET statement_timeout = '{limit}'"))?;
-        }
+
         // Transactions span several statements, so that queries read both stored rows and uncommitted ones.
         self.on_both("BEGIN")?;
         for count in 1..=ROUND_STATEMENTS.min(self.options.statements - self.number * ROUND_STATEMENTS) {
@@ -149,12 +147,12 @@ impl Round<'_> {
 
     fn judge(&mut self, statement: &Statement, count: u64) -> Result<()> {
         self.on_both("DEALLOCATE ALL; SAVEPOINT attempt")?;
-        let theirs = answer(&mut self.clients[1], statement)?;
+        let theirs = answer(&mut self.clients[1], statement, TIME_LIMITS[1])?;
         let is_left_out = matches!(&theirs, Err((state, _)) if [TIMED_OUT, "0A000", "XX000"].contains(&state.as_str()));
         let ours = if is_left_out {
             None
         } else {
-            Some(answer(&mut self.clients[0], statement).context(statement.to_string())?)
+            Some(answer(&mut self.clients[0], statement, TIME_LIMITS[0]).context(statement.to_string())?)
         };
         let is_data_error = |failure: &Failure| failure.0.starts_with("22") || failure.0.starts_with("21");
         match (&ours, &theirs) {
@@ -189,12 +187,14 @@ impl Round<'_> {
 }
 
 /// The outer error is one that ends the run, such as a lost connection.
-fn answer(client: &mut Client, statement: &Statement) -> Result<Result<Answer, Failure>> {
+fn answer(client: &mut Client, statement: &Statement, time_limit: &str) -> Result<Result<Answer, Failure>> {
     let mut attempt = || {
         let described = client.prepare(&statement.sql)?;
         let columns =
             described.columns().iter().map(|it| (it.name().to_owned(), it.type_().name().to_owned())).collect();
+        client.batch_execute(&format!("SET LOCAL statement_timeout = '{time_limit}'"))?;
         let (mut rows, count) = rows_of(client, &statement.to_string())?;
+        client.batch_execute("SET LOCAL statement_timeout = 0")?;
         if !statement.is_ordered {
             rows.sort();
         }

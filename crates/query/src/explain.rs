@@ -35,6 +35,7 @@ struct Entry {
     figures: String,
     numbers: Vec<(&'static str, String)>,
     details: Vec<(&'static str, String)>,
+    counts: Vec<(&'static str, u64)>,
     children: Vec<Entry>,
 }
 
@@ -82,6 +83,11 @@ impl Explainer<'_> {
                 match entry.details.iter_mut().find(|(known, _)| *known == name) {
                     Some((_, text)) => *text = format!("({text} AND {})", printer.all(conditions)),
                     None => entry.details.push((name, printer.all(conditions))),
+                }
+                if let Some([own, input]) = self.measurements.map(|all| [all.of(node), all.of(&node.inputs[0])])
+                    && input.rows > own.rows
+                {
+                    entry.counts.push(("Rows Removed by Filter", (input.rows - own.rows).div_ceil(own.loops.max(1))));
                 }
                 entry
             }
@@ -152,6 +158,7 @@ impl Entry {
         lines.push(format!("{:indent$}{arrow}{}{}{}", "", self.kind, self.subject, self.figures));
         indent += arrow.len() + 2;
         lines.extend(self.details.iter().map(|(name, detail)| format!("{:indent$}{name}: {detail}", "")));
+        lines.extend(self.counts.iter().map(|(name, count)| format!("{:indent$}{name}: {count}", "")));
         self.children.iter().for_each(|child| child.text(indent, lines));
     }
 
@@ -167,6 +174,7 @@ impl Entry {
         members.extend(self.names.iter().map(|(name, text)| (*name, quoted(text))));
         members.extend(self.numbers.iter().cloned());
         members.extend(self.details.iter().map(|(name, text)| (*name, quoted(text))));
+        members.extend(self.counts.iter().map(|(name, count)| (*name, count.to_string())));
         if !self.children.is_empty() {
             let children =
                 self.children.iter().map(|child| format!("\n{:1$}{2}", "", indent + 4, child.json(indent + 4)));

@@ -315,9 +315,12 @@ impl Generator {
 
     /// A condition of a form that an index can serve.
     pub fn indexable(&mut self, scope: Scope) -> String {
-        let [first, second] = [(); 2].map(|()| self.pick(&scope.columns[..scope.columns.len().min(8)]));
+        let [first, second] = [(); 2].map(|()| self.pick(&scope.columns[..scope.columns.len().min(10)]));
         let template = match first.kind {
             Kind::Text if self.chance(40) => self.pick(&["{first} LIKE {pattern}", "upper({first}) = upper({k})"]),
+            Kind::Date if self.chance(50) => {
+                self.pick(&["{first} {compare} {k} + interval '12 hours'", "{first} {compare} ({k})::timestamptz"])
+            }
             Kind::Integer if self.chance(15) => {
                 self.pick(&["{first} = ANY ({a})", "{first} {compare} {l}", "{first} {compare} {n}"])
             }
@@ -332,6 +335,7 @@ impl Generator {
                 "({first} {compare} {k} OR {second} {compare} {other})",
                 "({first} {compare} {k} OR {first} IS NULL OR {first} IN ({k}, {k}))",
                 "{first} = {k} AND {second} {compare} {other}",
+                "({first}, {second}, {key}) {compare} ({k}, {other}, {i})",
             ]),
         };
         let fixed = Scope { columns: scope.outer, outer: &[], depth: 0 };
@@ -340,6 +344,7 @@ impl Generator {
             .replace("{first}", &first.sql)
             .replace("{second}", &second.sql)
             .replace("{other}", &other)
+            .replace("{key}", &scope.columns[0].sql)
     }
 
     /// A query of the kind that an application pages through, for which an index may give the rows and their order.

@@ -9,10 +9,13 @@ use siding_values::{Expr, ExprKind};
 use super::Planner;
 use super::conditions::{Demand, DemandKind, add_demands, implies_predicate, key_expression};
 use super::estimate::{Goal, INDEX_ROW, NULL_SHARE, OPERATION, SCAN_ROW, SEEK, UNKNOWN_ELEMENTS, range_share};
-use crate::plan::{Access, Estimate, IndexRange, KeyValues, Node, Scan, Step};
+use crate::plan::{Access, Estimate, IndexRange, KeyValues, Node, Scan, Slot, Step};
 
 /// How many branches an OR may have and still be read by ranges.
 const BRANCH_LIMIT: usize = 1000;
+
+/// How many columns a row comparison may have and still be read by exact ranges.
+const KEYSET_LIMIT: usize = 8;
 
 /// The share of a table's rows that a partial index is taken to have.
 const PARTIAL_SHARE: f64 = 0.1;
@@ -112,22 +115,22 @@ impl Planner<'_> {
             paths.push(ordered(index, vec![cover], met));
         }
         for branches in conditions.iter().filter(|it| matches!(it.kind, ExprKind::Or(_))).filter_map(branches) {
-            let covers = |branch: &Vec<&Expr>| {
-                let mut all = Vec::new();
-                branch.iter().for_each(|part| add_demands(part, None, |slot| scan.slots.contains(slot), &mut all));
-                all.extend_from_slice(&demands);
+            let covers = |branch| {
+                let all = branch_demands(&branches, branch, &demands, |slot| scan.slots.contains(slot));
                 indexes.iter().map(|index| self.cover(index, &all, size)).collect::<Vec<_>>()
             };
             let cheapest = |branch| covers(branch).into_iter().min_by(|a, b| a.cost().total_cmp(&b.cost()));
-            let mixed: Option<Vec<Cover>> = branches.iter().map(cheapest).collect();
+            let mixed: Option<Vec<Cover>> = (0..branches.len()).map(cheapest).collect();
             paths.extend(mixed.map(|covers| combine(covers, Vec::new(), sorted, false)));
             // Keyset paging is an OR whose branches are consecutive ranges of one index.
             for (position, index) in indexes.iter().enumerate().filter(|_| !goal.order.is_empty()) {
-                paths.push(ordered(
-                    index,
-                    branches.iter().map(|branch| covers(branch).swap_remove(position)).collect(),
-                    Vec::new(),
-                ));
+                let whole = self.cover(index, &demands, size);
+                let parts: Vec<Cover> =
+                    (0..branches.len()).map(|branch| covers(branch).swap_remove(position)).collect();
+                let is_finer = parts.iter().any(|part| part.range.equal.len() > whole.range.equal.len());
+                let path = ordered(index, parts, Vec::new());
+                // The guesses for the parts add up to more than that for the whole, of which they leave something out.
+                paths.push(Path { rows: if is_finer { path.rows.min(whole.rows * 0.9) } else { path.rows }, ..path });
             }
         }
         paths
@@ -218,6 +221,36 @@ fn order_of(usable: &Usable, demands: &[Demand], goal: &Goal) -> (usize, bool) {
         fits
     };
     (goal.order.iter().take_while(is_in_order).count(), direction.unwrap_or(false))
+}
+
+/// What one branch of an OR demands, on top of the `general` demands, of rows that no earlier branch takes.
+///
+/// That makes `a >= 1 AND (a > 1 OR b > 2)`, which is what `(a, b) > (1, 2)` means, two exact ranges: the second branch
+/// need only look where `a = 1`.
+fn branch_demands<'a>(
+    branches: &[Vec<&'a Expr>],
+    branch: usize,
+    general: &[Demand<'a>],
+    is_local: impl Fn(Slot) -> bool + Copy,
+) -> Vec<Demand<'a>> {
+    let (own, mut all) = (&branches[branch], Vec::new());
+    own.iter().rev().for_each(|part| add_demands(part, None, is_local, &mut all));
+    all.extend_from_slice(general);
+    for earlier in branches[..branch].iter().take(KEYSET_LIMIT) {
+        let mut others = earlier.iter().filter(|part| !own.contains(part));
+        let (Some(only), None, mut taken) = (others.next(), others.next(), Vec::new()) else { continue };
+        add_demands(only, Some(0), is_local, &mut taken);
+        let Some(Demand { key, kind, .. }) = taken.pop().filter(|taken| taken.condition.is_some()) else { continue };
+        let edge = all.iter().filter(|demand| demand.key == key).find_map(|demand| match (&kind, &demand.kind) {
+            (DemandKind::Lower(taken), DemandKind::Lower(known))
+            | (DemandKind::Upper(taken), DemandKind::Upper(known)) => {
+                (taken.value == known.value).then(|| KeyValues::List(vec![known.value.clone()]))
+            }
+            _ => None,
+        });
+        all.extend(edge.map(|edge| Demand { key, kind: DemandKind::Equal(edge), condition: None }));
+    }
+    all
 }
 
 /// A condition as an OR of ANDs, if that is not too long.

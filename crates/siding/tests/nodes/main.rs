@@ -12,6 +12,7 @@ mod logins;
 mod merging;
 mod model;
 mod moving_rows;
+mod planning;
 mod protocol;
 mod publishing;
 mod random_sql;

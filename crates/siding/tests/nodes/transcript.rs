@@ -25,7 +25,7 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(constraints_after_merges, many_conflicts, schema_changes, scope_rules, sequences);
+transcripts!(constraints_after_merges, many_conflicts, queries_over_conflicts, schema_changes, scope_rules, sequences);
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
