@@ -68,7 +68,8 @@ impl Inet {
     pub(crate) fn parse(text: &str, is_cidr: bool) -> Result<Self> {
         let invalid = || invalid_syntax(if is_cidr { "cidr" } else { "inet" }, text);
         let (address, prefix) = match text.split_once('/') {
-            Some((address, prefix)) => (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?)),
+            _ if text.contains('+') => return Err(invalid()),
+Some((address, prefix)) => (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?)),
             None => (text, None),
         };
         let inet = match address.parse::<Ipv6Addr>() {

@@ -52,8 +52,8 @@ impl Sum {
         Ok(())
     }
 
-    fn add_clock(&mut self, negative: bool, micros: i64) -> Parsed<()> {
-        self.micros += i128::from(if negative { -micros } else { micros });
+    fn add_clock(&mut self, negative: bool, micros: i128) -> Parsed<()> {
+        self.micros += if negative { -micros } else { micros };
         self.claim(&[Unit::Hour, Unit::Minute, Unit::Second, Unit::Millisecond, Unit::Microsecond])
     }
 

@@ -124,8 +124,8 @@ pub(super) fn fraction_of(fraction: f64, unit: i64) -> i64 {
 }
 
 /// Reads `h:m`, `h:m:s[.f]` or `m:s.f` as microseconds. The hours are not bounded.
-pub(super) fn clock(text: &str, minutes_first: bool) -> Parsed<i64> {
-    let mut parts = text.splitn(3, ':');
+pub(super) fn clock(text: &str, minutes_first: bool) -> Parsed<i128> {
+    let mut parts = text.splitn(3, ':').map(|part| if part.is_empty() { "0" } else { part });
     let (hours, minutes, seconds) = match [parts.next(), parts.next(), parts.next()] {
         [Some(minutes), Some(seconds), None] if minutes_first || seconds.contains('.') => ("0", minutes, seconds),
         [Some(hours), Some(minutes), seconds] => (hours, minutes, seconds.unwrap_or("0")),
@@ -136,5 +136,5 @@ pub(super) fn clock(text: &str, minutes_first: bool) -> Parsed<i64> {
         return Err(Problem::FieldOverflow);
     }
     let rest = minutes * MINUTE + seconds * SECOND + fraction_of(fraction, SECOND);
-    hours.checked_mul(HOUR).and_then(|micros| micros.checked_add(rest)).ok_or(Problem::FieldOverflow)
+    Ok(i128::from(hours) * i128::from(HOUR) + i128::from(rest))
 }

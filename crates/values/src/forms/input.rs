@@ -46,9 +46,10 @@ impl Value {
             oid::CITEXT => Value::Caseless(text.into()),
             oid::HSTORE => crate::hstore::parse(text)?,
             oid::NAME => truncate_name(text).into(),
-            oid::CHAR => {
-                cast::single_byte(parse_bytea(text).unwrap_or_else(|_| text.into()).first().copied().unwrap_or(0))
-            }
+            oid::CHAR => match parse_bytea(text).as_deref() {
+                Ok([escaped]) if text.len() == 4 && !text.starts_with("\\x") => cast::single_byte(*escaped),
+                _ => cast::single_byte(text.bytes().next().unwrap_or(0)),
+            },
             oid::VOID => "".into(),
             oid::BYTEA => parse_bytea(text)?.into(),
             oid::UUID => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_syntax(ty, text))?),
@@ -114,7 +115,9 @@ fn parse_integer(text: &str, ty: &Type, least: i64, greatest: i64) -> Result<i64
 }
 
 pub(crate) fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, ty: &Type) -> Result<F> {
-    let number: F = trim(text).parse().map_err(|_| invalid_syntax(ty, text))?;
+    // NaN has no sign.
+let number = trim(text).strip_prefix('-').filter(|rest| rest.eq_ignore_ascii_case("nan")).unwrap_or(trim(text));
+let number: F = number.parse().map_err(|_| invalid_syntax(ty, text))?;
     let has_digits = || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     if (number.into() == 0.0 || number.into().is_infinite()) && has_digits() {
         bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"{text}\" is out of range for type {ty}");

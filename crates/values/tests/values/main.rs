@@ -2,5 +2,6 @@
 
 mod encodings;
 mod limits;
+mod mutations;
 mod oracle;
 mod samples;
