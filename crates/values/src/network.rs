@@ -69,7 +69,7 @@ impl Inet {
         let invalid = || invalid_syntax(if is_cidr { "cidr" } else { "inet" }, text);
         let (address, prefix) = match text.split_once('/') {
             _ if text.contains('+') => return Err(invalid()),
-Some((address, prefix)) => (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?)),
+            Some((address, prefix)) => (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?)),
             None => (text, None),
         };
         let inet = match address.parse::<Ipv6Addr>() {

@@ -33,9 +33,9 @@ impl<'p> ValueRows<'p> {
 }
 
 impl<'p> Operator<'p> for ValueRows<'p> {
-    fn open(&mut self, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+    fn open(&mut self, run: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
         self.position = 0;
-        Ok(())
+        self.values.rows.iter().flatten().try_for_each(|value| value.check_fixed_cast(run))
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {

@@ -99,6 +99,7 @@ impl<'p> WriteRows<'p> {
     fn act(&mut self, action: &Action, old: Option<Old>, run: &Run, frame: &mut [Value]) -> Result<bool> {
         match (action, old) {
             (Action::Insert(values), _) => {
+                values.iter().try_for_each(|value| value.check_fixed_cast(run))?;
                 evaluate_into(&mut self.row, values, frame, run)?;
                 self.insert(run, frame)
             }

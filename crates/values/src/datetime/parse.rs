@@ -16,7 +16,7 @@ pub(crate) fn parse_date(text: &str, context: &dyn Context) -> Result<i32> {
     let read = || {
         let fields = Fields::read(text, false, context)?;
         fields.time_of_day()?;
-let infinity = |negative| if negative { i32::MIN } else { i32::MAX };
+        let infinity = |negative| if negative { i32::MIN } else { i32::MAX };
         fields.infinite.map(infinity).map_or_else(|| checked_date(fields.days()?).map_err(too_far(text)), Ok)
     };
     read().map_err(|problem| problem.explain("date", text))
@@ -137,7 +137,9 @@ impl<'a> Fields<'a> {
         let mut tokens = tokenise(text, is_keyword)?.into_iter().peekable();
         while let Some(token) = tokens.next() {
             match token {
-                Token::Clock(text) => set(&mut fields.time, clock(text, false)?.try_into().map_err(|_| Problem::FieldOverflow)?)?,
+                Token::Clock(text) => {
+                    set(&mut fields.time, clock(text, false)?.try_into().map_err(|_| Problem::FieldOverflow)?)?
+                }
                 Token::Signed(negative, text) => fields.read_offset(negative, text)?,
                 Token::Number(text) => fields.read_number(text)?,
                 Token::Joined(text) => fields.read_joined(text, tokens.peek().is_none())?,
@@ -151,7 +153,12 @@ impl<'a> Fields<'a> {
                 Token::Word(word) => fields.read_word(word)?,
             }
         }
-        if fields.infinite.is_some() && fields.year.or(fields.month).is_some() { Err(Problem::Syntax) } else { Ok(fields) } }
+        if fields.infinite.is_some() && fields.year.or(fields.month).is_some() {
+            Err(Problem::Syntax)
+        } else {
+            Ok(fields)
+        }
+    }
 
     fn has_date(&self) -> bool {
         self.year.is_some() && (self.day_of_year.is_some() || (self.month.is_some() && self.day.is_some()))

@@ -44,6 +44,20 @@ impl Expr {
         Ok(self.truth(row, context)? == Some(true))
     }
 
+    /// Fails if this is a cast of a constant or a parameter that does not fit. PostgreSQL finds that out while it plans,
+    /// so an INSERT that fails in this way draws nothing from a sequence.
+    pub fn check_fixed_cast(&self, context: &dyn Context) -> Result<()> {
+        match &self.kind {
+            ExprKind::Cast { operand, .. }
+                if self.ty.as_domain().is_none()
+                    && matches!(operand.peel().kind, ExprKind::Constant(_) | ExprKind::Parameter(_)) =>
+            {
+                self.eval(&[], context).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The rows of a call to a set-returning function. Rows of several columns are [`Value::Record`]s. Any other
     /// expression gives one row.
     pub fn eval_set(&self, row: &[Value], context: &dyn Context) -> Result<Rows> {

@@ -116,8 +116,8 @@ fn parse_integer(text: &str, ty: &Type, least: i64, greatest: i64) -> Result<i64
 
 pub(crate) fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, ty: &Type) -> Result<F> {
     // NaN has no sign.
-let number = trim(text).strip_prefix('-').filter(|rest| rest.eq_ignore_ascii_case("nan")).unwrap_or(trim(text));
-let number: F = number.parse().map_err(|_| invalid_syntax(ty, text))?;
+    let number = trim(text).strip_prefix('-').filter(|rest| rest.eq_ignore_ascii_case("nan")).unwrap_or(trim(text));
+    let number: F = number.parse().map_err(|_| invalid_syntax(ty, text))?;
     let has_digits = || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     if (number.into() == 0.0 || number.into().is_infinite()) && has_digits() {
         bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"{text}\" is out of range for type {ty}");

@@ -33,3 +33,15 @@ SELECT id FROM moods ORDER BY m;
 > id int4
 > 2
 > 1
+
+-- A value that does not fit fails before any number is drawn from a sequence.
+CREATE TABLE codes (id serial, code varchar(2), size int2);
+> CREATE TABLE
+INSERT INTO codes (code) VALUES ('long');
+> ERROR 22001
+INSERT INTO codes (size) VALUES (1), (70000);
+> ERROR 22003
+INSERT INTO codes (code) VALUES ('ok') RETURNING id;
+> id int4
+> 1
+> INSERT 0 1
