@@ -44,8 +44,8 @@ impl Expr {
         Ok(self.truth(row, context)? == Some(true))
     }
 
-    /// Fails if this is a cast of a constant or a parameter that does not fit. PostgreSQL finds that out while it plans,
-    /// so an INSERT that fails in this way draws nothing from a sequence.
+    /// Fails if this is a cast of a constant or a parameter that does not fit. PostgreSQL finds that out while it
+    /// plans, so an INSERT that fails in this way draws nothing from a sequence.
     pub fn check_fixed_cast(&self, context: &dyn Context) -> Result<()> {
         match &self.kind {
             ExprKind::Cast { operand, .. }

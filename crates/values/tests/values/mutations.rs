@@ -62,10 +62,12 @@ proptest! {
     #[test]
     fn text_is_read_or_refused(ty: Index, sample: Index, edits in edits()) {
         let ty = ty.get(&samples::types()).clone();
-        if let Ok(value) = Value::from_text(&mutate(sample.get::<&str>(&samples::texts(&ty)), &edits), &ty, &NoSession) {
+        let text = mutate(sample.get::<&str>(&samples::texts(&ty)), &edits);
+        if let Ok(value) = Value::from_text(&text, &ty, &NoSession) {
             let written = value.to_text(&ty, &NoSession);
             let read = Value::from_text(&written, &ty, &NoSession);
-            prop_assert!(read.as_ref().is_ok_and(|read| read.is_identical(&value)), "{ty} {written} came back as {read:?}");
+            let same = read.as_ref().is_ok_and(|read| read.is_identical(&value));
+            prop_assert!(same, "{ty} {written} came back as {read:?}");
         }
     }
 
