@@ -31,3 +31,33 @@ RocksDB's did so in none of 15 million.
 **Summaries are merge operands.** The alternative, reading and rewriting each sum, was only reasoned about: a publish touches
 thousands of buckets that commits touch too, so each would have needed catching up like a row. Additions commute, so they need
 nothing. The price is that reading a hot sum folds its operands, which `max_successive_merges` bounds.
+
+## Compaction was the first bottleneck
+
+The first load of a 40M-row depot slowed to 20,000 rows a second, and stack samples showed the publish waiting for compaction. We had
+tuned for one merge at a time. Under a stream of them, each scatters index entries over the whole key space, so levelled compaction
+rewrote a whole level for every few. Every index look-up also had to visit each file that was waiting in level 0.
+
+Loading Harrowgate's 39.8M rows by COPY, on 8-core virtual machines of one kind, one run each (such machines can differ in speed):
+
+| | rows after about 135 s | whole load |
+| --- | --- | --- |
+| levelled, RocksDB's defaults | 7.5M | stopped |
+| levelled, 4 subcompactions | 13.4M | 491 s |
+| the same with a 1 GB first level and 128 MB files | 11.6M | stopped at 32M after 518 s |
+| tiered ("universal"), 4 subcompactions | 17.4M | 357 s |
+| **tiered, and a file for each 16 MB of a publish rather than each 4 MB** | | **250 s** |
+
+`return` at full size took 9.5 s levelled and 9.7 s tiered, which is within the noise. What tiers cost: a major compaction needs as much
+free disk again as the data takes, and overwritten data can double the folder before one starts.
+
+All of those runs already had Bloom filters on index keys. RocksDB's filters serve only whole keys unless it is told otherwise, and an
+index entry ends in a row id, so each unique and foreign-key check had been seeking in every file.
+
+**A limit that was no limit.** `max_successive_merges` silently gives up when the sum is not in the cache. Each commit then walked all
+earlier additions to its summaries: 19% of the CPU in pgbench's TPC-B. Making it strict took 8 clients from 1,490 to 2,530 transactions
+a second.
+
+**Left alone: the log is appended to.** PostgreSQL overwrites a file that already exists, and on the same disk its fsync took 0.1 ms
+against our commit's 0.85 ms. RocksDB can reuse its log files, but then a damaged record cannot be told from the end of the log (see
+[damage.md](damage.md)). This is the likely reason that TPC-B is well behind PostgreSQL.

@@ -170,9 +170,9 @@ impl SortedFile<'_> {
 }
 
 fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
-    // Half of the memory caches blocks and a quarter buffers writes. The rest is left to the sorting in a publish.
+    // Three eighths of the memory cache blocks, a quarter buffers writes and a quarter sorts in a publish. The rest is sync's.
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&Cache::new_hyper_clock_cache(settings.cache_bytes / 2, 0));
+    blocks.set_block_cache(&Cache::new_hyper_clock_cache(settings.cache_bytes / 8 * 3, 0));
     blocks.set_bloom_filter(10.0, false);
     blocks.set_whole_key_filtering(false);
     // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.
@@ -182,12 +182,14 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     blocks.set_cache_index_and_filter_blocks_with_high_priority(true);
     blocks.set_pin_top_level_index_and_filter(true);
 
-    // Preallocation would cost each empty node 76 MB of disk.
-    let mut options = rocksdb::Options::default().get_options_from_string("allow_fallocate=false")?;
+    // Preallocation would cost each empty node 76 MB of disk. The limit on merges below, unless it is strict, is given up
+    // whenever the sum is not cached, and every commit then walks all the additions before it.
+    let mut options = rocksdb::Options::default()
+        .get_options_from_string("allow_fallocate=false;strict_max_successive_merges=true")?;
     options.create_if_missing(true);
     options.set_block_based_table_factory(&blocks);
     options.set_compression_type(DBCompressionType::Snappy);
-    options.set_write_buffer_size((settings.cache_bytes / 8).clamp(1 << 20, 64 << 20));
+    options.set_write_buffer_size((settings.cache_bytes / 12).clamp(1 << 20, 64 << 20));
     options.set_max_write_buffer_number(3);
     options.set_prefix_extractor(SliceTransform::create("siding.filtered", keys::filtered_part, None));
     options.set_memtable_prefix_bloom_ratio(0.02);
