@@ -71,7 +71,7 @@ impl Planned {
 
     /// Whether planning anew would give this very plan.
     pub fn is_current(&self, snapshot: &Snapshot) -> bool {
-        self.sizes.iter().all(|(table, size)| rounded_size(snapshot.committed_rows(table)) == *size)
+        self.sizes.iter().all(|(table, size)| rounded_size(snapshot.rough_rows(table)) == *size)
     }
 }
 

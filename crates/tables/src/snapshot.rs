@@ -122,6 +122,11 @@ impl Snapshot {
         }
     }
 
+    /// The size to plan for: the committed rows, unless the transaction has itself written more.
+    pub fn rough_rows(&self, table: &Table) -> u64 {
+        self.committed_rows(table).max(self.log(table).map_or(0, |log| log.lock().rows_written() as u64))
+    }
+
     /// `siding.check()`: every disagreement between rows, indexes and fingerprints.
     pub fn check(&self) -> Result<Vec<Disagreement>> {
         let (database, catalog) = (self.reader.database.as_ref().expect("clients' snapshots have one"), self.catalog());

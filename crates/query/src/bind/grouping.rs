@@ -9,6 +9,7 @@ use siding_values::{Error, Expr, ExprKind, Result, bail, error};
 
 use super::Binder;
 use super::call::check_equality;
+use super::query::output_position;
 use super::scope::{Column, Place};
 use crate::plan::{Aggregate, Node, Slot, Step, reads_any};
 
@@ -85,7 +86,16 @@ impl Binder<'_> {
             ast::Expr::Column(names, _) if names.len() == 1 && self.level().column(&names[0])?.is_some() => {
                 self.expression(expr)?
             }
-            _ => self.output_or_expression(expr, columns, "GROUP BY")?,
+            _ => {
+                // Two result columns are two keys even if they are equal, since a grouping set may have only one of them.
+                if let Some(index) = output_position(expr, columns, "GROUP BY")?
+                    && let ([earlier @ .., column], _) = columns.split_at_mut(index + 1)
+                    && earlier.iter().any(|other| other.expr == column.expr && keys.contains(&other.expr))
+                {
+                    column.expr = Expr::new(ExprKind::Relabel(Box::new(column.expr.clone())), column.expr.ty.clone());
+                }
+                self.output_or_expression(expr, columns, "GROUP BY")?
+            }
         };
         let level = self.level();
         if reads_any(&key, |slot| level.is_aggregate(slot)) {

@@ -137,26 +137,7 @@ impl Binder<'_> {
         columns: &mut [Column],
         clause: &str,
     ) -> Result<Expr> {
-        let found = match expr {
-            ast::Expr::Column(names, position) if let [name] = names.as_slice() => {
-                let mut named = columns.iter().enumerate().filter(|(_, column)| column.name == name);
-                let first = named.next();
-                if first.is_some_and(|(_, first)| named.any(|(_, other)| other.expr != first.expr)) {
-                    return Err(at(*position)(error!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous")));
-                }
-                first.map(|(index, _)| index)
-            }
-            ast::Expr::Literal(Literal::Integer(number), position) => {
-                let index = usize::try_from(*number).ok().filter(|number| (1..=columns.len()).contains(number));
-                let missing = || error!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list");
-                Some(index.ok_or_else(missing).map_err(at(*position))? - 1)
-            }
-            ast::Expr::Literal(_, position) => {
-                return Err(at(*position)(error!(SYNTAX_ERROR, "non-integer constant in {clause}")));
-            }
-            _ => None,
-        };
-        let Some(index) = found else { return self.expression(expr)?.settle(self) };
+        let Some(index) = output_position(expr, columns, clause)? else { return self.expression(expr)?.settle(self) };
         columns[index].expr = columns[index].expr.clone().settle(self)?;
         Ok(columns[index].expr.clone())
     }
@@ -182,6 +163,29 @@ impl Binder<'_> {
         }
         Ok(bound)
     }
+}
+
+/// The result column that an expression names or numbers, if it does.
+pub fn output_position(expr: &ast::Expr, columns: &[Column], clause: &str) -> Result<Option<usize>> {
+    Ok(match expr {
+        ast::Expr::Column(names, position) if let [name] = names.as_slice() => {
+            let mut named = columns.iter().enumerate().filter(|(_, column)| column.name == name);
+            let first = named.next();
+            if first.is_some_and(|(_, first)| named.any(|(_, other)| other.expr != first.expr)) {
+                return Err(at(*position)(error!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous")));
+            }
+            first.map(|(index, _)| index)
+        }
+        ast::Expr::Literal(Literal::Integer(number), position) => {
+            let index = usize::try_from(*number).ok().filter(|number| (1..=columns.len()).contains(number));
+            let missing = || error!(INVALID_COLUMN_REFERENCE, "{clause} position {number} is not in select list");
+            Some(index.ok_or_else(missing).map_err(at(*position))? - 1)
+        }
+        ast::Expr::Literal(_, position) => {
+            return Err(at(*position)(error!(SYNTAX_ERROR, "non-integer constant in {clause}")));
+        }
+        _ => None,
+    })
 }
 
 /// The common type, which keeps a modifier only if all have the same.

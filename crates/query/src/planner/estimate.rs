@@ -64,7 +64,7 @@ impl Planner<'_> {
     pub(super) fn size(&self, table: &Arc<Table>) -> f64 {
         let mut sizes = self.sizes.borrow_mut();
         let known = sizes.iter().position(|(known, _)| known.oid == table.oid).unwrap_or_else(|| {
-            sizes.push((table.clone(), rounded_size(self.snapshot.committed_rows(table))));
+            sizes.push((table.clone(), rounded_size(self.snapshot.rough_rows(table))));
             sizes.len() - 1
         });
         sizes[known].1 as f64

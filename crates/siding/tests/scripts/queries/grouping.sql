@@ -207,3 +207,11 @@ SELECT 1 AS one, a FROM t WHERE id = 1 GROUP BY GROUPING SETS (1, 2) ORDER BY 1;
 > one int4 | a int4
 > 1 | NULL
 > NULL | 1
+SELECT a AS x, a AS y FROM t WHERE id = 1 GROUP BY x, ROLLUP (y);
+> x int4 | y int4
+> 1 | 1
+> 1 | NULL
+SELECT DISTINCT a + 1, a + 1, count(*) FROM t GROUP BY 1, 2 ORDER BY 2 LIMIT 2;
+> ?column? int4 | ?column? int4 | count int8
+> 2 | 2 | 2
+> 3 | 3 | 1
