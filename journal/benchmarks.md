@@ -29,6 +29,10 @@ The record must know which of two writes to a cell is later, without asking a no
 different rows; crews on different nodes that share rows work one after the other. That leaves out races of a few milliseconds between
 nodes, which the property tests of `sync` cover. A test runs the same workload on PostgreSQL, which must agree with the record.
 
+Over several machines, a week of 75 tablets would be gigabytes of record to pass around. But a table's checksum is a sum of row
+hashes, so each host passes only what its crews added to each sum. Every row is then read in the snapshot that stopped the clock. The
+price is that a wrong answer names only its table.
+
 ## 100,000 past writers
 
 A writer is one run of one node. Forging heads through the store would be quick, but would measure a state that no fleet can reach,
@@ -44,4 +48,4 @@ millisecond late, which is the timer's grain. IP and UDP headers are not counted
 ## What is left out
 
 - All nodes share one machine's disk and page cache. A tablet's reads are warmer than a real tablet's would be.
-- `fleet` does not spread over several machines, and counts rows, not bytes, for what a depot receives.
+- `fleet` counts rows, not bytes, for what a depot receives, and takes the depot's word for them.
