@@ -19,6 +19,8 @@ use crate::parallel;
 /// Enough that waiting for fsync does not lower the rate.
 const THREADS: usize = 64;
 const PROBES: usize = 4;
+/// Slower commits are named, to show whether they cluster in time or on some nodes.
+const SLOW: Duration = Duration::from_secs(2);
 
 /// A node's connection and crews. A tablet has one crew. A depot has one for each of two scopes, and an unscoped one.
 struct Writer<'a> {
@@ -125,6 +127,10 @@ impl<'a> Traffic<'a> {
             let committed = Instant::now();
             arrival::wait_for_row(&mut mate, &query, Duration::from_millis(10))?;
             latencies.push(committed.elapsed());
+            if committed.elapsed() > SLOW {
+                let (name, left) = (tablets[number].node.name(), end.saturating_duration_since(committed));
+                eprintln!("a commit on {name}, with {left:.0?} to go, took {:.1?} to show", committed.elapsed());
+            }
         }
         Ok(latencies)
     }
