@@ -29,3 +29,16 @@ tree, and shows no implicit casts. It means the same as PostgreSQL's text, but i
 
 **Testing.** No expected output is written by hand. Each client runs one program against PostgreSQL and against a node,
 and the two transcripts must be equal.
+
+**What the comparisons found.** The first run of the clients differed from PostgreSQL in a dozen lines, and two of those mattered:
+asyncpg prepares a stale statement again only if the error names the routine `RevalidateCachedQuery`, and JDBC passes a `void`
+parameter for each output of a function. A schema written to be awkward, dumped and restored both ways, then showed that a
+`regclass` constant in a view was dumped as this database's OID. Writing it also showed two faults before they ran: a star over a
+join would have picked up columns added later, and the cast in `n::bigint * 2` was dropped as if it were implicit.
+
+**What SQLAlchemy's suite needed.** We had guessed that materialized views and extensions could wait. The suite does not start
+unless `CREATE EXTENSION citext` and `hstore` succeed, and its largest class creates a materialized view in its set-up. Accepting
+the two extensions with a warning would have been a clause ignored, so both types were built.
+
+**Size.** With 500 tables of 18 columns, in a debug build on a busy machine, `\d+` of one table took 0.12 s and `pg_dump -s` 13 s.
+Creating them took 90 s. That was not profiled; the catalog does resolve all relation names anew for each definition that it stores.
