@@ -15,6 +15,7 @@ mod report;
 mod shift_end;
 mod site;
 mod steady_writer;
+mod strict;
 mod tablet_return;
 
 use std::path::PathBuf;
@@ -28,6 +29,7 @@ pub use local::{LocalOptions, local};
 pub use repair::repair;
 pub use report::Report;
 pub use shift_end::{GroupOptions, shift_end, week_end};
+pub use strict::strict;
 pub use tablet_return::{ReturnOptions, tablet_return};
 
 use crate::harrowgate::Dataset;

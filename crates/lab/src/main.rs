@@ -39,6 +39,8 @@ enum Command {
     Repair(Options),
     /// An empty tablet joins.
     Enrol(Options),
+    /// One client, and then 32, commit in strict mode.
+    Strict(Options),
     /// A group of tablets brings a shift each to one depot.
     ShiftEnd(Scenario<GroupOptions>),
     /// A group of tablets brings a week each to one depot.
@@ -96,6 +98,7 @@ fn main() -> Result<()> {
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
+        Command::Strict(options) => print!("{}", bench::strict(&options)?),
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
         Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),
         Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),

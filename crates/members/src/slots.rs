@@ -9,9 +9,11 @@
 //! | 0 founder, its tablets ->      free      | depot 2, its tablets -> | depot 1, its tablets -> | 4096
 //! ```
 //!
-//! An issuer whose territory is full takes free slots from others' at random. Only then, and only if another issuer
-//! takes the very same slot before the two have synced, do two nodes share one. Their keys may then be listed as
-//! `unique` conflicts; nothing is lost.
+//! An issuer whose territory is full borrows from the room that the founder has not used. Each starts at a place of its
+//! own and works upwards: the first depot half way up, the next two at the quarters, and so on. So `n` issuers that
+//! know of each other can each use about `4096 / n` slots (`n` rounded up to a power of two) while apart. Past that, and
+//! only if two take the very same slot before they have synced, do two nodes share one. Their keys may then be listed
+//! as `unique` conflicts; nothing is lost.
 
 use rand::seq::IndexedRandom;
 
@@ -56,12 +58,23 @@ impl Slots {
         let territory = (usize::from(own) + 1..self.0.len()).take_while(|slot| self.0[*slot] != Use::Issuer);
         let free: Vec<usize> = territory.filter(|slot| self.0[*slot] == Use::Free).collect();
         let slot = match free.len() {
-            0 => self.least_used(),
+            0 => self.borrow(own).unwrap_or_else(|| self.least_used()),
             count if issues => free[count - count.div_ceil(2).min(TERRITORY)],
             _ => free[0],
         };
         self.0[slot] = if issues { Use::Issuer } else { Use::Taken };
         slot as u16
+    }
+
+    /// A free slot that is outside every issuer's first [`TERRITORY`].
+    fn borrow(&self, own: u16) -> Option<usize> {
+        let (count, rank) = (self.0.len(), (self.0.len() - usize::from(own)) / TERRITORY);
+        let room = self.0.iter().skip(TERRITORY).take_while(|slot| **slot != Use::Issuer).count();
+        let start = TERRITORY + usize::from((rank as u16).reverse_bits()) * room / (1 << u16::BITS);
+        let is_spare = |slot: &usize| {
+            self.0[*slot] == Use::Free && !self.0[slot.saturating_sub(TERRITORY - 1)..*slot].contains(&Use::Issuer)
+        };
+        (start..count).chain(TERRITORY..start).find(is_spare)
     }
 
     fn least_used(&self) -> usize {
@@ -88,6 +101,19 @@ mod tests {
             assert!((0..75).all(|_| all.insert(cut_off.take(depot, false))));
         }
         assert!((0..75).all(|_| all.insert(founder.take(0, false))));
+    }
+
+    #[test]
+    fn a_few_partitioned_depots_enrol_3000_tablets_between_them_without_sharing_a_slot() {
+        for depots in [1, 3, 7, 15] {
+            let mut founder = Slots::new();
+            let issuers = Vec::from_iter((0..depots).map(|_| founder.take(0, true)).chain([0]));
+            let mut all = BTreeSet::from_iter(issuers.clone());
+            for issuer in issuers {
+                let mut cut_off = Slots(founder.0.clone());
+                assert!((0..3000 / (depots + 1)).all(|_| all.insert(cut_off.take(issuer, false))), "{depots}");
+            }
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::distr::{Alphanumeric, SampleString};
+use rustix::fs::Mode;
 use siding_net::{Network, Strict};
 use siding_sql::Engine;
 use siding_store::Store;
@@ -70,6 +71,8 @@ pub fn run(settings: &Settings) -> Result<()> {
 }
 
 pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
+    // The folder may have been made by someone else, and open to all. The logins are among its rows.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = siding_store::Options { cache_bytes, ..Default::default() };
     Ok(Arc::new(Store::open(folder, options, Database::empty_schema())?))
 }

@@ -18,7 +18,7 @@ use crate::functions::{runner, void};
 use crate::names::column_position;
 use crate::runner::Runner;
 
-const MOST_INVITES: i64 = 10_000;
+const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 
 pub fn declare(library: &mut Library) {
     let terms =

@@ -50,8 +50,9 @@ impl Runner {
         self.engine().logins.roles().get(name).is_some_and(|role| role.superuser || right(role))
     }
 
+    /// A session with no client evaluates defaults, which any writer can have defined, so it administers nothing.
     pub fn is_superuser(&self) -> bool {
-        self.role_has(&self.values().current_user, |_| false)
+        self.session.activity.process_id != 0 && self.role_has(&self.values().current_user, |_| false)
     }
 
     pub fn may_write(&self) -> bool {

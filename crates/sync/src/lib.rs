@@ -21,6 +21,7 @@ mod chunk;
 mod codec;
 mod error;
 mod frame;
+pub mod inspect;
 mod manifest;
 mod message;
 

@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_members::Review;
 use siding_store::{
-    ColumnId, Document, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version, WriterId,
+    ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version,
+    WriterId,
 };
 
 use super::{Rows, malformed};
@@ -142,6 +143,15 @@ pub(super) fn check_rows(node: &Node, writer: NodeId, rows: &Rows) -> Result<(),
     Ok(())
 }
 
+/// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
+/// everywhere, so it would get past the store's own guard against invented moves.
+fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool {
+    let locations = change.cells().iter().filter(|cell| cell.column == ColumnId::LOCATION);
+    let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
+    (stored.is_empty() || stored.cells().iter().any(|cell| scopes.contains(cell.scope)))
+        && destinations.all(|location| scopes.contains(location.scope))
+}
+
 impl Node {
     /// A copy is listed from the moment that it is whole, so those of a healthy writer pass through the list.
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
@@ -169,11 +179,16 @@ impl Node {
                 ));
             }
             let mut draft = self.store.draft(&snapshot);
+            let writer = self.authority.member(copy.writer).ok_or(Error::Unsettled("its writer is unknown"))?;
             let mut parts = snapshot.locals(&copy.header());
             parts.advance()?;
             while let Some((_, part)) = parts.advance()? {
                 for (key, change) in decode::<Rows>(part)? {
-                    draft.adopt(key, Document::decode(&change)?)?;
+                    let change = Document::decode(&change)?;
+                    if !stays_within(&writer.ever_held, &snapshot.document(key)?, &change) {
+                        return Err(Error::Unsettled("it reaches a row outside its writer's scopes, so it is forged"));
+                    }
+                    draft.adopt(key, change)?;
                 }
             }
             // The writer may well be one of this node's own required peers.

@@ -3,6 +3,8 @@
 //! The thief has the tablet's folder and key and speaks the real protocol, with every check on its own side taken out.
 //! Each test also shows that the depot goes on syncing with an honest tablet.
 
+mod limits;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -134,6 +136,10 @@ impl Call {
         decode_opening(&theirs.greeting.read(LARGEST_FRAME).await.unwrap()).unwrap()
     }
 
+    async fn send_strict(&mut self, message: Message) {
+        _ = self.ours.strict.write(postcard::to_stdvec(&message).unwrap().into()).await;
+    }
+
     async fn farewell(lane: &mut FrameReader) -> String {
         loop {
             match postcard::from_bytes(&lane.read(LARGEST_FRAME).await.unwrap()).unwrap() {
@@ -220,6 +226,70 @@ fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
     assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
 }
 
+/// The thief's word that row `number` went from one scope to another, in a fragment of its own scope.
+fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
+    let version = Version { time: Time { era: 0, micros: siding_store::system_clock() }, author: WriterId(1) };
+    let cell = |column, value| Cell {
+        scope: scope("3"),
+        column,
+        version,
+        place: Place::MIN,
+        erased: false,
+        value,
+        seal: None,
+    };
+    let cells = vec![cell(ColumnId::LOCATION, Location::of(scope(to)).encode()), cell(TEXT, b"smuggled"[..].into())];
+    (row(number), Document::from_cells(cells))
+}
+
+/// It pushes a row of its own into scope 4, plants a new one there, and edits and fetches the secret from afar.
+const INVENTED_MOVES: [(u32, &str); 4] = [(1, "4"), (3, "4"), (2, "4"), (2, "3")];
+
+#[test]
+fn it_cannot_reach_another_scope_by_inventing_a_move() {
+    for (number, to) in INVENTED_MOVES {
+        let scene = Scene::new();
+        let (key, change) = invented_move(number, to);
+        // A head of its own first, behind which it can put any cells that it likes.
+        write(&scene.stolen, &[(number, "3", "cover")]).unwrap();
+        let place = scene.stolen.snapshot().document(key).unwrap().cell(TEXT).unwrap().place;
+        let mut cells = change.into_cells();
+        cells.iter_mut().for_each(|cell| cell.version.time.era = 9);
+        let mut batch = scene.stolen.batch();
+        batch.add(Item { key, scope: scope("3"), place, cells }).unwrap();
+        scene.stolen.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+        let before = scene.depot.store.snapshot().summary(scope("4"), Place::MIN..=Place::MAX).unwrap();
+        _ = scene.sync(Holdings::only([scope("3")]), Duration::from_secs(2));
+        eventually("the batch is in", || {
+            scene.depot.store.snapshot().head(scope("3"), place.writer).unwrap().is_some()
+        });
+        assert_eq!(scene.depot.store.snapshot().summary(scope("4"), Place::MIN..=Place::MAX).unwrap(), before);
+        scene.assert_unharmed();
+        assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
+    }
+}
+
+#[test]
+fn it_cannot_have_an_administrator_settle_an_invented_move() {
+    let scene = Scene::new();
+    for (number, to) in INVENTED_MOVES {
+        let (key, change) = invented_move(number, to);
+        let (id, mut encoded) = (change.cells()[0].version, Vec::new());
+        change.encode(&mut encoded);
+        block_on(async {
+            let mut call = scene.greet().await;
+            call.send_strict(Message::Part { id, number: 0, rows: vec![(key, encoded)] }).await;
+            call.send_strict(Message::Prepare { id, rows: 1, after: vec![] }).await;
+            eventually("it is listed", || !scene.depot.network.in_doubt().unwrap().is_empty());
+        });
+        let listed = scene.depot.network.in_doubt().unwrap().remove(0);
+        let settle = |commit| scene.depot.network.settle(&listed.id, commit).map_err(|error| error.to_string());
+        eventually("it is known for a forgery", || settle(true).unwrap_err().contains("forged"));
+        assert!(settle(false).unwrap());
+    }
+    scene.assert_unharmed();
+}
+
 #[test]
 fn it_cannot_change_the_schema_or_the_membership() {
     for table in [TableId(1), TableId::FIRST_MEMBERSHIP, TableId(TableId::FIRST_MEMBERSHIP.0 + 1)] {
@@ -304,7 +374,7 @@ fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
                 Message::Part { id, number: 0, rows: vec![(key, encoded)] },
                 Message::Prepare { id, rows: 1, after: vec![] },
             ] {
-                call.ours.strict.write(postcard::to_stdvec(&message).unwrap().into()).await.unwrap();
+                call.send_strict(message).await;
             }
             call.hung_up().await
         });

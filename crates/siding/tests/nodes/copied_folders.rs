@@ -1,9 +1,10 @@
-//! A folder that is put back from a copy does not hand out the serial keys of its lost future again.
+//! Folders that are emptied, cloned or put back from a copy: when they answer, and that they lose no write and hand
+//! out no serial key again.
 
 use std::path::Path;
 use std::process::Command;
 
-use siding_fleet::Node;
+use siding_fleet::{Node, Profile};
 
 use crate::support::*;
 
@@ -61,4 +62,44 @@ fn restored_nodes_that_work_offline_repeat_no_64_bit_key() {
     link.heal();
     tablet.wait_for_sync().unwrap();
     depot.expect("SELECT count(DISTINCT id), max(id) < 2 ^ 53 FROM t", &["300|t"]);
+}
+
+const TABLE: &str = "CREATE TABLE t (id bigserial PRIMARY KEY, region int)";
+
+#[test]
+fn an_old_or_emptied_folder_has_all_that_it_once_had_when_it_first_answers() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    let insert = "INSERT INTO t (region) SELECT 3 FROM generate_series(1, 5000)";
+    lose_some_inserts(&mut tablet, insert, |tablet| tablet.wait_for_sync().unwrap());
+    link.set_profile(Profile::BACKBONE);
+    tablet.restart().unwrap();
+    tablet.expect("SELECT count(*) FROM t", &["10000"]);
+
+    tablet.stop().unwrap();
+    std::fs::remove_dir_all(tablet.data()).unwrap();
+    let invite = depot.invite(&["3"]).unwrap();
+    tablet.reconfigure(|node| node.join(invite));
+    tablet.restart().unwrap();
+    tablet.expect("SELECT count(*) FROM t", &["10000"]);
+}
+
+#[test]
+fn a_folder_and_its_clone_answer_offline_and_both_keep_what_they_write() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    tablet.run(INSERT);
+    tablet.stop().unwrap();
+    let folder = tablet.data().with_extension("clone");
+    copy(tablet.data(), &folder);
+    link.cut();
+    tablet.restart().unwrap();
+    let clone = fleet.node("clone").data(folder).peer(link.address()).start().unwrap();
+    [&tablet, &clone].iter().for_each(|node| node.run(INSERT));
+    link.heal();
+    [&tablet, &clone].iter().for_each(|node| node.run(INSERT));
+    [&tablet, &clone, &depot].iter().for_each(|node| node.eventually("SELECT count(DISTINCT id) FROM t", &["250"]));
+    assert_identical(&[&tablet, &clone], &["TABLE t"]);
 }

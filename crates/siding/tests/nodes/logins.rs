@@ -1,5 +1,7 @@
 //! Who gets in at the SQL port: passwords, TLS and the limits on connections.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use postgres::{Client, NoTls};
@@ -83,4 +85,51 @@ fn logging_in_and_each_message_have_limits() {
     assert_eq!(client.answers(), "T D:1 C Z:I");
     client.send_bytes(b"Q\0\x10\0\x01");
     assert_eq!(client.answers(), "FATAL:08P01 closed");
+}
+
+/// Every file and folder below `path`.
+fn contents(path: &Path) -> Vec<PathBuf> {
+    let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|entry| contents(&entry).into_iter().chain([entry])).collect()
+}
+
+#[test]
+fn secrets_are_for_the_owner_alone_and_reach_neither_the_log_nor_other_logins() {
+    const SECRET: &str = "correct-horse";
+    let fleet = fleet();
+    let open_to_all = fleet.folder().join("open");
+    std::fs::create_dir(&open_to_all).unwrap();
+    let depot = fleet.node("depot").arguments(["--log", "trace"]).start().unwrap();
+    let invite = depot.invite(&[]).unwrap();
+    let node = fleet.node("other").data(&open_to_all).join(&invite).peer(depot.sync_address());
+    let node = node.arguments(["--log", "trace"]).start().unwrap();
+
+    let administrator = session(&node);
+    administrator.run("CREATE USER reader PASSWORD 'reader'");
+    administrator.fails(&format!("CREATE USER boss PASSWORD '{SECRET}' nonsense"), "42601");
+    administrator.run(&format!("CREATE USER boss SUPERUSER PASSWORD '{SECRET}'"));
+    let address = node.sql_address();
+    assert_eq!(refusal(&format!("postgresql://boss:{SECRET}@{address}/siding")), None);
+
+    let mut reader = Client::connect(&format!("postgresql://reader:reader@{address}/siding"), NoTls).unwrap();
+    for relation in ["pg_stat_activity", "pg_authid", "pg_shadow", "pg_roles", "pg_user", "pg_settings"] {
+        let seen = format!(
+            "{:?}",
+            reader
+                .query(&format!("SELECT string_agg(r::text, '') FROM {relation} r"), &[])
+                .map(|rows| rows[0].get::<_, String>(0))
+        );
+        assert!(!seen.contains(SECRET) && !seen.contains("SCRAM-SHA-256$"), "{relation}: {seen}");
+    }
+    let kill = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'siding'";
+    assert_eq!(reader.batch_execute(kill).unwrap_err().code().unwrap().code(), "42501");
+
+    for log in [depot.log(), node.log()] {
+        assert!(!log.contains(SECRET) && !log.contains(&invite[..32]) && !log.contains("PRIVATE KEY"));
+    }
+    for path in contents(&open_to_all) {
+        assert_eq!(path.metadata().map_or(0, |file| file.mode() & 0o077), 0, "{}", path.display());
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        assert!(!bytes.windows(SECRET.len()).any(|part| part == SECRET.as_bytes()), "{}", path.display());
+    }
 }

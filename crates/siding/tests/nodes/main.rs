@@ -9,6 +9,7 @@ mod durability;
 mod faults;
 mod local_fleet;
 mod logins;
+mod membership;
 mod merging;
 mod model;
 mod moving_rows;

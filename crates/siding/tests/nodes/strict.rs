@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use siding_fleet::{Direction, Fleet, Link, Node, wait_until};
 
-use crate::support::{PATIENCE, Sql, assert_identical, fleet, found, link_to, session};
+use crate::support::{PATIENCE, Sql, assert_identical, enrol, fleet, found, link_to, session};
 
 const TABLE: &str = "CREATE TABLE t (id serial PRIMARY KEY, attempt int)";
 
@@ -112,4 +112,50 @@ fn every_answer_holds_through_faults_under_load() {
     assert_holds(&depot, &["00000", "08007"]);
     depot.eventually("TABLE siding.in_doubt", &[]);
     assert_identical(&[&depot, &writer], &["TABLE t"]);
+}
+
+#[test]
+fn a_quorum_does_without_one_peer_and_a_refusal_names_those_that_were_missed() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let link = link_to(&depot);
+    let writer = fleet.node("writer").join(depot.invite(&[]).unwrap()).peer(link.address()).peer(other.sync_address());
+    let writer = writer.arguments(["--strict", "--strict-quorum", "1"]).start().unwrap();
+    writer.wait_for_sync().unwrap();
+    link.cut();
+    writer.run("INSERT INTO t (attempt) VALUES (1)");
+    other.expect("SELECT attempt FROM t", &["1"]);
+
+    other.kill();
+    let error = writer.send("INSERT INTO t (attempt) VALUES (2); CREATE USER ghost").unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code().code(), "58000");
+    assert!(error.message().contains("depot") && error.message().contains("other"), "{error}");
+    writer.expect("SELECT rolname FROM pg_roles WHERE rolname = 'ghost'", &[]);
+    link.heal();
+    depot.eventually("SELECT attempt FROM t", &["1"]);
+}
+
+#[test]
+fn what_a_destroyed_writer_left_in_doubt_blocks_nothing_and_can_be_settled() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let link = link_to(&depot);
+    let mut writer = strict_writer(&fleet, &depot, &link, "60000");
+    writer.run("INSERT INTO t VALUES (1, 0)");
+    link.cut_one_way(Direction::Down);
+    let waiting = session(&writer);
+    std::thread::scope(|scope| {
+        scope.spawn(move || waiting.send("UPDATE t SET attempt = 1; INSERT INTO t VALUES (2, 1)").unwrap_err());
+        depot.eventually("SELECT written_by, rows FROM siding.in_doubt", &["writer|2"]);
+        writer.kill();
+    });
+
+    depot.run("INSERT INTO t VALUES (3, 2); CREATE INDEX ON t (attempt)");
+    depot.expect("TABLE t ORDER BY id", &["1|0", "3|2"]);
+    let settle = || Ok(depot.send("SELECT siding.settle(id, true) FROM siding.in_doubt").is_ok());
+    wait_until("the writer is known to be gone", PATIENCE, settle).unwrap();
+    depot.expect("TABLE t ORDER BY id", &["1|1", "2|1", "3|2"]);
+    depot.expect("TABLE siding.in_doubt", &[]);
 }

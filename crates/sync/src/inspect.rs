@@ -1,0 +1,20 @@
+//! Decodes frames without acting on them, for the fuzzer. It deals in a frame's *body*, which has no checksum.
+
+use crate::codec::{seal, unseal};
+use crate::error::Result;
+use crate::frame::Frame;
+use crate::message::Message;
+
+pub fn body(frame: &[u8]) -> Result<&[u8]> {
+    unseal(frame)
+}
+
+pub fn control(body: &[u8]) -> Result<()> {
+    Message::decode(&seal(body.to_vec())).map(drop)
+}
+
+pub fn bulk(body: &[u8]) -> Result<()> {
+    let sealed = seal(body.to_vec());
+    let chunk = Frame::decode(&sealed)?.chunk;
+    if chunk.is_empty() { Ok(()) } else { crate::chunk::decode(chunk, |_| Ok(())) }
+}
