@@ -40,8 +40,10 @@ on several threads, or a cache of decoded rows, might; neither was tried.
 
 ## What went wrong
 
-- The generator of random statements found one bug, a panic on an index that names a column twice. PostgreSQL's regression files
-  found the wrong answers, in corners that the generator's author had not thought of either: sets with `DISTINCT ON`, constants and
+- The generator of random statements found a panic on an index that names a column twice, and in its first full run one wrong
+  answer: two equal columns of a subquery shared a slot, so a grouping set could not leave out just one. PostgreSQL's regression
+  files found more, in corners that the generator's author had not thought of either:
+  sets with `DISTINCT ON`, constants and
   repeated columns in grouping sets, infinite window ranges.
 - A limit on the planner's effort was meant to stop nested subqueries from multiplying its work. Thirty nested `IN`s still never
   finished: the limit spares low plans, and turning subqueries into joins had left their heights stale.

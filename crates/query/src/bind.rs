@@ -210,12 +210,13 @@ impl<'a> Binder<'a> {
         Expr::column(slot, self.slots[slot].ty.clone())
     }
 
-    /// Makes every column of a query a slot that the query writes, so that an outer join can fill it with NULL.
+    /// Gives every column of a query a slot of its own that the query writes, so that an outer join or a grouping set can
+    /// fill it with NULL.
     fn put_in_slots(&mut self, output: Output, relation: &str) -> Result<Output> {
-        let written = output.node.writes();
+        let mut unclaimed = output.node.writes();
         let (mut assignments, mut columns) = (Vec::new(), output.columns);
         for column in &mut columns {
-            if !matches!(column.expr.kind, ExprKind::Column(slot) if written.contains(&slot)) {
+            if !matches!(column.expr.kind, ExprKind::Column(slot) if unclaimed.remove(&slot)) {
                 let expr = column.expr.clone().settle(self)?;
                 let slot = self.new_slot(relation, &column.name, expr.ty.clone());
                 column.expr = self.read(slot);

@@ -215,3 +215,9 @@ SELECT DISTINCT a + 1, a + 1, count(*) FROM t GROUP BY 1, 2 ORDER BY 2 LIMIT 2;
 > ?column? int4 | ?column? int4 | count int8
 > 2 | 2 | 2
 > 3 | 3 | 1
+SELECT x, y FROM (SELECT a AS x, a AS y FROM t WHERE id = 1) s GROUP BY CUBE (x, y) ORDER BY grouping(x, y);
+> x int4 | y int4
+> 1 | 1
+> 1 | NULL
+> NULL | 1
+> NULL | NULL
