@@ -38,6 +38,7 @@ impl Network {
             .worker_threads(if socket.is_some() { store.options().threads.clamp(1, 4) } else { 1 })
             .thread_keep_alive(Duration::from_secs(3))
             .thread_name("net")
+            .thread_stack_size(siding_store::STACK_BYTES)
             .enable_all()
             .build()?;
         let node = Arc::new(Node::open(store, config)?);

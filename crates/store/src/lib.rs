@@ -69,7 +69,7 @@ pub use options::Options;
 pub use ranges::Items;
 pub use record::Record;
 pub use salvage::Salvaged;
-pub use schema::{Derived, Schema, Unindexed};
+pub use schema::{Derived, STACK_BYTES, Schema, Unindexed};
 pub use seal::{NodeKey, Origin, Seal, Signature};
 pub use snapshot::{Cursor, Direction, NotePage, Rows, Snapshot};
 pub use stamp::{Place, Position, Time, Version, system_clock};

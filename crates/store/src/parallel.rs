@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 
-use crate::Result;
+use crate::{Result, STACK_BYTES};
 
 /// Runs `work` on `threads` threads, this one among them. Each draws from `jobs` as fast as it can, and all stop drawing
 /// at the first error.
@@ -20,7 +20,9 @@ pub(crate) fn share_out<J, T: Send>(
     let run = || work(&mut std::iter::from_fn(draw)).inspect_err(|error| *supply.lock() = Err(error.clone()));
     let results = std::thread::scope(|scope| {
         // A thread that the system will not start leaves more for the others.
-        let start = |_| std::thread::Builder::new().name("publish".into()).spawn_scoped(scope, run).ok();
+        let start = |_| {
+            std::thread::Builder::new().name("publish".into()).stack_size(STACK_BYTES).spawn_scoped(scope, run).ok()
+        };
         let others: Vec<_> = (1..threads).filter_map(start).collect();
         let own = run();
         let joined =

@@ -10,6 +10,10 @@ use crate::bytes::put_sized;
 use crate::keys::{self, Sink};
 use crate::{Document, RowKey, TableId};
 
+/// The stack for any thread that may call a [`Schema`]. Values and expressions nest a thousand deep, a peer can send
+/// either, and an overflow ends the process. Only the pages that are touched take memory.
+pub const STACK_BYTES: usize = 64 << 20;
+
 /// One version of the schema. None of its methods can fail, because merging cannot.
 pub trait Schema: Any + Send + Sync {
     /// Says how the derived entries change when the row `key` goes from `old` to `new`. Either may be empty or invisible.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use siding_syntax::ast;
 use siding_tables::catalog::{self, View, array_type_oid, row_type_oid};
 use siding_tables::{Catalog, Oid, Table, TableLock};
-use siding_values::{Coercion, Error, Expr, Field, Result, Text, Type, TypeName, bail};
+use siding_values::{Coercion, Error, Expr, Field, Result, Text, Type, TypeName, bail, error};
 
 use super::scope::{Column, Item, ROW_ID, WholeRow};
 use super::{Binder, Output};
@@ -25,6 +25,14 @@ impl Binder<'_> {
             _ => self.host.relation(name)?,
         };
         if self.catalog.relation(relation.oid()).is_some() {
+            // A view that was made while another node renamed its table must not read whatever has the old name now.
+            if let Some(view) = self.views.last().filter(|view| !view.query.depends_on.contains(&relation.oid())) {
+                let stale = error!(
+                    UNDEFINED_TABLE,
+                    "the \"{}\" that view \"{}\" reads has been renamed or dropped", name.name, view.name
+                );
+                return Err(stale.with_hint("Define the view again with CREATE OR REPLACE VIEW."));
+            }
             self.depend_on(relation.oid());
         }
         Ok(relation)

@@ -76,3 +76,8 @@ fn a_split_fleet_heals() {
 fn the_application_gets_the_answers_that_postgresql_gives() {
     bench::local(&options(0.01, 0.005), &LocalOptions { seconds: 0.0, no_pgbench: true }).unwrap();
 }
+
+#[test]
+fn strict_commits_survive_their_writer() {
+    bench::strict(&options(0.05, 0.0)).unwrap();
+}

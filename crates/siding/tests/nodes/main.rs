@@ -13,6 +13,7 @@ mod membership;
 mod merging;
 mod model;
 mod moving_rows;
+mod panics;
 mod planning;
 mod protocol;
 mod publishing;

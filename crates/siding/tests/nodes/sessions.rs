@@ -84,3 +84,29 @@ fn a_crash_undoes_a_restart_of_a_sequence_unless_it_was_committed() {
     node.restart().unwrap();
     node.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["2"]);
 }
+
+#[test]
+fn a_view_that_missed_a_rename_reads_no_other_table_of_the_old_name() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t AS SELECT 1 AS a");
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    other.run("CREATE VIEW v AS SELECT a FROM t");
+    depot.run("ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 2 AS a");
+    link.heal();
+    other.wait_for_sync().unwrap();
+    depot.fails("TABLE v", "42P01");
+    depot.expect("CREATE OR REPLACE VIEW v AS SELECT a FROM u; TABLE v", &["1"]);
+}
+
+#[test]
+fn the_deepest_values_and_expressions_can_be_merged_and_read_back_at_a_start() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (j jsonb, n int); CREATE INDEX ON t (j)");
+    let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
+    depot.run(&format!("CREATE INDEX ON t ((n{}))", " + 1".repeat(990)));
+    depot.run("INSERT INTO t VALUES ((repeat('[', 999) || repeat(']', 999))::jsonb, 1)");
+    other.wait_for_sync().unwrap();
+    other.restart().unwrap();
+    other.expect("SELECT length(j::text) FROM t", &["1998"]);
+}

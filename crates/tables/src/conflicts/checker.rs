@@ -78,8 +78,10 @@ impl Checker {
         bell.ring();
         store.listen(move |_| bell.ring());
         let worker = Arc::clone(&work);
-        let thread =
-            thread::Builder::new().name("conflicts".into()).stack_size(64 << 20).spawn(move || worker.run())?;
+        let thread = thread::Builder::new()
+            .name("conflicts".into())
+            .stack_size(siding_store::STACK_BYTES)
+            .spawn(move || worker.run())?;
         Ok(Self { work, thread: Mutex::new(Some(thread)) })
     }
 
