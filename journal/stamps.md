@@ -35,3 +35,14 @@ was earlier. That needs a wrong clock to have touched one of its cells at some t
 
 A transaction gets its version before strict mode's first round trip, and its positions after, under the commit lock. The
 starting design had positions first, and then needed a rule that heads never pass an undecided one. Now there is none to pass.
+
+## Testing with wrong clocks
+
+The first run of real nodes under libfaketime hung before `main`, and so would any operator's. jemalloc, which replaces `malloc`
+for RocksDB's sake, calls `clock_gettime` and `pthread_cond_init` while it sets itself up; libfaketime replaces both, and allocates
+when first called. An option that shifts the node's clock would have tested less than the real thing, and giving RocksDB back to the
+system's allocator costs memory. So the linker sends those two calls through `siding/src/allocator.rs`. We first wrapped only the
+clock, and the hang moved to the second call.
+
+Reading the code for those tests also showed that skew was measured only in the greeting, so a clock that was set during a
+connection never showed. A node now tells its peers of a step the next time that the connection has work.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -53,13 +53,15 @@ pub(crate) struct Connection {
     pub name: String,
     pub run: Run,
     pub peer_joining: bool,
-    pub clock_skew_micros: i64,
+    pub clock_skew_micros: AtomicI64,
     pub line: Line,
     pub session: Session,
     pub strict: strict::Channel,
     /// What the peer has said, besides its batches, to find and confirm the difference.
     pub control_bytes_received: AtomicU64,
     started: Instant,
+    /// When the connection started by our wall clock, which changes if that clock is set.
+    started_at: watch::Sender<i64>,
     large_frame: Arc<tokio::sync::Mutex<()>>,
     woken: Notify,
     /// Why the connection is to end.
@@ -88,12 +90,13 @@ impl Connection {
             name,
             run: hello.run,
             peer_joining: hello.joining,
-            clock_skew_micros,
+            clock_skew_micros: clock_skew_micros.into(),
             line,
             session,
             strict: strict::Channel::default(),
             control_bytes_received: AtomicU64::new(0),
             started,
+            started_at: watch::Sender::new((node.store.options().clock)() as i64),
             large_frame: node.peers.lock().met.entry(peer).or_default().large_frame.clone(),
             woken: Notify::new(),
             ending: watch::Sender::new(None),
@@ -129,6 +132,14 @@ impl Connection {
 
     pub fn age(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// Has the peer told if our clock was set. It is looked at only when there is work, so an idle node stays idle.
+    fn notice_clock_step(&self, now: u64) {
+        let started_at = now as i64 - self.age().as_micros() as i64;
+        if started_at.abs_diff(*self.started_at.borrow()) > NOTABLE_SKEW.as_micros() as u64 {
+            self.started_at.send_replace(started_at);
+        }
     }
 
     /// The status as it was a moment ago. Unlike the session's own, this never waits for the disk.
@@ -193,7 +204,7 @@ async fn reason_in(channel: &watch::Sender<Option<Trouble>>) -> Trouble {
 pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opened, reply: Option<Bytes>) {
     let (node, Opened { link, mut ours, mut theirs }) = (node.clone(), opened);
     tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
-    let skew = Duration::from_micros(connection.clock_skew_micros.unsigned_abs());
+    let skew = Duration::from_micros(connection.clock_skew_micros.load(Ordering::Relaxed).unsigned_abs());
     if skew > NOTABLE_SKEW {
         tracing::warn!(peer = connection.name, "the clocks differ by {skew:.0?}, so a later write may lose a merge");
     }
@@ -314,6 +325,7 @@ impl Driver<'_> {
                     *self.connection.their_neighbours.lock() = BTreeSet::from_iter(neighbours);
                     self.node.wakers.review.notify_one();
                 }
+                Notice::ClockStep(step) => _ = self.connection.clock_skew_micros.fetch_add(step, Ordering::Relaxed),
                 Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
                 Notice::Failure(text) => {
                     let printable = text.chars().filter(|character| !character.is_control());
@@ -325,9 +337,21 @@ impl Driver<'_> {
 
     async fn send_notices(self, lane: &mut FrameWriter) -> Ending {
         let (mut neighbours, mut told) = (self.connection.our_neighbours.subscribe(), Vec::new());
+        let mut started_at = self.connection.started_at.subscribe();
+        let mut told_start = *started_at.borrow();
         loop {
-            told = neighbours.wait_for(|now| *now != told).await.map(|now| now.clone()).unwrap_or_default();
-            lane.write(encode(&Notice::Neighbours(told.clone()))).await?;
+            let notice = tokio::select! {
+                now = neighbours.wait_for(|now| *now != told) => {
+                    told = now.map(|now| now.clone()).unwrap_or_default();
+                    Notice::Neighbours(told.clone())
+                }
+                Ok(now) = started_at.wait_for(|now| *now != told_start) => {
+                    let step = *now - std::mem::replace(&mut told_start, *now);
+                    self.connection.clock_skew_micros.fetch_sub(step, Ordering::Relaxed);
+                    Notice::ClockStep(step)
+                }
+            };
+            lane.write(encode(&notice)).await?;
         }
     }
 }
@@ -340,6 +364,7 @@ struct Turn {
 }
 
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
+    connection.notice_clock_step((node.store.options().clock)());
     let (session, now) = (&connection.session, Instant::now());
     let jobs =
         std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;

@@ -71,6 +71,8 @@ pub enum Notice {
     Rejection(Rejection),
     /// The sender's last frame: it has hit this error.
     Failure(String),
+    /// The sender's clock has been set forward or back by this many microseconds.
+    ClockStep(i64),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -1,5 +1,6 @@
 //! The rows of `siding.peers`.
 
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use siding_store::NodeId;
@@ -93,7 +94,7 @@ impl Node {
             receiving: status.receiving,
             held_back,
             round_trip_micros: live.map(|connection| connection.line.reading().round_trip.as_micros() as i64),
-            clock_skew_micros: live.map(|connection| connection.clock_skew_micros),
+            clock_skew_micros: live.map(|connection| connection.clock_skew_micros.load(Ordering::Relaxed)),
         }
     }
 }

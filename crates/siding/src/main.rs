@@ -1,5 +1,6 @@
 //! The `siding` binary: reads the command line, and wires the other crates together.
 
+mod allocator;
 mod damage;
 mod fleet;
 mod logging;
@@ -11,16 +12,6 @@ mod status;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
-
-/// RocksDB allocates through it too, and fragments the system's allocator badly.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-/// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that had just enrolled
-/// then kept 23 MB of private memory for good, and with this it is down to 17 MB within seconds.
-#[allow(unsafe_code, reason = "jemalloc reads its options from a C string at this symbol")]
-#[unsafe(export_name = "malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 68] = b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000\0";
 
 /// A database for PostgreSQL's clients that works offline and syncs with its peers.
 #[derive(Parser)]

@@ -1,0 +1,50 @@
+//! The memory allocator, jemalloc, and what it takes to run it under libfaketime.
+//!
+//! While it sets itself up, jemalloc reads the coarse clock and makes a condition variable. libfaketime replaces both
+//! functions and allocates when it is first called, so the node would hang before `main`. `build.rs` has the linker put
+//! the functions below in their place. They answer jemalloc's calls by themselves, and pass all others on.
+
+#![allow(unsafe_code, reason = "all of this is an interface with C")]
+
+use libc::{c_int, pthread_cond_t, pthread_condattr_t};
+use rustix::time::{ClockId, Timespec, clock_gettime};
+
+/// RocksDB allocates through it too, and fragments the system's allocator badly.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that had just enrolled
+/// then kept 23 MB of private memory for good, and with this it is down to 17 MB within seconds.
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 68] = b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000\0";
+
+unsafe extern "C" {
+    safe fn __real_clock_gettime(clock: c_int, time: &mut Timespec) -> c_int;
+    fn __real_pthread_cond_init(condition: *mut pthread_cond_t, attributes: *const pthread_condattr_t) -> c_int;
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn __wrap_clock_gettime(clock: c_int, time: &mut Timespec) -> c_int {
+    *time = match clock {
+        libc::CLOCK_MONOTONIC_COARSE => clock_gettime(ClockId::MonotonicCoarse),
+        // Rust hands deadlines by this clock straight to the kernel, so faking it would make every time-out wrong.
+        libc::CLOCK_MONOTONIC => clock_gettime(ClockId::Monotonic),
+        _ => return __real_clock_gettime(clock, time),
+    };
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_pthread_cond_init(
+    condition: *mut pthread_cond_t,
+    attributes: *const pthread_condattr_t,
+) -> c_int {
+    // SAFETY: the caller keeps to the contract of `pthread_cond_init`, and POSIX has the constant mean no attributes.
+    unsafe {
+        if !attributes.is_null() {
+            return __real_pthread_cond_init(condition, attributes);
+        }
+        condition.write(libc::PTHREAD_COND_INITIALIZER);
+    }
+    0
+}
