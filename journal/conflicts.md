@@ -46,3 +46,25 @@ deriving again after `SET NOT NULL` did not, and it now runs twelve.
 
 **Known gap.** A foreign key with no index on the child's columns costs one scan of the child for each batch of lost
 parents, as a local delete of such a parent does in PostgreSQL.
+
+## Constraints that are not a function of the row
+
+At first `NOT VALID` constraints and CHECKs that are not immutable were never listed. That hid ordinary rules: adding an interval
+to a `timestamptz` is only stable. The options here were reasoned about, not measured.
+
+- **NOT VALID.** Listing every row that breaks it would flood the list with just the rows that the user meant to spare. Marking
+  those rows would write them all. So a row is bound if it was written after the constraint, by the versions of the two. That is a
+  function of the documents, and rows of the constraint's own transaction share its version and are spared.
+- **Stable CHECKs** are evaluated in UTC, each part of an AND by itself, under a context that notices when it is asked for the
+  time. Users' functions stay out: they can read other tables, and a merge cannot run SQL.
+
+## Children of a parent that was replaced
+
+A child follows the *row* that was its parent, not the key. Reading the code showed that the usual repair of an orphan, inserting
+the parent again, left it following the deleted row for good. A depot now moves such a child when its suspect turns out innocent.
+Our first version missed the child that arrives after the parent was replaced, since it never becomes a suspect. Its note
+therefore carries four bytes of the followed row's id, which the check compares with the index entry that it reads anyway.
+
+The model test of scopes then found that a deleted row does not follow its parent, so where *its* orphans live depends on the order
+of the syncs. All nodes agree on the outcome, and dragging graves would make a move cost as much as all children there ever were,
+so it stays.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Document, Holdings, Need, NodeId, RowKey, Snapshot};
+use siding_store::{Document, Holdings, Need, NodeId, RowKey, Snapshot, WriterId};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
@@ -76,6 +76,15 @@ impl Roster {
     /// Whether the fleet is known to have had more than `count` nodes.
     pub fn is_larger_than(&self, count: usize) -> bool {
         self.snapshot.row_count(layout::NODES) > count as u64
+    }
+
+    /// Whether one of these writers made the fleet's first invite, or there has been none.
+    pub fn was_first_invite_by(&self, writers: &[WriterId]) -> Result<bool> {
+        let mut first = None;
+        for row in self.snapshot.rows(layout::INVITES).documents() {
+            first = first.into_iter().chain(row?.1.cell(layout::BOOKING).map(|cell| cell.version)).min();
+        }
+        Ok(first.is_none_or(|version| writers.contains(&version.author)))
     }
 
     /// All that `siding.release` has given up, in an order that is the same on all nodes.

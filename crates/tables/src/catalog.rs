@@ -81,7 +81,8 @@ pub struct Table {
     pub indexes: Vec<Arc<Index>>,
     /// In the order of their names.
     pub constraints: Vec<Arc<Constraint>>,
-    /// The foreign key of [`ScopeRule::Parent`]. It still decides the scopes after the constraint is dropped.
+    /// The foreign key of [`ScopeRule::Parent`]. It still decides the scopes after the constraint is dropped. While the
+    /// parent or its unique index is gone too there is none, and the table takes no new rows.
     pub scope_key: Option<Arc<Constraint>>,
     pub(crate) layout: Layout,
 }

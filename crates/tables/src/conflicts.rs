@@ -11,6 +11,7 @@
 //! A reader verifies all three against its own snapshot (`verify.rs`), so its list is exact however far that thread is.
 
 pub(crate) mod checker;
+pub(crate) mod checks;
 mod counting;
 mod describe;
 pub(crate) mod flaws;

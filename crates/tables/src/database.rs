@@ -15,12 +15,14 @@ use crate::errors::from_members;
 use crate::locks::Locks;
 use crate::sequences::Sequences;
 use crate::serializable::History;
+use crate::touches::Touches;
 
 /// A node's tables.
 pub struct Database {
     store: Arc<Store>,
     pub(crate) locks: Locks,
     pub(crate) history: Arc<History>,
+    pub(crate) touches: Arc<Touches>,
     pub(crate) sequences: Sequences,
     pub(crate) checker: Checker,
     /// The memory that uncommitted writes and temporary tables take, and may take.
@@ -41,6 +43,7 @@ impl Database {
         Ok(Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
+            touches: Arc::default(),
             sequences: Sequences::new(&store),
             checker: Checker::start(&store)?,
             pending_bytes: AtomicUsize::new(0),

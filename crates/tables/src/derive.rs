@@ -19,7 +19,7 @@ use siding_values::Value;
 use crate::catalog::identity::stable_hash;
 use crate::catalog::stored::{self, DEFINITIONS};
 use crate::catalog::{Catalog, Column, Oid, Table};
-use crate::conflicts::note::Note;
+use crate::conflicts::note::{Note, digest};
 use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
 use crate::layout::{LazyRow, RowBuffers, signature};
@@ -97,7 +97,7 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
     };
     let scope_rule = |table: &Table| {
         let columns = scopes::deciding_columns(table).iter().map(|position| table.columns[*position].oid);
-        (Vec::from_iter(columns), table.scope_key.is_some())
+        (Vec::from_iter(columns), scopes::parent_table(table))
     };
     indexes(old) != indexes(new)
         || !old.columns.iter().all(is_kept)
@@ -106,14 +106,17 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
         || scope_rule(old) != scope_rule(new)
 }
 
-/// Stands for each of the table's checks and validated foreign keys.
+/// Stands for each of the table's checks and foreign keys.
 fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<u128> {
-    let checks = table.layout.checks.iter().map(|check| signature(&check.condition, &table.columns));
-    let links = table.constraints.iter().filter(|constraint| constraint.validated).filter_map(|it| catalog.link(it));
-    let links = links.map(|link| {
+    let checks =
+        table.layout.checks.iter().flat_map(|check| {
+            check.parts.iter().map(|part| stable_hash(&(signature(part, &table.columns), check.since)))
+        });
+    let links = table.constraints.iter().filter_map(|constraint| catalog.link(constraint)).map(|link| {
         let own =
             Vec::from_iter(link.key.columns.iter().map(|position| table.columns[*position].signature(&table.columns)));
-        stable_hash(&(link.constraint.oid, own, link.parent.index_signature(link.index.oid)))
+        let since = catalog.binding_since(link.constraint);
+        stable_hash(&(link.constraint.oid, own, link.parent.index_signature(link.index.oid), since))
     });
     checks.chain(links).collect()
 }
@@ -241,8 +244,16 @@ impl Change<'_, '_> {
     }
 
     fn note_unsettled(&mut self) {
-        if let Some(new) = &mut self.new
-            && (scopes::is_misplaced(&mut new.row) || upkeep::unfilled(new.table, new.row.document).next().is_some())
+        let Some(new) = &mut self.new else { return };
+        // A child's key and its location are two cells, and each may have been won by another write.
+        let parent = |side: &Side| side.row.document.location().and_then(|location| location.parent);
+        let has_come_apart = |old: &Side| {
+            std::ptr::eq(old.table, new.table)
+                && new.agrees(old, scopes::deciding_columns(new.table)) != (parent(old) == parent(new))
+        };
+        if new.table.scope_key.is_some() && self.old.as_ref().is_some_and(has_come_apart)
+            || scopes::is_misplaced(&mut new.row)
+            || upkeep::unfilled(new.table, new.row.document).next().is_some()
         {
             self.out.note(Note::Unsettled(self.key).encode(&mut self.keys.note));
         }
@@ -251,12 +262,15 @@ impl Change<'_, '_> {
     fn note_foreign_keys(&mut self) {
         let Some(new) = &mut self.new else { return };
         let Keys { new: key, note, .. } = self.keys;
-        for constraint in new.table.constraints.iter().filter(|constraint| constraint.validated) {
+        for constraint in &new.table.constraints {
             let Some(link) = new.catalog.link(constraint) else { continue };
-            if !self.old.as_ref().is_some_and(|old| new.agrees(old, &link.key.columns))
+            // Even a write of the same value ends a row's exemption from a key that is NOT VALID.
+            if !self.old.as_ref().is_some_and(|old| constraint.validated && new.agrees(old, &link.key.columns))
                 && link.parent_key(new.row.with(&link.key.columns), key) != Reference::None
             {
-                self.out.note(Note::Child { constraint: constraint.oid, key, row: self.key.row }.encode(note));
+                let followed = link.decides_scope().then(|| new.row.document.location()?.parent).flatten();
+                let follows = followed.map(|parent| digest(parent.row));
+                self.out.note(Note::Child { constraint: constraint.oid, key, row: self.key.row, follows }.encode(note));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use siding_values::{Context, Error, NoSession, SqlState, Value, error, quote_identifier};
 
-use crate::catalog::{Catalog, Constraint, Index, KeySource, Oid, Table};
+use crate::catalog::{Catalog, Constraint, Index, KeySource, Oid, ScopeRule, Table};
 use crate::keys::Link;
 
 /// An error of the store as a client sees it.
@@ -138,7 +138,12 @@ impl Link<'_> {
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         );
-        Violation { catalog, table: self.child }.about(error).with_constraint(name).with_detail(detail)
+        let error = Violation { catalog, table: self.child }.about(error).with_constraint(name).with_detail(detail);
+        // A node cannot tell a parent that does not exist from one in a scope that it does not hold.
+        match self.parent.scope {
+            ScopeRule::Global => error,
+            _ => error.with_hint("Only the rows in this node's scopes count."),
+        }
     }
 
     pub fn still_referenced(&self, catalog: &Catalog, referenced: &[Value]) -> Error {

@@ -242,6 +242,12 @@ impl Link<'_> {
         Reference::Key
     }
 
+    /// Whether the child takes its scope from the parent.
+    pub fn decides_scope(&self) -> bool {
+        let deciding = self.child.scope_key.as_ref().and_then(|constraint| constraint.foreign_key());
+        deciding.is_some_and(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
+    }
+
     /// The values of a parent row that children point to, pairwise with the foreign key's columns.
     pub fn referenced(&self, parent: &[Value]) -> Vec<Value> {
         self.key.parent_columns.iter().map(|position| parent[*position].clone()).collect()

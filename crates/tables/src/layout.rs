@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Index, KeySource, Storage, Table};
+use crate::conflicts::checks::RowCheck;
 
 /// What is worked out once for each version of a table.
 #[derive(Clone, Debug)]
@@ -24,28 +25,6 @@ pub(crate) struct Layout {
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
     pub checks: Vec<RowCheck>,
-}
-
-/// A condition that merged rows are held to.
-#[derive(Clone, Debug)]
-pub(crate) struct RowCheck {
-    /// As `siding.conflicts` lists a row that breaks it.
-    pub kind: &'static str,
-    pub name: String,
-    pub condition: Expr,
-    pub inputs: Vec<usize>,
-}
-
-impl RowCheck {
-    /// `None` for a condition that nodes might not agree about.
-    pub fn new(kind: &'static str, name: &str, condition: Expr) -> Option<Self> {
-        depends_on_row_alone(&condition).then(|| Self {
-            kind,
-            name: name.to_owned(),
-            inputs: condition.columns(),
-            condition,
-        })
-    }
 }
 
 #[derive(Clone, Debug)]

@@ -24,6 +24,7 @@ mod scan;
 mod sequences;
 mod serializable;
 mod snapshot;
+mod touches;
 mod transaction;
 mod writes;
 

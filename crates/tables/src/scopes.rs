@@ -25,7 +25,7 @@ pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
     }
 }
 
-fn parent_table(table: &Table) -> Option<Oid> {
+pub(crate) fn parent_table(table: &Table) -> Option<Oid> {
     Some(table.scope_key.as_ref()?.foreign_key()?.parent)
 }
 
@@ -81,7 +81,9 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
             let value = &row.with(&[position])[position];
             !value.is_null() && location != Location::of(scope_of(value, &table.columns[position].data_type))
         }
-        ScopeRule::Parent(_) => location.parent.map(|parent| parent.table.0) != parent_table(table),
+        ScopeRule::Parent(_) => {
+            parent_table(table).is_some_and(|parent| location.parent.map(|row| row.table.0) != Some(parent))
+        }
     }
 }
 
@@ -117,6 +119,15 @@ pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
     error.with_hint("Drop the table, or empty it and give it another scope rule first.")
 }
 
+/// For a row of a table whose scope parent, or that parent's unique index, was dropped.
+pub(crate) fn parent_gone(table: &Table) -> Error {
+    let error = error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot find the scope of a row of table \"{}\" because the key of its scope parent was dropped", table.name
+    );
+    error.with_hint("Add the foreign key again, or empty the table and give it another scope rule.")
+}
+
 /// Finds the locations of the rows of one commit.
 pub(crate) struct Locator<'a> {
     catalog: &'a Catalog,
@@ -140,9 +151,10 @@ impl<'a> Locator<'a> {
         let Some(change) = version.change(ColumnId::LOCATION) else { return Ok(stored) };
         match Location::decode(change) {
             Some(location) => Ok(location),
-            // Where the parent is the same, following it is up to the store.
             None => {
-                Ok(self.under_parent(table, version)?.filter(|found| found.parent != stored.parent).unwrap_or(stored))
+                let found = self.under_parent(table, version)?.ok_or_else(|| parent_gone(table))?;
+                // Where the parent is the same, following it is up to the store.
+                Ok(if found.parent == stored.parent { stored } else { found })
             }
         }
     }

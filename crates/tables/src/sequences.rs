@@ -51,7 +51,7 @@ pub(crate) struct Sequences {
     running: Mutex<HashMap<Oid, Arc<Mutex<Running>>>>,
     /// Those with news that no commit has taken along yet.
     waiting: Mutex<BTreeSet<Oid>>,
-    /// A node that starts alone has no peer to collide with, whatever copy its folder is.
+    /// A node that starts alone counts on without a leap, until it learns that it was wrong.
     started_alone: bool,
 }
 
@@ -79,6 +79,8 @@ struct Running {
     /// The catalog's version that `lanes` is for, and the store's last merge when the anchor was read.
     catalog_version: Option<u64>,
     last_merge: Option<u64>,
+    /// Whether the run began without a leap, because the node seemed to be alone.
+    owes_leap: bool,
 }
 
 /// A transaction's own copy of a sequence that it has restarted.
@@ -202,7 +204,7 @@ impl Sequences {
             let (running, mut copy) = (running.lock(), copy.lock().clone());
             let taken = copy.taken.max(running.taken);
             (copy.taken, copy.saved_until, copy.marked_until, copy.counter.has_news) = (taken, taken, 0, false);
-            draft.put_local(&local_key(**oid), &to_bytes(&copy.saved(0)));
+            draft.put_local(&local_key(**oid, copy.slot), &to_bytes(&copy.saved(0)));
             if let Some(anchor) = copy.counter.anchor {
                 write(&store.snapshot(), &mut draft, anchor_key(**oid), ScopeId::GLOBAL, &anchor)?;
             }
@@ -280,7 +282,7 @@ impl Sequences {
         let mut draft = store.draft(&store.snapshot());
         for (oid, running) in held.iter_mut().filter(|(_, running)| running.saved_until > running.taken) {
             running.saved_until = running.taken;
-            draft.put_local(&local_key(*oid), &to_bytes(&running.saved(0)));
+            draft.put_local(&local_key(*oid, running.slot), &to_bytes(&running.saved(0)));
         }
         store.commit(draft).map(drop).map_err(from_store)
     }
@@ -290,15 +292,19 @@ impl Running {
     fn new(subject: Subject, counter: Counter, run: u64) -> Result<Self> {
         let slot =
             Roster::new(&subject.store.snapshot()).local().map_err(from_members)?.map_or(0, |member| member.slot);
-        let (lanes, catalog_version, last_merge) = (subject.lanes(), None, None);
-        Ok(Self { counter, run, slot, taken: 0, saved_until: 0, marked_until: 0, lanes, catalog_version, last_merge })
+        let (taken, saved_until, marked_until, catalog_version, last_merge, owes_leap) = Default::default();
+        let lanes = subject.lanes();
+        Ok(Self { counter, run, slot, taken, saved_until, marked_until, lanes, catalog_version, last_merge, owes_leap })
     }
 
     fn load(subject: Subject, started_alone: bool) -> Result<Self> {
         let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
         let mut running = Self::new(subject, Counter::new(subject.sequence), 0)?;
-        let local: Option<Saved> =
-            snapshot.local(&local_key(oid)).map_err(from_store)?.map(|bytes| decode(&bytes)).transpose()?;
+        let local: Option<Saved> = snapshot
+            .local(&local_key(oid, running.slot))
+            .map_err(from_store)?
+            .map(|bytes| decode(&bytes))
+            .transpose()?;
         let mut marks = Vec::new();
         for scope in snapshot.scopes().map_err(from_store)? {
             marks.extend(read::<Saved>(&snapshot, mark_key(oid, running.slot, scope))?);
@@ -313,11 +319,19 @@ impl Running {
                 running.next(subject).ok();
             }
         }
+        running.owes_leap = running.slot == 0 && started_alone;
         running.refresh(subject)?;
-        if running.lanes.is_wide() && !subject.sequence.cycle && (running.slot != 0 || !started_alone) {
-            running.counter.leap(subject.sequence, &running.lanes, running.slot, rand::random_range(1..LEAP_MAX));
+        if running.slot != 0 || !started_alone {
+            running.leap(subject.sequence);
         }
         Ok(running)
+    }
+
+    fn leap(&mut self, sequence: &Sequence) {
+        if self.lanes.is_wide() && !sequence.cycle {
+            self.counter.leap(sequence, &self.lanes, self.slot, rand::random_range(1..LEAP_MAX));
+            self.saved_until = self.taken;
+        }
     }
 
     /// Takes in a changed definition, and another node's `setval`.
@@ -338,6 +352,14 @@ impl Running {
                 self.counter.follow(anchor);
                 (self.saved_until, self.marked_until) = (self.taken, self.taken);
             }
+            // A node that started alone, and has peers that another run invited, may be a copy from before that run.
+            let roster = Roster::new(&snapshot);
+            if self.owes_leap && roster.is_larger_than(1) {
+                if !roster.was_first_invite_by(&subject.store.writers()).map_err(from_members)? {
+                    self.leap(subject.sequence);
+                }
+                self.owes_leap = false;
+            }
             self.last_merge = Some(snapshot.last_merge());
         }
         Ok(())
@@ -355,7 +377,7 @@ impl Running {
     fn save(&mut self, Subject { store, sequence, restart, .. }: Subject, ahead: u64) -> Result<()> {
         if restart.is_none() {
             let mut draft = store.draft(&store.snapshot());
-            draft.put_local(&local_key(sequence.oid), &to_bytes(&self.saved(ahead)));
+            draft.put_local(&local_key(sequence.oid, self.slot), &to_bytes(&self.saved(ahead)));
             store.commit(draft).map_err(from_store)?;
         }
         self.saved_until = self.taken + ahead;
@@ -387,8 +409,9 @@ impl Subject<'_> {
     }
 }
 
-fn local_key(sequence: Oid) -> Vec<u8> {
-    [&b"sequence/"[..], &sequence.to_be_bytes()].concat()
+/// With the slot, so that a node that is enrolled again starts at the beginning of its new share.
+fn local_key(sequence: Oid, slot: u16) -> Vec<u8> {
+    [&b"sequence/"[..], &sequence.to_be_bytes(), &slot.to_be_bytes()].concat()
 }
 
 fn anchor_key(sequence: Oid) -> RowKey {

@@ -39,6 +39,7 @@ use crate::locks::Target;
 use crate::sequences::Restart;
 use crate::serializable::Participant;
 use crate::snapshot::{Reader, Snapshot};
+use crate::touches::Watcher;
 use crate::writes::Tick;
 
 /// Among one node's sessions. Between nodes, the merge rule applies.
@@ -67,6 +68,7 @@ struct State {
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
     participant: Option<Arc<Participant>>,
+    watcher: Option<Watcher>,
     /// No constraint was checked against an older snapshot than this.
     first_checked: Option<siding_store::Snapshot>,
     /// In the order in which they were taken, each with its mode's bit.
@@ -86,6 +88,8 @@ struct State {
     /// Keys and values of the node's own, to be stored with the commit.
     local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
+    /// Whether some children may be left to follow a row that is no longer their parent.
+    needs_upkeep: bool,
     warnings: Vec<String>,
 }
 
@@ -145,6 +149,7 @@ impl Transaction {
         if !std::mem::replace(&mut state.has_read, true) && state.isolation != Isolation::ReadCommitted {
             let is_serializable = state.isolation == Isolation::Serializable;
             state.participant = is_serializable.then(|| Arc::new(self.database().history.join()));
+            state.watcher = Some(self.database().touches.watch());
             state.pinned = Some(self.database().store().snapshot());
         }
         let stored = state.pinned.clone().unwrap_or_else(|| self.database().store().snapshot());

@@ -103,3 +103,24 @@ fn a_folder_and_its_clone_answer_offline_and_both_keep_what_they_write() {
     [&tablet, &clone, &depot].iter().for_each(|node| node.eventually("SELECT count(DISTINCT id) FROM t", &["250"]));
     assert_identical(&[&tablet, &clone], &["TABLE t"]);
 }
+
+#[test]
+fn a_copy_from_before_the_first_peer_repeats_no_64_bit_key_once_it_has_met_one() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (id bigserial PRIMARY KEY, region int)");
+    let backup = depot.data().with_extension("copy");
+    depot.run(INSERT);
+    depot.stop().unwrap();
+    copy(depot.data(), &backup);
+    depot.restart().unwrap();
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    depot.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["51"]);
+    other.wait_for_sync().unwrap();
+    depot.stop().unwrap();
+
+    copy(&backup, depot.data());
+    depot.restart().unwrap();
+    other.wait_for_sync().unwrap();
+    depot.run(INSERT);
+    depot.expect("SELECT count(DISTINCT id) FROM t", &["101"]);
+}

@@ -2,6 +2,7 @@
 
 mod benchmarks;
 mod clients;
+mod clocks;
 mod contention;
 mod copied_folders;
 mod damage;
@@ -19,7 +20,9 @@ mod protocol;
 mod publishing;
 mod random_sql;
 mod raw_client;
+mod same_answers;
 mod scopes;
+mod serial_keys;
 mod sessions;
 mod starting;
 mod strict;

@@ -4,6 +4,7 @@
 //! on the look-ups of every index, and on all conflicts. `SIDING_MODEL_SEEDS=100..200` runs other seeds.
 
 mod rules;
+mod scoped;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -179,11 +180,20 @@ fn run(seed: u64) {
     );
 }
 
-#[test]
-fn nodes_agree_with_a_model_of_the_merge_rule() {
-    let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or("0..12".into());
+fn for_each_seed(usual: &str, run: fn(u64)) {
+    let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
     for seeds in Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).chunks(4) {
         std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run(*seed)))));
     }
+}
+
+#[test]
+fn nodes_agree_with_a_model_of_the_merge_rule() {
+    for_each_seed("0..12", run);
+}
+
+#[test]
+fn tablets_and_depots_agree_with_a_model_of_scopes() {
+    for_each_seed("0..4", scoped::run);
 }

@@ -82,3 +82,56 @@ fn overlapping_transactions_are_never_torn_on_a_relay_or_beyond_it_while_links_c
     far.wait_for_sync().unwrap();
     assert_identical(&[&depot, &relay, &far], &["TABLE t"]);
 }
+
+#[test]
+fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
+    let fleet = fleet();
+    let depot = found(&fleet, &schema());
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 400))), ours)");
+
+    // A commit that starts and ends between the arrival of the index and its appearance was not held up by it.
+    let received = "SELECT sum(rows_received) FROM siding.peers";
+    let (session, before, mut commits, mut during) = (session(&other), other.number(received), 0, 0);
+    link.heal();
+    while session.value("SELECT to_regclass('slow') IS NULL") == "t" {
+        let has_arrived = session.number(received) > before;
+        session.run(&format!("UPDATE t SET ours = ours + 1 WHERE id = {}", 1 + commits % ROWS));
+        commits += 1;
+        during += i64::from(has_arrived);
+    }
+    assert!(during > 2, "{during} of {commits}");
+    other.wait_for_sync().unwrap();
+    assert_eq!(depot.number("SELECT sum(ours) FROM t"), commits);
+    assert_identical(&[&depot, &other], &["TABLE t"]);
+}
+
+#[test]
+fn a_statement_whose_columns_a_merge_moves_fails_with_40001_or_writes_the_right_ones() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (spare int, id int PRIMARY KEY, n int); CREATE TABLE child (id int REFERENCES t ON UPDATE CASCADE);
+         INSERT INTO t VALUES (0, 1, 10); INSERT INTO child VALUES (1); CREATE SEQUENCE waiting CYCLE",
+    );
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let wait = "nextval('waiting') > 0 AND pg_advisory_xact_lock_shared(1) IS NOT NULL";
+    let (holder, renumber) = (session(&other), format!("UPDATE t SET id = 2 WHERE id = 1 AND {wait}"));
+    holder.run("SELECT pg_advisory_lock(1)");
+    std::thread::scope(|scope| {
+        // Moved in here, so that a failure releases the lock.
+        let holder = holder;
+        scope.spawn(|| other.fails(&renumber, "40001"));
+        scope.spawn(|| other.run(&format!("INSERT INTO t SELECT 7, 5, 50 WHERE {wait}")));
+        holder.eventually("SELECT last_value FROM waiting", &["2"]);
+        depot.run("ALTER TABLE t DROP spare");
+        other.wait_for_sync().unwrap();
+        holder.run("SELECT pg_advisory_unlock(1)");
+    });
+    other.run(&renumber);
+    other.wait_for_sync().unwrap();
+    depot.expect("SELECT t.*, child.id FROM t LEFT JOIN child USING (id) ORDER BY 1", &["2|10|2", "5|50|"]);
+    depot.expect("SELECT kind, row_data->'spare' FROM siding.conflicts", &["schema|7"]);
+    assert_identical(&[&depot, &other], &["TABLE t"]);
+}

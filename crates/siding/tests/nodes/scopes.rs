@@ -129,6 +129,11 @@ fn release_publishes_the_half_whose_rest_is_lost_for_good() {
     third.expect("SELECT severity FROM defects ORDER BY id", &["9", "", ""]);
     third.expect("SELECT DISTINCT kind FROM siding.conflicts", &["incomplete"]);
     assert_identical(&[&other, &third], &["TABLE defects"]);
+
+    third.expect("SELECT DISTINCT written_by, siding.dismiss(row_id) FROM siding.conflicts", &["tablet|t"]);
+    third.wait_for_sync().unwrap();
+    tablet.wait_for_sync().unwrap();
+    [&other, &third, &tablet].iter().for_each(|node| node.expect("TABLE siding.conflicts", &[]));
 }
 
 #[test]

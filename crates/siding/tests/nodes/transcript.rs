@@ -25,7 +25,16 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(constraints_after_merges, many_conflicts, queries_over_conflicts, schema_changes, scope_rules, sequences);
+transcripts!(
+    constraints_after_merges,
+    loose_constraints,
+    lost_parents,
+    many_conflicts,
+    queries_over_conflicts,
+    schema_changes,
+    scope_rules,
+    sequences
+);
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
@@ -48,6 +57,7 @@ impl Yard {
             let scopes: &[&str] = match name {
                 "tablet" => &["3"],
                 "tablet4" => &["4"],
+                "tablet34" => &["3", "4"],
                 _ => &[],
             };
             let (node, link) = enrol(&fleet, name, &nodes["depot"], scopes);

@@ -215,7 +215,7 @@ pub struct Constraint {
     pub name: String,
     pub kind: ConstraintKind,
     pub deferral: Deferral,
-    /// False while it is `NOT VALID`: new writes are checked, but existing rows are neither checked nor listed.
+    /// False while it is `NOT VALID`: only rows that are written after it are checked and listed.
     pub validated: bool,
 }
 

@@ -35,6 +35,11 @@ impl Object {
         stored::field(&self.cells, stored::RANK).unwrap_or(0)
     }
 
+    /// By its creator's clock, in microseconds. Until it is committed, that is later than any write.
+    pub fn created_at(&self) -> u64 {
+        stored::field(&self.cells, stored::CREATED_AT).unwrap_or(u64::MAX)
+    }
+
     pub fn live(&self) -> Option<&Definition> {
         self.definition.as_ref().filter(|_| !self.is_dropped())
     }

@@ -12,7 +12,7 @@ use super::identity::cell_id;
 use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
-use crate::layout::RowCheck;
+use crate::conflicts::checks::RowCheck;
 
 impl Catalog {
     /// The parts of a table or view that are not dropped, as they were created.
@@ -56,22 +56,23 @@ impl Catalog {
         }
         let constraints = self.resolve_constraints(constraints, &columns, &indexes);
 
-        let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
+        let definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition { scope: ScopeRule::Global, ..stored.clone() },
         };
-        let mut scope_key = None;
-        if let ScopeRule::Parent(key) = definition.scope {
-            scope_key = self.resolve_scope_key(key, &own).map(Arc::new);
-            definition.scope = if scope_key.is_some() { definition.scope } else { ScopeRule::Global };
-        }
+        let scope_key = match definition.scope {
+            ScopeRule::Parent(key) => {
+                self.resolve_scope_key(key, &own).map(Arc::new).or_else(|| self.successor(key, &constraints))
+            }
+            ScopeRule::Global | ScopeRule::Column(_) => None,
+        };
         let checks = self.row_checks(&columns, &constraints);
         let layout = Layout::new(&columns, &indexes, checks, self.cells_ever(stored.oid));
         Table { definition, columns, indexes, constraints, scope_key, layout }
     }
 
-    /// Migrations drop foreign keys and indexes only to make them again. That must not send new rows to every node, so
-    /// the rule lasts for as long as its columns do and the parent has a unique index on them.
+    /// Migrations drop foreign keys and indexes only to make them again, so the key goes on deciding scopes for as long
+    /// as its columns last and the parent has a unique index on them.
     fn resolve_scope_key(&self, oid: Oid, own: &[&Column]) -> Option<Constraint> {
         let Definition::Constraint(constraint) = self.positioned(self.objects.any(oid)?, own)? else { return None };
         let key = constraint.foreign_key()?;
@@ -84,12 +85,28 @@ impl Catalog {
         })
     }
 
+    /// The foreign key that is now on the columns of one whose parent is gone.
+    fn successor(&self, former: Oid, constraints: &[Arc<Constraint>]) -> Option<Arc<Constraint>> {
+        let columns = |oid| match self.objects.any(oid)? {
+            Definition::Constraint(constraint) => Some(&constraint.foreign_key()?.columns),
+            _ => None,
+        };
+        let wanted = columns(former)?;
+        constraints.iter().find(|constraint| columns(constraint.oid) == Some(wanted)).cloned()
+    }
+
+    /// The time after which a write must obey a constraint, or `None` if every row must.
+    pub(crate) fn binding_since(&self, constraint: &Constraint) -> Option<u64> {
+        (!constraint.validated).then(|| self.objects.get(constraint.oid).map_or(u64::MAX, |it| it.created_at()))
+    }
+
     /// The conditions that a merged row is held to: those of the table and those of its columns' domains.
     fn row_checks(&self, columns: &[Column], constraints: &[Arc<Constraint>]) -> Vec<RowCheck> {
         let mut checks = Vec::new();
-        for constraint in constraints.iter().filter(|constraint| constraint.validated) {
+        for constraint in constraints {
             if let ConstraintKind::Check(condition) = &constraint.kind {
-                checks.extend(RowCheck::new("check", &constraint.name, condition.bound.clone()));
+                let check = RowCheck::new("check", &constraint.name, condition.bound.clone());
+                checks.push(RowCheck { since: self.binding_since(constraint), ..check });
             }
         }
         for (position, column) in columns.iter().enumerate() {
@@ -99,12 +116,12 @@ impl Catalog {
                 for check in domain.checks.iter().filter(|check| check.validated) {
                     let mut condition = check.condition.bound.clone();
                     condition.map_columns(|_| position);
-                    checks.extend(RowCheck::new("check", &check.name, condition));
+                    checks.push(RowCheck::new("check", &check.name, condition));
                 }
                 let operand = Box::new(Expr::column(position, column.data_type.clone()));
                 let has_value = Expr::new(ExprKind::Is { operand, test: Test::NotNull }, Type::BOOL);
                 if domain.not_null && !column.not_null {
-                    checks.extend(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value));
+                    checks.push(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value));
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! 16        the kind of object
 //! 17        present once it is dropped; the document stays, to name what late writes were meant for
 //! 18        its rank among the parts of its table
+//! 19        not stored: the time in the version of cell 16
 //! 32..      one for each field, or group of fields, as listed below
 //! 16384..   one for each label of an enum, or for each type that a column has ever been given
 //! ```
@@ -28,6 +29,7 @@ pub(crate) type Cells = BTreeMap<ColumnId, Vec<u8>>;
 const KIND: ColumnId = ColumnId(16);
 pub(crate) const DROPPED: ColumnId = ColumnId(17);
 pub(crate) const RANK: ColumnId = ColumnId(18);
+pub(crate) const CREATED_AT: ColumnId = ColumnId(19);
 const FIRST_MEMBER: ColumnId = ColumnId(16384);
 
 pub(crate) fn key(oid: Oid) -> RowKey {
@@ -35,7 +37,8 @@ pub(crate) fn key(oid: Oid) -> RowKey {
 }
 
 pub(crate) fn cells_of(document: &Document) -> Cells {
-    document.columns().map(|cell| (cell.column, cell.value.to_vec())).collect()
+    let created_at = document.cell(KIND).map(|cell| (CREATED_AT, to_bytes(&cell.version.time.micros)));
+    document.columns().map(|cell| (cell.column, cell.value.to_vec())).chain(created_at).collect()
 }
 
 pub(crate) fn to_bytes(value: &impl Serialize) -> Vec<u8> {

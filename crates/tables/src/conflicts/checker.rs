@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use siding_store::{Holdings, NotePage, Store};
@@ -27,6 +27,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The same while late rows may be waiting for a default, which users can see.
 const SHORT_PATIENCE: Duration = Duration::from_millis(10);
+
+/// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
+const REST_PER_REVIEW: u32 = 20;
 
 pub(crate) struct Checker {
     work: Arc<Work>,
@@ -107,14 +110,15 @@ impl Checker {
 
     pub fn settle(&self) -> Result<()> {
         self.work.should_review.store(true, Ordering::Relaxed);
-        self.work.round()
+        self.work.round().map(drop)
     }
 }
 
 impl Work {
     fn run(&self) {
-        while self.bell.wait(|| self.patience()) {
-            if let Err(error) = self.round()
+        let mut rest = Duration::ZERO;
+        while self.bell.wait(|| self.patience().max(rest)) {
+            if let Err(error) = self.round().map(|review| rest = review * REST_PER_REVIEW)
                 && self.interrupt.check().is_ok()
             {
                 tracing::warn!("looking for conflicts failed, and will be tried again after the next write: {error}");
@@ -134,7 +138,8 @@ impl Work {
         if fills { SHORT_PATIENCE } else { PATIENCE }
     }
 
-    fn round(&self) -> Result<()> {
+    /// Tells how long the review took, which is the part that every round repeats.
+    fn round(&self) -> Result<Duration> {
         let _turn = self.turn.lock();
         // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
         while let snapshot = self.snapshot()
@@ -142,7 +147,14 @@ impl Work {
         {
             self.check(&snapshot, &pages)?;
         }
-        if self.should_review.swap(false, Ordering::Relaxed) { self.review() } else { Ok(()) }
+        let start = Instant::now();
+        self.review(self.should_review.swap(false, Ordering::Relaxed))?;
+        Ok(start.elapsed())
+    }
+
+    fn upkeep<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Upkeep<'a>> {
+        let upkeep = Upkeep { store: &self.store, snapshot, defaults: self.defaults.get() };
+        (*snapshot.stored.holdings() == Holdings::Everything).then_some(upkeep)
     }
 
     fn check(&self, snapshot: &Snapshot, pages: &[NotePage]) -> Result<()> {
@@ -151,8 +163,7 @@ impl Work {
         for suspect in verify::suspects(snapshot, pages)? {
             draft.put_local(&local_key(&suspect), &[]);
         }
-        if *snapshot.stored.holdings() == Holdings::Everything {
-            let upkeep = Upkeep { store: &self.store, snapshot, defaults: self.defaults.get() };
+        if let Some(upkeep) = self.upkeep(snapshot) {
             let notes = pages.iter().flat_map(NotePage::notes).filter_map(Note::decode);
             let unsettled = notes.filter_map(|note| if let Note::Unsettled(key) = note { Some(key) } else { None });
             unsettled
@@ -165,12 +176,18 @@ impl Work {
     }
 
     /// Forgets the suspects that are innocent. One that becomes guilty again can only do so by a merge, which notes it.
-    fn review(&self) -> Result<()> {
+    ///
+    /// An orphan that takes its scope from its parent is always looked at, since any write may have given it a new
+    /// parent to follow. The others are only if `all` says so.
+    fn review(&self, all: bool) -> Result<()> {
         let snapshot = self.snapshot();
-        let mut draft = self.store.draft(&snapshot.stored);
+        let (upkeep, mut draft) = (self.upkeep(&snapshot), self.store.draft(&snapshot.stored));
+        draft.skip_gate();
         for suspect in suspects(&snapshot.stored) {
             let suspect = suspect?;
-            if verify::guilty_rows(&snapshot, &suspect)?.is_empty() {
+            let follower = upkeep.as_ref().zip(suspect.follower(snapshot.catalog()));
+            if (all || follower.is_some()) && verify::guilty_rows(&snapshot, &suspect)?.is_empty() {
+                follower.into_iter().try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;
                 draft.delete_local(&local_key(&suspect));
             }
         }

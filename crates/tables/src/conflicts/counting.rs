@@ -4,21 +4,33 @@
 //! as new serial keys are, and as nearly all keys of a first copy are. So this walks for as long as the next key is
 //! near, and otherwise looks keys up for a while that doubles with each walk that did not pay.
 
-use siding_store::{Cursor, Direction, Snapshot};
+use siding_store::{Cursor, Direction, RowId, Snapshot};
 use siding_values::Result;
 
 use super::verify::index_of;
 use crate::errors::from_store;
-use crate::keys::Span;
+use crate::keys::{self, Span};
 
-/// One is no conflict and two are, so there is no need to count on.
-const ENOUGH: usize = 2;
 const STEPS_MAX: usize = 16;
 const PENALTY_MAX: u32 = 8;
 
+/// One is no conflict and two are, so there is no need to count on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Count {
+    None,
+    One(RowId),
+    Many,
+}
+
+impl Count {
+    fn and(self, entry: &[u8]) -> Result<Self> {
+        Ok(if self == Self::None { Self::One(keys::split(entry)?.1) } else { Self::Many })
+    }
+}
+
 pub(super) struct EntryCounter<'a> {
     stored: &'a Snapshot,
-    last: Option<(&'a [u8], usize)>,
+    last: Option<(&'a [u8], Count)>,
     walk: Option<Walk>,
     spare_cursor: Option<Cursor>,
     /// Rises with each walk that is given up, and falls with each key that one reaches.
@@ -38,8 +50,8 @@ impl<'a> EntryCounter<'a> {
         Self { stored, last: None, walk: None, spare_cursor: None, penalty: 0, look_ups_left: 0 }
     }
 
-    /// How many entries have this whole key, as far as two.
-    pub fn count(&mut self, key: &'a [u8]) -> Result<usize> {
+    /// How many entries have this whole key.
+    pub fn count(&mut self, key: &'a [u8]) -> Result<Count> {
         match self.last {
             Some((last, count)) if last == key => return Ok(count),
             Some((last, _)) if last < key && index_of(last) == index_of(key) => {}
@@ -53,7 +65,7 @@ impl<'a> EntryCounter<'a> {
         Ok(count)
     }
 
-    fn walk_to(&mut self, key: &[u8]) -> Result<Option<usize>> {
+    fn walk_to(&mut self, key: &[u8]) -> Result<Option<Count>> {
         if self.look_ups_left > 0 {
             self.look_ups_left -= 1;
             return Ok(None);
@@ -73,11 +85,13 @@ impl<'a> EntryCounter<'a> {
         Ok(count)
     }
 
-    fn look_up(&mut self, key: &[u8]) -> Result<usize> {
+    fn look_up(&mut self, key: &[u8]) -> Result<Count> {
         let cursor = self.stored.entries_with_key(key, self.spare_cursor.take());
-        let (cursor, mut count) = (self.spare_cursor.insert(cursor), 0);
-        while count < ENOUGH && cursor.advance().map_err(from_store)?.is_some() {
-            count += 1;
+        let (cursor, mut count) = (self.spare_cursor.insert(cursor), Count::None);
+        while count != Count::Many
+            && let Some((entry, _)) = cursor.advance().map_err(from_store)?
+        {
+            count = count.and(entry)?;
         }
         Ok(count)
     }
@@ -85,12 +99,12 @@ impl<'a> EntryCounter<'a> {
 
 impl Walk {
     /// `None` if the key is too far ahead.
-    fn count(&mut self, key: &[u8]) -> Result<Option<usize>> {
-        let mut count = 0;
+    fn count(&mut self, key: &[u8]) -> Result<Option<Count>> {
+        let mut count = Count::None;
         for _ in 0..STEPS_MAX {
             let Some(entry) = &mut self.entry else { return Ok(Some(count)) };
             if entry.starts_with(key) {
-                count += 1;
+                count = count.and(entry)?;
             } else if **entry > *key {
                 return Ok(Some(count));
             }
@@ -98,7 +112,7 @@ impl Walk {
                 Some((next, _)) => next.clone_into(entry),
                 None => self.entry = None,
             }
-            if count == ENOUGH {
+            if count == Count::Many {
                 return Ok(Some(count));
             }
         }

@@ -1,7 +1,7 @@
 //! Conflicts that show in one document, with no look at any other.
 
 use siding_store::{Cell, ColumnId, Document};
-use siding_values::{NoSession, Value, cell};
+use siding_values::{Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
@@ -53,7 +53,7 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
-        if matches!(check.condition.eval(row.with(&check.inputs), &NoSession), Ok(Value::Bool(false)) | Err(_)) {
+        if check.is_broken_by(row.with(&check.inputs)) && check.binds(document) {
             flaws.push(Flaw::Check(place));
         }
     }

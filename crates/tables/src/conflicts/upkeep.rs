@@ -1,19 +1,19 @@
-//! Bringing a row that was written under an earlier schema up to date, where reading it cannot.
+//! Bringing a merged row up to date, where reading it cannot.
 //!
-//! It may be in the wrong scope, or lack a column whose default differs for each row. Only nodes that hold everything
-//! do this, so that a crew's tablets do not all write the same. Several depots may, and their writes merge.
-
-use std::sync::Arc;
+//! If it was written under an earlier schema, it may be in the wrong scope, or lack a column whose default differs for
+//! each row. And a child may follow a row that is no longer its parent, because that row was deleted and another has
+//! its key. Only nodes that hold everything do this, so that a crew's tablets do not all write the same. Several depots
+//! may, and their writes merge.
 
 use siding_store::{Cell, Document, Draft, Location, Place, RowKey, Store, Time, Version};
-use siding_values::{Result, SqlState, Value, cell};
+use siding_values::{Result, Value, cell};
 
 use crate::catalog::{ScopeRule, Table};
 use crate::errors::from_store;
+use crate::keys::Reference;
 use crate::layout::{LazyRow, RowBuffers};
 use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
-use crate::writes::RowVersion;
 
 /// Evaluates the default of a table's column.
 pub(crate) type DefaultSource = Box<dyn Fn(&Table, usize) -> Result<Value> + Send + Sync>;
@@ -42,7 +42,7 @@ impl Upkeep<'_> {
             return Ok(());
         };
         self.fill(table, key, &document, draft)?;
-        if let Some(location) = self.rightful_location(table, key, &document)? {
+        if let Some(location) = self.rightful_location(table, &document)? {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
             draft.update::<&[u8]>(key, &document, location, []).map_err(from_store)?;
@@ -67,22 +67,27 @@ impl Upkeep<'_> {
     }
 
     /// `None` if the row is there already, or there is no telling.
-    fn rightful_location(&self, table: &Arc<Table>, key: RowKey, document: &Document) -> Result<Option<Location>> {
+    fn rightful_location(&self, table: &Table, document: &Document) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, document, &mut buffers);
-        if !scopes::is_misplaced(&mut row) {
+        if let ScopeRule::Column(position) = table.scope
+            && scopes::is_misplaced(&mut row)
+        {
+            let (value, data_type) = (&row.with(&[position])[position], &table.columns[position].data_type);
+            return Ok(Some(Location::of(scopes::scope_of(value, data_type))));
+        }
+        let (catalog, mut key) = (self.snapshot.catalog(), Vec::new());
+        let link = table.scope_key.as_ref().and_then(|it| catalog.link(it));
+        let Some(link) = link.filter(|link| link.parent_key(row.with(&link.key.columns), &mut key) == Reference::Key)
+        else {
+            return Ok(None);
+        };
+        let parents = self.snapshot.rows_with_key(link.parent, link.index.oid, &key)?.collect::<Result<Vec<_>>>()?;
+        let followed = document.location().and_then(|location| location.parent);
+        if parents.iter().any(|parent| followed == Some(link.parent.key(*parent))) {
             return Ok(None);
         }
-        if let ScopeRule::Column(position) = table.scope {
-            return Ok(Some(Location::of(scopes::scope_of(
-                &row.with(&[position])[position],
-                &table.columns[position].data_type,
-            ))));
-        }
-        let version: RowVersion = self.snapshot.version(table, key.row)?.unwrap_or_default();
-        match Locator::new(self.snapshot.catalog(), self.snapshot, Default::default()).under_parent(table, &version) {
-            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(None),
-            found => found,
-        }
+        let mut locator = Locator::new(catalog, self.snapshot, Default::default());
+        parents.first().map(|parent| locator.under(link.parent, *parent)).transpose()
     }
 }

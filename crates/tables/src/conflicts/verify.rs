@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use siding_store::{NotePage, RowId};
+use siding_store::{NotePage, RowId, RowKey};
 use siding_values::{Result, Value};
 
-use super::counting::EntryCounter;
-use super::note::Note;
-use crate::catalog::Oid;
+use super::counting::{Count, EntryCounter};
+use super::note::{Note, digest};
+use crate::catalog::{Catalog, Oid};
 use crate::errors::from_store;
 use crate::keys::{Link, Membership, Reference};
 use crate::snapshot::Snapshot;
@@ -25,6 +25,15 @@ pub(crate) enum Suspect {
         constraint: Oid,
         row: RowId,
     },
+}
+
+impl Suspect {
+    /// The orphan, if the parent that it lacks is the one that it takes its scope from.
+    pub fn follower(&self, catalog: &Catalog) -> Option<RowKey> {
+        let Self::Orphan { constraint, row } = self else { return None };
+        let link = catalog.link_by_oid(*constraint)?;
+        link.decides_scope().then(|| link.child.key(*row))
+    }
 }
 
 /// The index that a key belongs to.
@@ -59,18 +68,23 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
     for note in notes.into_iter().filter_map(Note::decode) {
         snapshot.reader.interrupt.check()?;
         match note {
-            Note::Unique { key } if counter.count(key)? > 1 => {
+            Note::Unique { key } if counter.count(key)? == Count::Many => {
                 suspects.insert(Suspect::Duplicate { key: key.to_vec() });
             }
-            Note::Child { constraint, key, row } if key.is_empty() || counter.count(key)? == 0 => {
-                suspects.insert(Suspect::Orphan { constraint, row });
+            Note::Child { constraint, key, row, follows } => {
+                let is_suspect = match if key.is_empty() { Count::None } else { counter.count(key)? } {
+                    Count::None => true,
+                    Count::One(parent) => follows.is_some_and(|followed| followed != digest(parent)),
+                    Count::Many => follows.is_some(),
+                };
+                suspects.extend(is_suspect.then_some(Suspect::Orphan { constraint, row }));
             }
             Note::Parent { constraint, referenced } => lost_parents.entry(constraint).or_default().push(referenced),
-            Note::Unique { .. } | Note::Child { .. } | Note::Unsettled(_) => {}
+            Note::Unique { .. } | Note::Unsettled(_) => {}
         }
     }
     for (constraint, mut lost) in lost_parents {
-        let Some(link) = catalog.link_by_oid(constraint).filter(|link| link.constraint.validated) else { continue };
+        let Some(link) = catalog.link_by_oid(constraint) else { continue };
         lost.retain(|referenced| referenced.len() == link.key.columns.len());
         suspects.extend(children_of(snapshot, link, &lost)?.into_iter().map(|row| Suspect::Orphan { constraint, row }));
     }
@@ -116,7 +130,7 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             Ok(if rows.len() > 1 { rows } else { Vec::new() })
         }
         Suspect::Orphan { constraint, row } => {
-            let Some(link) = catalog.link_by_oid(*constraint).filter(|link| link.constraint.validated) else {
+            let Some(link) = catalog.link_by_oid(*constraint) else {
                 return Ok(Vec::new());
             };
             let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else { return Ok(Vec::new()) };
@@ -125,7 +139,15 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
                 Reference::Key => snapshot.parent(&link, &found_key)?.is_none(),
                 Reference::Impossible => true,
             };
-            Ok(Vec::from_iter(is_orphan.then_some(*row)))
+            Ok(Vec::from_iter((is_orphan && must_obey(snapshot, link, *row)?).then_some(*row)))
         }
     }
+}
+
+/// A foreign key that is `NOT VALID` binds only the children whose key was written after it.
+fn must_obey(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
+    let Some(since) = snapshot.catalog().binding_since(link.constraint) else { return Ok(true) };
+    let document = snapshot.stored.document(link.child.key(child)).map_err(from_store)?;
+    let mut cells = link.key.columns.iter().filter_map(|it| document.cell(link.child.columns[*it].storage.cell));
+    Ok(cells.any(|cell| cell.version.time.micros > since))
 }

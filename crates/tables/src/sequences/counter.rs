@@ -135,8 +135,7 @@ fn reached_end(sequence: &Sequence) -> Error {
     )
 }
 
-pub(super) const REMEDY: &str =
-    "On a depot, change the column and its sequence to bigint. Or enrol this node again, which gives it a new share.";
+pub(super) const REMEDY: &str = "On a depot, change the column and its sequence to bigint. Or revoke this node and start it with a new invite, which gives it a new share.";
 
 fn ran_out(sequence: &Sequence) -> Error {
     let name = &sequence.name;

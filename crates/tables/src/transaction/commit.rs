@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Draft, Location, RowKey, ScopeId, TableId};
+use siding_store::{Cell, CellValue, ColumnId, Document, Draft, Location, RowId, RowKey, ScopeId, TableId};
 use siding_values::Result;
 
 use super::Transaction;
@@ -25,6 +25,14 @@ pub(super) struct Sweep {
     pub seen: siding_store::Snapshot,
     /// The cell to erase. With none, the rows are deleted.
     pub cell: Option<ColumnId>,
+}
+
+struct Drafted {
+    draft: Draft,
+    /// One of the scopes that it writes rows in.
+    scope: Option<ScopeId>,
+    /// The rows that were updated to the values that they had.
+    touched: Vec<RowId>,
 }
 
 impl Transaction {
@@ -57,7 +65,7 @@ impl Transaction {
         }
 
         let (database, catalog) = (self.database(), self.catalog());
-        let (mut draft, scope) = self.draft(&catalog)?;
+        let Drafted { mut draft, scope, touched } = self.draft(&catalog)?;
         let news = database.sequences.announce(database.store(), &catalog, sequences, &restarts, scope, &mut draft)?;
         let write = || {
             let mut outcome = Ok(());
@@ -73,6 +81,9 @@ impl Transaction {
             None => write(),
         };
         database.sequences.settle(news, *is_committed);
+        if *is_committed {
+            database.touches.record(touched);
+        }
         let state = self.state.lock();
         if *is_committed && !state.definitions.is_empty() {
             self.connection.0.keep_temporary(&catalog, state.definitions.iter().map(|(_, oid, cells)| (*oid, cells)));
@@ -80,13 +91,15 @@ impl Transaction {
         outcome
     }
 
-    /// The draft, and one of the scopes that it writes rows in.
-    fn draft(&self, catalog: &Catalog) -> Result<(Draft, Option<ScopeId>)> {
+    fn draft(&self, catalog: &Catalog) -> Result<Drafted> {
         let latest = self.latest();
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
         let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
         state.local.iter().for_each(|(key, value)| draft.put_local(key, value));
+        if state.needs_upkeep {
+            draft.keep_notes();
+        }
         let mut definitions = BTreeMap::<Oid, Cells>::new();
         for (_, oid, cells) in state.definitions.iter().filter(|(_, oid, _)| !identity::is_temporary(*oid)) {
             definitions.entry(*oid).or_default().extend(cells.clone());
@@ -98,14 +111,14 @@ impl Transaction {
             let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
             draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
         }
-        let mut writer =
-            RowWriter { draft, locator: Locator::new(catalog, &latest, parents), sweeps: &sweeps, scope: None };
+        let locator = Locator::new(catalog, &latest, parents);
+        let mut writer = RowWriter { draft, locator, sweeps: &sweeps, scope: None, touched: Vec::new() };
         for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
             // A table that another node has dropped meanwhile takes late writes like any other.
             let table = catalog.table(*oid).cloned().unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
             writer.write_table(&latest, &table)?;
         }
-        let RowWriter { mut draft, scope, .. } = writer;
+        let RowWriter { mut draft, scope, touched, .. } = writer;
         for (place, (_, sweep)) in sweeps.iter().enumerate().filter(|(_, (_, sweep))| !sweep.table.is_temporary()) {
             let deletes_all = |(_, later): &(Tick, Sweep)| later.table.oid == sweep.table.oid && later.cell.is_none();
             if !sweeps[place + 1..].iter().any(deletes_all) {
@@ -115,7 +128,7 @@ impl Transaction {
         for (_, dismissal) in dismissed {
             dismissal.write(&mut draft).map_err(from_store)?;
         }
-        Ok((draft, scope))
+        Ok(Drafted { draft, scope, touched })
     }
 
     fn sweep(&self, Sweep { table, seen, cell }: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
@@ -165,6 +178,7 @@ struct RowWriter<'a> {
     locator: Locator<'a>,
     sweeps: &'a [(Tick, Sweep)],
     scope: Option<ScopeId>,
+    touched: Vec<RowId>,
 }
 
 impl RowWriter<'_> {
@@ -194,6 +208,7 @@ impl RowWriter<'_> {
             return self.draft.delete(key, &seen, keep).map_err(from_store);
         }
         if write.version.changes.is_none() {
+            self.touched.push(write.row);
             return Ok(());
         }
         let location = self.locator.locate(table, &write.version, &seen)?;

@@ -217,7 +217,14 @@ impl Transaction {
 
     /// Whether another parent has the values that one has just given up. If so, it keeps them.
     fn has_other_parent(&self, link: &Link, referenced: &[Value]) -> Result<bool> {
-        Ok(self.hold_parent(link, &link.key_of(referenced), Wait::Block)?.is_some())
+        self.hands_children_over(link, &link.key_of(referenced))
+    }
+
+    /// Holds another parent with this key, if there is one. The children may then have to move to its scope.
+    fn hands_children_over(&self, link: &Link, key: &[u8]) -> Result<bool> {
+        let has_heir = self.hold_parent(link, key, Wait::Block)?.is_some();
+        self.state.lock().needs_upkeep |= has_heir && link.child.scope_key.is_some();
+        Ok(has_heir)
     }
 
     fn check_children(&self, catalog: &Catalog, link: Link, referenced: &[Value], restrict: bool) -> Result<()> {
@@ -276,6 +283,6 @@ impl Transaction {
         }
         let mut now = latest.rows_with_key(link.parent, link.index.oid, key)?;
         Ok(now.try_fold(false, |found, row| Ok::<_, siding_values::Error>(found || earlier.contains(&row?)))?
-            && self.hold_parent(link, key, Wait::Block)?.is_some())
+            && self.hands_children_over(link, key)?)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use siding_store::RowId;
 use siding_values::{Result, Value, bail};
 
+use super::rows::Change;
 use super::{Isolation, Transaction};
 use crate::catalog::{Oid, Table, identity};
 use crate::errors::{concurrent, schema_moved};
@@ -42,6 +43,14 @@ pub struct LockedRow {
 impl LockedRow {
     pub(super) fn new(table: &Arc<Table>, id: RowId, version: RowVersion, tick: Option<Tick>) -> Result<Self> {
         Ok(Self { id, values: Decoder::all(table).row(&version)?, table: Arc::clone(table), version, tick })
+    }
+
+    /// The version that an older snapshot shows, which will do for KEY SHARE as long as the keys are the same.
+    fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Self> {
+        let version = snapshot.version(&self.table, self.id)?.ok_or_else(|| concurrent("update"))?;
+        let seen = Self::new(&self.table, self.id, version, None)?;
+        let change = Change { table: &self.table, row: self.id, old: Some(&seen.values), new: Some(&self.values) };
+        if change.touches_key() { Err(concurrent("update")) } else { Ok(seen) }
     }
 
     /// Fails unless the values are at the positions that `table` has for them.
@@ -145,10 +154,14 @@ impl Transaction {
         };
         let is_same = latest.stored.sequence() == snapshot.stored.sequence()
             || snapshot.version(table, row)?.is_some_and(|seen| seen.base == version.base);
-        match LockedRow::new(table, row, version, None)? {
-            row if is_same => Ok(Locked::Same(row)),
-            _ if is_repeatable => Err(concurrent("update")),
-            row => Ok(Locked::Changed(row)),
+        let locked = LockedRow::new(table, row, version, None)?;
+        let is_touched = || self.state.lock().watcher.as_ref().is_some_and(|watcher| watcher.has_missed(row));
+        match is_repeatable {
+            false if is_same => Ok(Locked::Same(locked)),
+            false => Ok(Locked::Changed(locked)),
+            true if is_same && !is_touched() => Ok(Locked::Same(locked)),
+            true if mode == RowLock::KeyShare => locked.as_seen_by(snapshot).map(Locked::Same),
+            true => Err(concurrent("update")),
         }
     }
 

@@ -11,6 +11,7 @@ use siding_values::{Context, NoSession, Result, Value, cell};
 use super::commit::Sweep;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
+use crate::conflicts::checks::RowCheck;
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -31,6 +32,12 @@ impl Change<'_> {
     pub fn touches(&self, columns: &[usize]) -> bool {
         let Some((old, new)) = self.old.zip(self.new) else { return true };
         columns.iter().any(|position| !old[*position].is_identical(&new[*position]))
+    }
+
+    /// Whether it changes a key that children could point to.
+    pub fn touches_key(&self) -> bool {
+        let mut indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
+        indexes.any(|(index, layout)| index.unique && index.predicate.is_none() && self.touches(&layout.inputs))
     }
 }
 
@@ -76,7 +83,7 @@ impl Transaction {
             return if write.deleted { Ok(()) } else { self.update(table, &newer, values, context) };
         }
 
-        self.complete(table, Some(&row.values), values, context)?;
+        self.complete(table, Some(row), values, context)?;
         let change = Change { table, row: row.id, old: Some(&row.values), new: Some(values) };
         let mut changes = Vec::new();
         if change.touches(scopes::deciding_columns(table)) {
@@ -121,7 +128,7 @@ impl Transaction {
     pub(super) fn complete(
         &self,
         table: &Table,
-        old: Option<&[Value]>,
+        old: Option<&LockedRow>,
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<()> {
@@ -131,20 +138,18 @@ impl Transaction {
             }
         }
         for (position, column) in table.columns.iter().enumerate() {
-            if column.not_null && values[position].is_null() && old.is_none_or(|old| !old[position].is_null()) {
+            if column.not_null && values[position].is_null() && old.is_none_or(|old| !old.values[position].is_null()) {
                 return Err(Violation { catalog: &self.catalog(), table }.null(position, values, context));
             }
         }
         for constraint in &table.constraints {
             let ConstraintKind::Check(condition) = &constraint.kind else { continue };
-            let is_broken =
-                |row: &[Value]| condition.bound.eval(row, context).map(|result| result.as_bool() == Some(false));
-            let was_listed = |old| {
-                constraint.validated
-                    && crate::layout::depends_on_row_alone(&condition.bound)
-                    && is_broken(old) != Ok(false)
+            let was_listed = |old: &LockedRow| {
+                let check = table.layout.checks.iter().find(|check| check.name == constraint.name);
+                let binds = |check: &RowCheck| old.version.seen().is_ok_and(|seen| check.binds(&seen));
+                check.is_some_and(|check| check.is_broken_by(&old.values) && binds(check))
             };
-            match is_broken(values) {
+            match condition.bound.eval(values, context).map(|result| result.as_bool() == Some(false)) {
                 Ok(false) => {}
                 _ if old.is_some_and(was_listed) => {}
                 Ok(true) => {
@@ -155,9 +160,9 @@ impl Transaction {
         }
         let mut indexes = table.indexes.iter();
         indexes.try_for_each(|index| {
-            index
-                .evaluate(values)
-                .or_else(|error| if old.is_some_and(|old| index.evaluate(old).is_err()) { Ok(()) } else { Err(error) })
+            index.evaluate(values).or_else(|error| {
+                if old.is_some_and(|old| index.evaluate(&old.values).is_err()) { Ok(()) } else { Err(error) }
+            })
         })
     }
 
@@ -171,6 +176,7 @@ impl Transaction {
             ScopeRule::Column(position) => {
                 Some(scopes::held_location(&self.database().store().snapshot(), table, position, &values[position])?)
             }
+            ScopeRule::Parent(_) if table.scope_key.is_none() => return Err(scopes::parent_gone(table)),
             // The parent may yet be inserted or moved, so this waits for the commit.
             ScopeRule::Parent(_) => None,
         };
@@ -185,15 +191,8 @@ impl Transaction {
         if version.base.is_none() || self.is_private(change.table) {
             return Ok(());
         }
-        let mut indexes = change.table.indexes.iter().zip(&change.table.layout.indexes);
-        let changes_key = change.new.is_none()
-            || indexes
-                .any(|(index, layout)| index.unique && index.predicate.is_none() && change.touches(&layout.inputs));
-        self.acquire(
-            Subject::Row(change.row),
-            if changes_key { RowLock::Update } else { RowLock::NoKeyUpdate },
-            Wait::Block,
-        )?;
+        let mode = if change.new.is_none() || change.touches_key() { RowLock::Update } else { RowLock::NoKeyUpdate };
+        self.acquire(Subject::Row(change.row), mode, Wait::Block)?;
         self.acquire(Subject::Row(change.row), Mode::WRITTEN, Wait::Block).map(drop)
     }
 

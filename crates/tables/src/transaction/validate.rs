@@ -133,6 +133,8 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<()> {
         let constraint = table.constraint(oid).ok_or_else(|| vanished(oid))?;
+        // It may have taken over the table's scope rule from a key to another parent.
+        self.state.lock().needs_upkeep |= table.scope_key.as_ref().is_some_and(|key| key.oid == oid);
         if !constraint.validated {
             return Ok(());
         }

@@ -192,3 +192,40 @@ a: SELECT * FROM scratch;
 > 1
 b: SELECT * FROM scratch;
 > ERROR 42P01
+
+-- An update that changes nothing still fails a writer whose snapshot is older, and only such a one.
+a: CREATE TABLE touched (id int PRIMARY KEY, n int); INSERT INTO touched VALUES (1, 0), (2, 0);
+> CREATE TABLE
+> INSERT 0 2
+a: BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM touched;
+> BEGIN
+> count int8
+> 2
+b: UPDATE touched SET n = n WHERE id = 1;
+> UPDATE 1
+b: BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE touched SET n = 1 WHERE id = 1; ROLLBACK;
+> BEGIN
+> UPDATE 1
+> ROLLBACK
+a: UPDATE touched SET n = 1 WHERE id = 2;
+> UPDATE 1
+a: UPDATE touched SET n = 1 WHERE id = 1;
+> ERROR 40001
+a: ROLLBACK;
+> ROLLBACK
+
+-- FOR KEY SHARE minds only a change of the key.
+a: BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM touched;
+> BEGIN
+> count int8
+> 2
+b: UPDATE touched SET n = 5 WHERE id = 1; UPDATE touched SET id = 3 WHERE id = 2;
+> UPDATE 1
+> UPDATE 1
+a: SELECT * FROM touched WHERE id = 1 FOR KEY SHARE;
+> id int4 | n int4
+> 1 | 0
+a: SELECT * FROM touched WHERE id = 2 FOR KEY SHARE;
+> ERROR 40001
+a: ROLLBACK;
+> ROLLBACK
