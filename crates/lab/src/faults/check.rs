@@ -19,8 +19,6 @@ use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Write};
 
 /// How many violations of each promise are shown.
 const EXAMPLES: usize = 4;
-/// What a statement may be told in a healthy fleet: its node is stopping, or it lost a race for a row, a key or a column.
-const EVERYDAY_CODES: [&str; 8] = ["57P01", "40001", "40P01", "23505", "23503", "42501", "42703", "42704"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Promise {
@@ -159,7 +157,11 @@ impl History<'_> {
             Some("58030" | "XX001") => self.has_bad_disk(node, at),
             Some("53100") => is_write,
             Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
-            Some(code) => is_write && EVERYDAY_CODES.contains(&code),
+            // A write may lose a race for a row, a code, a parent or the dropping of a column.
+            Some("40001" | "40P01" | "23503") => is_write,
+            Some("23505") => failure.message.contains("sites_code_key"),
+            Some("42703" | "42704") => is_write && failure.message.contains("added_"),
+            Some(_) => false,
         }
     }
 }

@@ -51,8 +51,11 @@ static int is_full(int file) {
     return switches[DISK_FULL] && file > STDERR_FILENO && fstat(file, &status) == 0 && S_ISREG(status.st_mode);
 }
 
+// The write that fills the disk gets half way.
 ssize_t write(int file, const void *bytes, size_t count) {
-    return is_full(file) ? fail(ENOSPC) : syscall(SYS_write, file, bytes, count);
+    if (!is_full(file)) return syscall(SYS_write, file, bytes, count);
+    int is_first = __sync_bool_compare_and_swap(&switches[DISK_FULL], 1, 2);
+    return is_first && count > 1 ? syscall(SYS_write, file, bytes, count / 2) : fail(ENOSPC);
 }
 
 ssize_t writev(int file, const struct iovec *parts, int count) {

@@ -1,7 +1,7 @@
 //! The fleet that a run hurts.
 //!
 //! ```text
-//!               strict ----.                 Every depot is linked to every other, and a tablet to one or two.
+//!               strict ----.                 Every depot is linked to every other, and a tablet to one or two, and some to a mate.
 //!                 |         \                Depot 2 is the one that may lose its folder.
 //!   tablets -- depot-0 -- depot-1 -- tablets
 //!                  \       /                 The last node starts late, from a copy of the first tablet's folder.
@@ -65,7 +65,7 @@ impl Machines {
                 node = node.peer(link.address());
                 all.routes.push(Route { from: index, to, link });
             }
-            if index >= STRICT {
+            if index >= STRICT && (is_clone || !has_mate(index)) {
                 node = node.dial_only().arguments((index == STRICT).then_some("--strict"));
             }
             if index > 0 && !is_clone {
@@ -90,7 +90,7 @@ impl Machines {
 
     /// Whether the node can go back to an older folder without leaving a part of a transaction elsewhere.
     pub fn may_lose_folder(&self, node: usize) -> bool {
-        node >= DEPOTS || self.members[node].is_narrow
+        (node >= DEPOTS && !has_mate(node)) || self.members[node].is_narrow
     }
 }
 
@@ -104,10 +104,17 @@ fn plan(index: usize) -> (Member, Vec<usize>) {
             let number = index - ORIGINAL;
             let (regions, depots) = ([1, 2, 1][number % 3], [2, 1][number % 2]);
             let regions = (0..regions).map(|step| (number / 2 + step) as u32 % REGIONS).collect();
-            let peers = (0..depots).map(|step| (number + step + 1) % DEPOTS).collect();
+            let mut peers = Vec::from_iter((0..depots).map(|step| (number + step + 1) % DEPOTS));
+            peers.extend(has_mate(index - 1).then_some(index - 1));
             (Member { regions, ..member(format!("tablet-{number}")) }, peers)
         }
     }
+}
+
+/// Whether the next tablet dials this one. That has only one of its two regions, and so carries halves of transactions
+/// to the depots.
+fn has_mate(index: usize) -> bool {
+    index > ORIGINAL && (index - ORIGINAL) % 6 == 1
 }
 
 pub fn invite(depot: &mut postgres::Client, member: &Member) -> Result<String, postgres::Error> {

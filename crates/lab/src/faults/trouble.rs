@@ -49,7 +49,7 @@ pub enum Fault {
     FullDisk,
     /// Syncs fail with EIO, and then the power is cut.
     FailingFsync,
-    /// Bytes of a table file are overwritten, while the node has commits that no peer has.
+    /// Bytes of a table, or of the list of tables, are overwritten, while the node has commits that no peer has.
     Damage,
 }
 
@@ -107,11 +107,8 @@ fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<
 }
 
 fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool {
-    // A node that joins again shuts its old key out, and the twins have the same key.
-    let is_twin = node == ORIGINAL || node == fleet.clone_index();
     match fault {
-        Fault::OldFolder => fleet.may_lose_folder(node),
-        Fault::EmptyFolder => fleet.may_lose_folder(node) && !is_twin,
+        Fault::OldFolder | Fault::EmptyFolder => fleet.may_lose_folder(node),
         Fault::Damage => !machine.is_damaged,
         _ => true,
     }
@@ -295,7 +292,8 @@ impl Victim<'_> {
         let Some(held) = self.clients.hold_writers(self.node) else { return Ok(false) };
         let mut tables =
             Vec::from_iter(fs::read_dir(self.machine.node.data().join("rows")).into_iter().flatten().flatten());
-        tables.retain(|entry| entry.path().extension().is_some_and(|extension| extension == "sst"));
+        let kind = if self.random.random_bool(0.75) { ".sst" } else { "MANIFEST" };
+        tables.retain(|entry| entry.file_name().to_string_lossy().contains(kind));
         tables.retain(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0));
         let sync = |mut client: postgres::Client| client.query_one("SELECT siding.wait_for_sync('3 s')", &[]).ok();
         if !self.clients.connect(self.node).and_then(sync).is_some_and(|row| row.get(0)) {
