@@ -18,7 +18,7 @@ use super::writer::{Transaction, Work};
 use crate::parallel;
 
 /// Large enough that a node merges it as sorted files, and not in a group commit.
-const LOAD_ROWS: u32 = 12_000;
+const LOAD_ROWS: [u32; 4] = [6_000, 12_000, 12_000, 40_000];
 /// Pauses grow with the fleet, so that the whole of it sends about 200 transactions and 25 reads a second.
 const WRITER_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const READER_PAUSE_PER_NODE: Duration = Duration::from_millis(40);
@@ -69,7 +69,8 @@ impl Clients {
 
     /// Sends a large transaction to some node.
     pub fn load(&self, random: &mut StdRng) {
-        self.write(random.random_range(0..self.members.len()), &mut None, random, Work::Load(LOAD_ROWS));
+        let rows = LOAD_ROWS[random.random_range(0..LOAD_ROWS.len())];
+        self.write(random.random_range(0..self.members.len()), &mut None, random, Work::Load(rows));
     }
 
     /// Keeps the node's writers waiting, if those at work finish soon.

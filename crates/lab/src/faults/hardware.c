@@ -86,7 +86,7 @@ static int is_table_or_list(int file) {
 
 static int sync_file(long call, int file) {
     if (switches[FATAL_FSYNC] > 0 && is_table_or_list(file) && --switches[FATAL_FSYNC] == 0) raise(SIGKILL);
-    if (switches[FSYNC_FAILS]) return fail(EIO);
+    if (switches[FSYNC_FAILS]) return fail(switches[FSYNC_FAILS]);
     struct statx status = {0};
     statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_SIZE | STATX_BTIME, &status);
     if (syscall(call, file) != 0) return -1;

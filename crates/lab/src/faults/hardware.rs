@@ -21,6 +21,7 @@ pub enum Switch {
     /// In seconds.
     ClockOffset,
     DiskFull,
+    /// The error number.
     FsyncFails,
     /// The process is killed as it starts to sync the n-th table from now.
     FatalFsync,

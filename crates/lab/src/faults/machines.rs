@@ -18,7 +18,7 @@ use super::hardware::{self, Hardware};
 use super::record::{Member, REGIONS};
 
 const DEPOTS: usize = 3;
-const STRICT: usize = DEPOTS;
+pub const STRICT: usize = DEPOTS;
 /// The tablet that is cloned.
 pub const ORIGINAL: usize = STRICT + 1;
 /// The depots, the strict node, two tablets and the clone.

@@ -14,12 +14,14 @@ use siding_fleet::{Direction, Profile};
 
 use super::clients::Clients;
 use super::hardware::{Switch, files};
-use super::machines::{Machine, Machines, ORIGINAL, invite};
+use super::machines::{Machine, Machines, ORIGINAL, STRICT, invite};
 use super::record::{Event, Micros};
 use crate::parallel;
 
 /// One fault at a time for every so many nodes.
 const NODES_PER_FAULT: usize = 4;
+const EIO: i64 = 5;
+const ENOSPC: i64 = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Fault {
@@ -35,6 +37,8 @@ pub enum Fault {
     Pause,
     /// Some or all of a node's links are cut.
     Partition,
+    /// The strict node is cut off from a peer for longer than a commit waits.
+    StrictAlone,
     /// A node's links carry packets one way only.
     OneWay,
     /// A node's links are slow and lossy, or flap.
@@ -45,9 +49,11 @@ pub enum Fault {
     OldFolder,
     /// The folder is deleted, and the node joins again under its name.
     EmptyFolder,
+    /// A tablet is revoked, works on, and joins again with a new invite.
+    Revoke,
     /// Writes to files fail with ENOSPC.
     FullDisk,
-    /// Syncs fail with EIO, and then the power is cut.
+    /// Syncs fail with EIO or ENOSPC, and then the node is killed or loses power.
     FailingFsync,
     /// Bytes of a table, or of the list of tables, are overwritten, while the node has commits that no peer has.
     Damage,
@@ -109,6 +115,9 @@ fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<
 fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool {
     match fault {
         Fault::OldFolder | Fault::EmptyFolder => fleet.may_lose_folder(node),
+        Fault::StrictAlone => node == STRICT,
+        // The twins have one key, and would be shut out together.
+        Fault::Revoke => node > ORIGINAL && node != fleet.clone_index(),
         Fault::Damage => !machine.is_damaged,
         _ => true,
     }
@@ -141,9 +150,11 @@ impl Victim<'_> {
             Fault::Restart => self.restart()?,
             Fault::Pause => self.pause().map(|()| true)?,
             Fault::Partition | Fault::OneWay | Fault::BadLinks => self.spoil_links(fault),
+            Fault::StrictAlone => self.cut_one_link(),
             Fault::ClockStep => self.step_clock().map(|()| true)?,
-            Fault::OldFolder => self.put_back_old_folder().map(|()| true)?,
+            Fault::OldFolder => self.put_back_old_folder()?,
             Fault::EmptyFolder => self.empty_folder()?,
+            Fault::Revoke => self.revoke()?,
             Fault::FullDisk => self.fill_disk().map(|()| true)?,
             Fault::FailingFsync => self.fail_fsync().map(|()| true)?,
             Fault::Damage => self.damage()?,
@@ -210,6 +221,15 @@ impl Victim<'_> {
         !routes.is_empty()
     }
 
+    fn cut_one_link(&mut self) -> bool {
+        let Some(route) = self.fleet.routes_of(self.node).choose(self.random) else { return false };
+        // The peer may well store the transactions that are about to be refused.
+        route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down });
+        self.wait(4.0, 6.0);
+        route.link.heal();
+        true
+    }
+
     fn step_clock(&mut self) -> Result<()> {
         let seconds = [-86_400, -60, -3, 3, 60, 86_400][self.random.random_range(0..6)];
         self.record(Event::ClockStep { at: self.now(), offset: seconds * 1_000_000 });
@@ -222,7 +242,11 @@ impl Victim<'_> {
         self.machine.hardware.set(Switch::ClockOffset, 0)
     }
 
-    fn put_back_old_folder(&mut self) -> Result<()> {
+    fn put_back_old_folder(&mut self) -> Result<bool> {
+        // A copy from before the node had made its key would be a second node with the same invite.
+        if self.clients.connect(self.node).is_none() {
+            return Ok(false);
+        }
         let data = self.machine.node.data().to_owned();
         let (copy, to) = (data.with_extension("copy"), self.now());
         self.kill()?;
@@ -238,17 +262,29 @@ impl Victim<'_> {
         self.machine.node.respawn()?;
         self.wait(2.0, 4.0);
         self.set_offline(false);
-        Ok(())
+        Ok(true)
     }
 
     fn empty_folder(&mut self) -> Result<bool> {
-        let invited = |mut depot| invite(&mut depot, &self.fleet.members[self.node]).ok();
-        let Some(invite) = self.clients.connect(0).and_then(invited) else { return Ok(false) };
+        let Some(invite) = self.new_invite() else { return Ok(false) };
         self.discard_folder(0)?;
         self.machine.node.reconfigure(|node| node.join(invite));
         self.machine.node.respawn()?;
         self.wait(0.0, 2.0);
         Ok(true)
+    }
+
+    fn revoke(&mut self) -> Result<bool> {
+        let Some(invite) = self.clients.connect(self.node).and_then(|_| self.new_invite()) else { return Ok(false) };
+        let sql = format!("SELECT siding.revoke('{}')", self.fleet.members[self.node].name);
+        let is_revoked = self.clients.connect(0).is_some_and(|mut depot| depot.batch_execute(&sql).is_ok());
+        self.wait(0.5, 4.0);
+        self.machine.node.reconfigure(|node| node.join(invite));
+        self.crash(false).map(|()| is_revoked)
+    }
+
+    fn new_invite(&self) -> Option<String> {
+        invite(&mut self.clients.connect(0)?, &self.fleet.members[self.node]).ok()
     }
 
     fn discard_folder(&mut self, to: Micros) -> Result<()> {
@@ -274,7 +310,7 @@ impl Victim<'_> {
 
     fn fail_fsync(&mut self) -> Result<()> {
         let at = self.now();
-        self.machine.hardware.set(Switch::FsyncFails, 1)?;
+        self.machine.hardware.set(Switch::FsyncFails, if self.random.random() { EIO } else { ENOSPC })?;
         self.wait(0.1, 1.0);
         if self.random.random() {
             self.machine.hardware.set(Switch::FsyncFails, 0)?;
@@ -282,7 +318,8 @@ impl Victim<'_> {
         }
         self.kill()?;
         self.machine.hardware.set(Switch::FsyncFails, 0)?;
-        self.crash(true)?;
+        let loses_power = self.random.random();
+        self.crash(loses_power)?;
         self.record(Event::BadDisk { node: self.node, at, until: self.now() });
         Ok(())
     }

@@ -177,7 +177,7 @@ impl Transaction<'_> {
             let gone = gone.iter().map(|row| Thing::Load { made: row[0] as Id, region, rows: row[1] as u32 });
             self.write.deleted.extend(gone);
             self.send(format!(
-                "INSERT INTO loads SELECT {made}, {region}, number, repeat('ballast ', 20) || number
+                "INSERT INTO loads SELECT {made}, {region}, number, repeat('ballast ', 15) || md5({made} || ' ' || number)
                  FROM generate_series(1, {rows}) AS number"
             ))?;
             self.write.inserted.push(Thing::Load { made, region, rows });
