@@ -72,6 +72,10 @@ impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
         match error.kind() {
             rocksdb::ErrorKind::Corruption => Self::Damaged(error.into_string()),
+            // A full disk promises that nothing was written. What was written and not synced may well be there at the next start.
+            _ if ["While fsync", "While fdatasync"].iter().any(|call| error.as_ref().contains(call)) => {
+                Self::Io(error.into_string())
+            }
             _ if error.as_ref().contains("No space left") => Self::DiskFull,
             _ => Self::Io(error.into_string()),
         }
