@@ -2,8 +2,11 @@
 //!
 //! RocksDB's checksums keep damage from being read as data, but a store with a hole in it cannot be patched in place: its heads
 //! would vouch for rows that it lacks. So the damaged database is set aside, and the node starts again with an empty one, the
-//! same key and the same local data. It takes a first copy from a peer like any new node. Then [`Store::salvage`] commits every
-//! readable cell that the copy does not cover, which is the node's own unsynced work, under its original version.
+//! same key and the same local data. It takes a first copy from a peer like any new node. Then [`Store::salvage`] merges every
+//! readable cell that the copy does not cover, which is mostly the node's own unsynced work.
+//!
+//! The cells keep their places and bring their heads, as if a peer had sent them. Some tablet may already have one scope's part
+//! of a transaction, and that part waits on every depot for exactly those places in the other scope.
 //!
 //! ```text
 //! LIMPING       damage was found. Compaction is off, since it would halt all writes, so an offline node can go on working.
@@ -19,9 +22,11 @@ use std::sync::atomic::Ordering;
 use crate::engine::{Engine, Writes};
 use crate::folder::Folder;
 use crate::keys::{self, Sink};
+use crate::ranges::{decode_head, head_key};
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
-use crate::{Document, Options, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, WriterId};
+use crate::{Batch, Document, Draft, Head, Heads, Item, Options, Place, Position, Publication};
+use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
 pub(crate) const LIMPING: &str = "LIMPING";
 pub(crate) const CONDEMNED: &str = "CONDEMNED";
@@ -85,7 +90,7 @@ impl Store {
         self.folder().join(DAMAGED).exists()
     }
 
-    /// Commits, as one transaction, all that can be read of the damaged database and that this one does not cover.
+    /// Merges all that can be read of the damaged database and that this one does not cover.
     /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
     pub fn salvage(&self) -> Result<Salvaged> {
         let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
@@ -93,41 +98,17 @@ impl Store {
             return Ok(Salvaged::default());
         }
         let (wreck, snapshot) = (Wreck::open(&damaged, &self.shared.engine.scratch())?, self.snapshot());
-        let (mut coverage, mut draft) =
-            (Coverage { snapshot: &snapshot, known: HashMap::new() }, self.draft(&snapshot));
-        draft.skip_gate();
-        let mut outcome = Salvaged::default();
-        let mut adopt = |coverage: &mut Coverage<'_>, key: RowKey, document: Document| {
-            let mut cells = Vec::new();
-            for cell in document.into_cells() {
-                cells.extend(coverage.lacks(cell.scope, cell.place)?.then_some(cell));
-            }
-            let is_news = !cells.is_empty();
-            draft.adopt(key, Document::from_cells(cells)).map(|()| is_news)
-        };
-
-        // Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
-        for space in [keys::DOCUMENT, keys::GRAVE] {
-            wreck.scan(space, |key, value| {
-                if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
-                    outcome.rows += u64::from(adopt(&mut coverage, key, document)?);
-                }
-                Ok(())
-            })?;
-        }
-        wreck.scan(keys::ITEM, |key, value| {
-            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else { return Ok(()) };
-            if coverage.lacks(scope, place)? {
-                let stored =
-                    [keys::DOCUMENT, keys::GRAVE].into_iter().find_map(|space| wreck.get(&keys::row(space, key)));
-                match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
-                    Some(document) => _ = adopt(&mut coverage, key, document)?,
-                    None => outcome.unreadable += 1,
-                }
-            }
-            Ok(())
+        let (batch, draft) = (self.batch(), self.draft(&snapshot));
+        let mut rescue = Rescue { snapshot: &snapshot, covered: HashMap::new(), heads: Heads::new(), batch, draft };
+        wreck.scan(keys::HEAD, |key, value| match (head_key(key), decode_head(value)) {
+            (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
+            _ => Ok(()),
         })?;
+        let outcome = rescue.add_rows(&wreck)?;
 
+        let Rescue { heads, batch, mut draft, .. } = rescue;
+        self.publish(Publication::new(vec![batch], heads))?;
+        draft.skip_gate();
         self.commit(draft)?;
         drop(wreck);
         let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
@@ -138,18 +119,75 @@ impl Store {
     }
 }
 
-struct Coverage<'a> {
+/// What the damaged database has beyond the new one.
+struct Rescue<'a> {
     snapshot: &'a Snapshot,
-    known: HashMap<(ScopeId, WriterId), Position>,
+    /// The positions of the new one's heads.
+    covered: HashMap<(ScopeId, WriterId), Position>,
+    heads: Heads,
+    /// The cells that `heads` cover, in their old places.
+    batch: Batch,
+    /// The cells whose head is lost, which need new places.
+    draft: Draft,
 }
 
-impl Coverage<'_> {
-    fn lacks(&mut self, scope: ScopeId, place: Place) -> Result<bool> {
-        let covered = match self.known.get(&(scope, place.writer)) {
+impl Rescue<'_> {
+    fn add_head(&mut self, (scope, writer): (ScopeId, WriterId), head: Head) -> Result<()> {
+        if self.is_news(scope, Place::new(writer, head.position))? {
+            self.heads.entry((scope, writer)).or_insert_with(|| head.clone()).join(&head);
+        }
+        Ok(())
+    }
+
+    /// Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
+    fn add_rows(&mut self, wreck: &Wreck) -> Result<Salvaged> {
+        let mut outcome = Salvaged::default();
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            wreck.scan(space, |key, value| {
+                if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
+                    outcome.rows += u64::from(self.add_row(key, &document)?);
+                }
+                Ok(())
+            })?;
+        }
+        wreck.scan(keys::ITEM, |key, value| {
+            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else { return Ok(()) };
+            if self.is_news(scope, place)? {
+                let stored =
+                    [keys::DOCUMENT, keys::GRAVE].into_iter().find_map(|space| wreck.get(&keys::row(space, key)));
+                match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
+                    Some(document) => _ = self.add_row(key, &document)?,
+                    None => outcome.unreadable += 1,
+                }
+            }
+            Ok(())
+        })?;
+        Ok(outcome)
+    }
+
+    /// Tells whether the row had anything new.
+    fn add_row(&mut self, key: RowKey, document: &Document) -> Result<bool> {
+        let mut has_news = false;
+        for (scope, place) in document.places() {
+            if !self.is_news(scope, place)? {
+                continue;
+            }
+            has_news = true;
+            let cells = Vec::from_iter(document.cells_at(scope, place).cloned());
+            match self.heads.get(&(scope, place.writer)) {
+                Some(head) if place.position <= head.position => self.batch.add(Item { key, scope, place, cells })?,
+                _ => self.draft.adopt(key, Document::from_cells(cells))?,
+            }
+        }
+        Ok(has_news)
+    }
+
+    fn is_news(&mut self, scope: ScopeId, place: Place) -> Result<bool> {
+        let covered = match self.covered.get(&(scope, place.writer)) {
             Some(covered) => *covered,
             None => self.snapshot.head(scope, place.writer)?.map_or(0, |head| head.position),
         };
-        self.known.insert((scope, place.writer), covered);
+        self.covered.insert((scope, place.writer), covered);
         Ok(place.position > covered && self.snapshot.holdings().contains(scope))
     }
 }

@@ -85,6 +85,21 @@ fn a_damaged_small_file_does_not_hide_the_sound_ones() {
     }
 }
 
+/// Whoever has a part of a salvaged transaction waits for the rest by its place.
+#[test]
+fn salvaged_writes_keep_their_places() {
+    let (depot, tablet, _) = pair();
+    let heads = |node: &Node| {
+        let snapshot = node.store.snapshot();
+        Vec::from_iter(snapshot.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX).map(Result::unwrap))
+    };
+    let expected = heads(&tablet);
+    tablet.store.condemn().unwrap();
+    let tablet = tablet.restart();
+    recover(&tablet, &depot);
+    assert_eq!(heads(&tablet), expected);
+}
+
 #[test]
 fn a_damaged_list_of_files_loses_nothing() {
     let (depot, tablet, _) = pair();
