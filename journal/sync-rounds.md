@@ -67,6 +67,8 @@ None that the simulation found tore or lost anything. All left a node stuck, whi
 - **The offer of an empty scope was lost** (2 seeds in 9,000). The scope could not be gained yet, but the batch had no rows there, so it was published
   without it, and later batches did not repeat the offer. Such a batch now waits like any other.
 
+After those fixes, seeds 0 to 8,999 pass.
+
 Found by reading, since the simulation has one thread and these need two, or a rare order:
 
 - A node that heard of its new rights between proposing scopes and getting the counter-proposal kept the narrower scopes for ever.
