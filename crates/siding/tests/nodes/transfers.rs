@@ -129,3 +129,52 @@ fn the_receiver_shows_how_far_a_transfer_has_come() {
     tablet.run(FILL);
     depot.eventually("SELECT receiving_done > 0, receiving_total, in_sync FROM siding.peers", &["t|60000|f"]);
 }
+
+/// Two depots that are in touch, and a tablet with a cut link to each.
+fn tablet_with_two_depots() -> ([Node; 2], Node, [Link; 2]) {
+    let fleet = fleet();
+    let first = found(&fleet, TABLE);
+    let second = fleet.node("second").join(first.invite(&[]).unwrap()).peer(first.sync_address()).start().unwrap();
+    let links = [link_to(&first), link_to(&second)];
+    let tablet = fleet.node("tablet").join(first.invite(&["1"]).unwrap());
+    let tablet = tablet.peer(links[0].address()).peer(links[1].address()).start().unwrap();
+    tablet.wait_for_sync().unwrap();
+    for link in &links {
+        link.cut();
+        link.set_profile(LINK);
+    }
+    tablet.eventually("SELECT DISTINCT connected FROM siding.peers", &["f"]);
+    ([first, second], tablet, links)
+}
+
+#[test]
+fn a_tablet_with_two_depots_does_not_download_everything_twice() {
+    let ([first, second], tablet, links) = tablet_with_two_depots();
+    first.run(FILL);
+    second.wait_for_sync().unwrap();
+    links.iter().for_each(Link::reset_traffic);
+    links.iter().for_each(Link::heal);
+    tablet.wait_for_sync().unwrap();
+    tablet.expect("SELECT count(*) FROM t", &["60000"]);
+    let bytes = links.map(|link| link.traffic(Direction::Down).bytes);
+    assert!(bytes[0] + bytes[1] < 2 * NOISE, "{bytes:?}");
+}
+
+#[test]
+fn a_tablet_whose_depot_is_killed_half_way_finishes_at_its_other_one() {
+    let ([mut first, second], tablet, links) = tablet_with_two_depots();
+    first.run(FILL);
+    second.wait_for_sync().unwrap();
+    tablet.run("INSERT INTO t SELECT -n, md5(n || 'a') || md5(n || 'b') FROM generate_series(1, 60000) n");
+    links[0].reset_traffic();
+    links[0].heal();
+    wait_for_bytes(&links[0], Direction::Down, NOISE / 2);
+    first.kill();
+    links[1].heal();
+    for node in [&tablet, &second] {
+        node.eventually("SELECT count(*) FROM t", &["120000"]);
+    }
+    first.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    assert_identical(&[&first, &second, &tablet], &["TABLE t"]);
+}
