@@ -23,6 +23,9 @@ pub trait Host: Context {
     /// Every function with this name, built-in ones included, in the order of the search path.
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>>;
 
+    /// Writes out the bodies of users' functions in place of their calls, as was done in the expressions of indexes.
+    fn inline_functions(&self, expr: &mut siding_values::Expr);
+
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 

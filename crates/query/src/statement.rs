@@ -25,8 +25,16 @@ pub struct Parameters {
     pub extensible: bool,
     /// Names for parameters. Of two with one name, the later hides the earlier.
     pub variables: Vec<Variable>,
-    /// Whether a name that is both a column and a variable is an error, as in PL/pgSQL. Otherwise the column wins.
-    pub refuse_ambiguity: bool,
+    pub on_ambiguity: OnAmbiguity,
+}
+
+/// What a name means if it is both a column's and a variable's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OnAmbiguity {
+    #[default]
+    UseColumn,
+    UseVariable,
+    Fail,
 }
 
 /// A function's argument or variable. If its type has fields, `name.field` and `name.*` work too.
@@ -135,13 +143,18 @@ impl Prepared {
     }
 
     /// The value of an [`expression`](Self::expression), once it is locked. Only a subquery makes it take a snapshot.
-    pub fn evaluate(&self, host: &dyn Host, parameters: &[Value]) -> Result<Value> {
+    pub fn evaluate(
+        &self,
+        host: &dyn Host,
+        parameters: &[Value],
+        snapshot: impl FnOnce() -> Snapshot,
+    ) -> Result<Value> {
         let plan = &self.bound.plan;
         if let (Step::Unit, [value], []) = (&plan.root.step, plan.outputs.as_slice(), plan.subqueries.as_slice()) {
             crate::check_stack()?;
             return value.eval(&[], &WithParameters { host, parameters });
         }
-        let mut rows = self.run(host, host.transaction().snapshot(), parameters.to_vec())?;
+        let mut rows = self.run(host, snapshot(), parameters.to_vec())?;
         let value = rows.next(host)?.and_then(|row| row.first().cloned());
         if rows.next(host)?.is_some() {
             siding_values::bail!(CARDINALITY_VIOLATION, "query returned more than one row");

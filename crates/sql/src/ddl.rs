@@ -10,6 +10,7 @@ mod constraint;
 mod dependency;
 mod expression;
 mod index;
+mod inline;
 mod materialized;
 mod naming;
 mod object;

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use siding_tables::catalog::Relation;
+use siding_tables::catalog::TEMPORARY_SCHEMA;
 use siding_tables::{AdvisoryKey, Oid, Wait};
 use siding_values::{Call, Context, Library, Result, Value, bail, error, quote_identifier};
 
@@ -143,8 +144,15 @@ fn sequence(call: &Call) -> Result<Oid> {
     }
 }
 
+/// Any transaction may change a temporary sequence.
+fn check_may_change(call: &Call, command: &str) -> Result<()> {
+    let runner = runner(call)?;
+    let is_temporary = || runner.catalog().sequence(call.oid(0)).is_some_and(|it| it.schema == TEMPORARY_SCHEMA);
+    runner.check_may_change_sequence(command).or_else(|error| if is_temporary() { Ok(()) } else { Err(error) })
+}
+
 fn next_value(call: &Call) -> Result<Value> {
-    runner(call)?.check_may_change_sequence("nextval()")?;
+    check_may_change(call, "nextval()")?;
     runner(call)?.transaction.next_value(sequence(call)?).map(Value::from)
 }
 
@@ -159,7 +167,7 @@ fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
 }
 
 fn set_value(call: &Call, is_called: bool) -> Result<Value> {
-    runner(call)?.check_may_change_sequence("setval()")?;
+    check_may_change(call, "setval()")?;
     runner(call)?.transaction.set_value(sequence(call)?, call.int(1), is_called)?;
     Ok(call.value(1).clone())
 }

@@ -30,6 +30,7 @@ mod statement;
 mod administration;
 mod extensions;
 mod functions;
+mod missing;
 mod system;
 
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};

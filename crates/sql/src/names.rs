@@ -189,7 +189,8 @@ impl Runner {
     /// What a query reads under this name.
     pub fn readable_relation(&self, name: &Name) -> Result<siding_query::Relation> {
         use siding_query::Relation as Readable;
-        Ok(match self.find_relation(name)?.ok_or_else(|| at(name, undefined_relation(name)))? {
+        let missing = || at(name, crate::missing::relation(name).unwrap_or_else(|| undefined_relation(name)));
+        Ok(match self.find_relation(name)?.ok_or_else(missing)? {
             Found::System(relation) => relation,
             Found::Stored(Relation::Table(table)) => Readable::Table(table),
             Found::Stored(Relation::View(view)) => Readable::View(view),
@@ -281,6 +282,15 @@ impl Runner {
             ty = ty.with_modifiers(&written_type.modifiers)?;
         }
         if written_type.array { ty.array() } else { Ok(ty) }
+    }
+
+    /// `relation.column%TYPE`.
+    pub fn column_type(&self, relation: &Name, column: &str) -> Result<Type> {
+        let row_type = self.find_type(relation)?.ok_or_else(|| undefined_relation(relation))?;
+        let found = row_type.fields().unwrap_or_default().iter().find(|field| field.name == column);
+        let missing =
+            || error!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{}\" does not exist", relation.name);
+        Ok(found.ok_or_else(missing)?.ty.clone())
     }
 
     /// Any type: built in, a user's, a relation's row type, or an array of one.

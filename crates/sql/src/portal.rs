@@ -191,14 +191,17 @@ impl Runner {
     pub fn fetch(&self, name: &str, direction: FetchDirection, discard: bool) -> Result<Results> {
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
-        portal.cursor(self)?.fetch(self, direction, portal.scroll != Some(false), &mut |row| {
+        let mut cursor = portal.cursor(self)?;
+        let snapshot = cursor.origin.as_ref().map(|(_, snapshot, _)| snapshot.clone());
+        let mut visit = |row: &[Value]| {
             count += 1;
             if !discard {
                 budget.spend(row)?;
                 rows.push(row.to_vec());
             }
             Ok(())
-        })?;
+        };
+        self.resuming(snapshot, || cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit))?;
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(portal.columns.clone().unwrap_or_default(), rows, format!("FETCH {count}")),

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use interpreter::Frame;
 use program::Program;
+use siding_query::OnAmbiguity;
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
@@ -194,11 +195,23 @@ impl Runner {
                 let returns_value = !(routine.returns_set
                     || routine.returns.is(&Type::VOID)
                     || routine.parameters.iter().any(is_output));
-                Body::Procedural(parser::parse(&routine.body, &function.name, &given_names(routine), returns_value)?)
+                let names = given_names(routine);
+                Body::Procedural(parser::parse(
+                    &routine.body,
+                    &function.name,
+                    &names,
+                    returns_value,
+                    self.on_ambiguity(),
+                )?)
             }
         });
         bodies.borrow_mut().insert((function.oid, trigger), (Arc::clone(function), Rc::clone(&body)));
         Ok(body)
+    }
+
+    /// The rule for a body that has no `#variable_conflict` of its own.
+    fn on_ambiguity(&self) -> OnAmbiguity {
+        self.values().get("plpgsql.variable_conflict").and_then(parser::rule_named).unwrap_or(OnAmbiguity::Fail)
     }
 
     /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
@@ -220,9 +233,13 @@ impl Runner {
         let snapshot = self.current_snapshot.borrow().clone();
         let was_stable =
             self.in_stable_function.replace(routine.is_some_and(|routine| routine.volatility != Volatility::Volatile));
+        let is_open = |it: &Routine| it.is_procedure && it.language == "plpgsql" && !it.security_definer;
+        let was_atomic = self.is_atomic.get();
+        self.is_atomic.set(was_atomic || !settings.is_empty() || !routine.is_none_or(is_open));
         self.depth.set(self.depth.get() + 1);
         let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
+        self.is_atomic.set(was_atomic);
         self.in_stable_function.set(was_stable);
         if snapshot.is_some() {
             self.current_snapshot.replace(snapshot);
@@ -268,7 +285,11 @@ impl Runner {
                     return Err(Error::unsupported("a polymorphic parameter among several outputs"));
                 }
                 for (slot, parameter) in routine.parameters.iter().enumerate() {
-                    let declared = if polymorphic { call.result.clone() } else { self.current(&parameter.data_type) };
+                    let declared = if parameter.data_type.is_polymorphic() {
+                        call.result.clone()
+                    } else {
+                        self.current(&parameter.data_type)
+                    };
                     let passed = is_passed(routine, parameter).then(|| arguments.next()).flatten();
                     frame.give(slot, passed.unwrap_or((Value::Null, declared)), is_output(parameter));
                 }
@@ -299,7 +320,7 @@ impl Runner {
             check_language(language)?;
             bail!(FEATURE_NOT_SUPPORTED, "language \"{language}\" does not support inline code execution");
         }
-        let program = parser::parse(body, "inline_code_block", &[], false)?;
+        let program = parser::parse(body, "inline_code_block", &[], false, self.on_ambiguity())?;
         let wanted = Wanted { ty: &Type::VOID, set: false };
         self.nested(None, || Frame::new(self, &program, "inline_code_block".to_owned(), wanted).run().map(drop))
     }

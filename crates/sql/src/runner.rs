@@ -5,7 +5,7 @@
 //! settings, DDL, cursors, routines) adds its methods in its own module.
 
 use std::any::Any;
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -42,14 +42,16 @@ pub struct Runner {
     pub current_snapshot: RefCell<Option<Snapshot>>,
     /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
     pub in_stable_function: Cell<bool>,
+    /// Whether something is running that must not see its transaction end: a function, a trigger or a block with handlers.
+    pub is_atomic: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
     /// The writes that are running, the innermost last.
     pub writing: RefCell<Vec<Rc<Prepared>>>,
-    started_at: i64,
+    started_at: Cell<i64>,
     stack_base: usize,
-    id: OnceCell<i64>,
+    id: Cell<Option<i64>>,
     modes: Cell<Modes>,
     values: RefCell<Rc<Values>>,
     /// Each version of the settings for values that has been in force, the current one last. [`Context::settings`]
@@ -57,7 +59,7 @@ pub struct Runner {
     formats: FrozenVec<Rc<Settings>>,
     lasting_values: RefCell<Rc<Values>>,
     effects: RefCell<Vec<Effect>>,
-    first_portal: u64,
+    first_portal: Cell<u64>,
 }
 
 /// Something that happens outside the tables, if and when the transaction commits.
@@ -105,18 +107,19 @@ impl Runner {
             statement_started_at: Cell::new(now),
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
+            is_atomic: Cell::new(false),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             writing: RefCell::default(),
-            started_at: now,
+            started_at: Cell::new(now),
             stack_base: stack_position(),
-            id: OnceCell::new(),
+            id: Cell::new(None),
             modes: Cell::new(values.default_modes),
             formats: vec![Rc::clone(&values.formats)].into(),
             values: RefCell::new(Rc::clone(&values)),
             lasting_values: RefCell::new(values),
             effects: RefCell::default(),
-            first_portal: session.portals_opened.get(),
+            first_portal: session.portals_opened.clone(),
         }
     }
 
@@ -137,9 +140,21 @@ impl Runner {
         }
     }
 
+    /// Goes on with a query that was put aside, so that the stable functions which it calls read what it reads.
+    pub fn resuming<T>(&self, snapshot: Option<Snapshot>, work: impl FnOnce() -> T) -> T {
+        let outer = self.current_snapshot.replace(snapshot);
+        let outcome = work();
+        if outer.is_some() {
+            self.current_snapshot.replace(outer);
+        }
+        outcome
+    }
+
     /// `txid_current()`.
     pub fn id(&self) -> i64 {
-        *self.id.get_or_init(|| self.engine().new_transaction_id())
+        let id = self.id.get().unwrap_or_else(|| self.engine().new_transaction_id());
+        self.id.set(Some(id));
+        id
     }
 
     pub fn values(&self) -> Rc<Values> {
@@ -318,9 +333,44 @@ impl Runner {
     }
 
     /// Returns once the transaction is durable.
-    pub fn commit(mut self) -> Result<()> {
+    pub fn commit(self) -> Result<()> {
         // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
         self.session.connection.interrupt().reset(None, self.values().lock_timeout);
+        self.commit_in_place()
+    }
+
+    /// Whether only procedures and DO blocks are running, in a transaction that is theirs alone.
+    pub fn may_end_within(&self) -> bool {
+        !self.in_block.get() && !self.is_atomic.get()
+    }
+
+    /// COMMIT or ROLLBACK in PL/pgSQL. The runner goes on as the next transaction.
+    pub fn end_within(&self, commit: bool, chain: bool) -> Result<()> {
+        if !self.may_end_within() {
+            bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+        } else if commit {
+            self.commit_in_place()?;
+        }
+        self.undo();
+        let values = Rc::clone(&self.session.values.borrow());
+        self.modes.set(if chain { self.modes() } else { values.default_modes });
+        self.transaction.begin_again(self.modes().isolation());
+        self.lasting_values.replace(Rc::clone(&values));
+        self.put_in_force(values);
+        self.current_snapshot.take();
+        self.id.take();
+        self.started_at.set(siding_values::timestamp_now());
+        self.first_portal.set(self.session.portals_opened.get());
+        Ok(())
+    }
+
+    /// Takes back what the transaction did outside the tables, unless it has committed.
+    fn undo(&self) {
+        self.close_portals_since(self.first_portal.get());
+        self.undo_effects_since(0);
+    }
+
+    fn commit_in_place(&self) -> Result<()> {
         self.session.activity.check_alive()?;
         self.fire_postponed(true)?;
         self.relay_warnings();
@@ -328,7 +378,7 @@ impl Runner {
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
         self.engine().logins.commit(&self.transaction, self.role_changes())?;
-        self.first_portal = u64::MAX;
+        self.first_portal.set(u64::MAX);
         self.session.values.replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
         Ok(())
@@ -364,8 +414,7 @@ impl Runner {
 
 impl Drop for Runner {
     fn drop(&mut self) {
-        self.close_portals_since(self.first_portal);
-        self.undo_effects_since(0);
+        self.undo();
     }
 }
 
@@ -375,7 +424,7 @@ impl Context for Runner {
     }
 
     fn transaction_time(&self) -> i64 {
-        self.started_at
+        self.started_at.get()
     }
 
     fn statement_time(&self) -> i64 {
@@ -417,7 +466,12 @@ impl Host for Runner {
     }
 
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
-        self.functions_named(name)
+        let found = self.functions_named(name)?;
+        found.is_empty().then(|| crate::missing::function(name)).flatten().map_or(Ok(found), Err)
+    }
+
+    fn inline_functions(&self, expr: &mut siding_values::Expr) {
+        self.inline(expr);
     }
 
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>> {

@@ -19,7 +19,7 @@ use siding_values::{Error, Result, bail, error, timestamp_now};
 
 use crate::activity::Activity;
 use crate::runner::{Mark, Runner};
-use crate::settings::{REPORTED, Values};
+use crate::settings::{Modes, REPORTED, Values};
 use crate::state::SessionState;
 use crate::statement::{Inputs, PlanCache, Results, locate};
 use crate::{Client, Engine, Format, Reply, TransactionStatus};
@@ -32,6 +32,8 @@ pub struct Session {
     runner: Option<Runner>,
     status: TransactionStatus,
     savepoints: Vec<(String, Mark)>,
+    /// What AND CHAIN gave this transaction. Unlike those of BEGIN, they outlive its failure.
+    chained_modes: Option<Modes>,
     /// The settings as the client last heard of them.
     reported: Option<Rc<Values>>,
     row_buffer: Vec<u8>,
@@ -59,7 +61,15 @@ impl Session {
         }
         let state = Rc::new(SessionState::new(engine, connection, activity, values));
         let status = TransactionStatus::Idle;
-        Ok(Self { state, runner: None, status, savepoints: Vec::new(), reported: None, row_buffer: Vec::new() })
+        Ok(Self {
+            state,
+            runner: None,
+            status,
+            savepoints: Vec::new(),
+            chained_modes: None,
+            reported: None,
+            row_buffer: Vec::new(),
+        })
     }
 
     /// The process id and the secret of BackendKeyData.

@@ -74,7 +74,8 @@ pub fn is_utf8(encoding: &str) -> bool {
 }
 
 fn unrecognised(name: &str) -> Error {
-    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+    crate::missing::setting(name)
+        .unwrap_or_else(|| error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""))
 }
 
 impl Values {
@@ -252,7 +253,7 @@ impl Runner {
     pub fn reset_all(&self) -> Result<()> {
         self.change_values(false, |values| {
             let before = std::mem::replace(values, (*self.session.initial_values).clone());
-            for name in before.texts.into_keys().filter(|name| name.contains('.')) {
+            for name in before.texts.into_keys().filter(|name| table::find(name).is_none()) {
                 values.texts.entry(name).or_default();
             }
             Ok(())

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Command, OutputColumn, Parameters, Prepared, Rows};
+use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Table;
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
@@ -45,17 +45,17 @@ pub struct Inputs<'a> {
     pub values: &'a [Value],
     /// The names of a function's variables.
     pub variables: &'a [siding_query::Variable],
-    pub refuse_ambiguity: bool,
+    pub on_ambiguity: OnAmbiguity,
 }
 
 impl<'a> Inputs<'a> {
     pub fn new(cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Self {
-        Self { cache, types, values, variables: &[], refuse_ambiguity: false }
+        Self { cache, types, values, variables: &[], on_ambiguity: OnAmbiguity::UseColumn }
     }
 
     fn parameters(&self) -> Parameters {
         let (types, variables) = (self.types.to_vec(), self.variables.to_vec());
-        Parameters { types, variables, extensible: false, refuse_ambiguity: self.refuse_ambiguity }
+        Parameters { types, variables, extensible: false, on_ambiguity: self.on_ambiguity }
     }
 }
 
@@ -235,11 +235,7 @@ impl Runner {
     pub fn evaluate(&self, expression: &ast::Expr, target: Option<&Type>, inputs: Inputs) -> Result<(Value, Type)> {
         let plan = self.locked_plan(inputs, |parameters| Prepared::expression(self, expression, parameters, target))?;
         let ty = plan.columns().and_then(<[_]>::first).map_or(Type::TEXT, |column| column.ty.clone());
-        if self.in_stable_function.get() && !plan.dependencies().is_empty() {
-            let mut results = self.start_plan(plan, inputs.values)?;
-            return Ok((results.next(self)?.and_then(<[_]>::first).cloned().unwrap_or_default(), ty));
-        }
-        Ok((plan.evaluate(self, inputs.values)?, ty))
+        Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }
 

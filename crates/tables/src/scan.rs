@@ -251,6 +251,11 @@ struct Built {
 }
 
 impl BuiltIndexes {
+    /// They are good only for as long as the transaction that built them holds its locks.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     fn get(&self, snapshot: &Snapshot, table: &Arc<Table>, place: usize) -> Result<Arc<SortedEntries>> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();

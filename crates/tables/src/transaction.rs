@@ -55,13 +55,14 @@ pub enum Isolation {
 pub struct Transaction {
     connection: Connection,
     reader: Arc<Reader>,
-    start: Tick,
     /// Never held while waiting or while an expression runs, since either may come back here.
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
+    /// Where its writes begin among the connection's.
+    start: Tick,
     isolation: Isolation,
     has_read: bool,
     is_over: bool,
@@ -106,7 +107,20 @@ impl Transaction {
         let (database, interrupt) = (Some(Arc::clone(&connection.0.database)), Arc::clone(connection.interrupt()));
         let reader = Arc::new(Reader { database, interrupt, ..Reader::default() });
         let start = connection.0.state.lock().tick;
-        Self { connection, reader, start, state: Mutex::new(State { isolation, ..State::default() }) }
+        Self { connection, reader, state: Mutex::new(State { start, isolation, ..State::default() }) }
+    }
+
+    /// Rolls back unless the transaction is over, and becomes the connection's next one. A procedure commits while its
+    /// callers still hold this value.
+    pub fn begin_again(&self, isolation: Isolation) {
+        self.roll_back();
+        self.reader.built.clear();
+        let start = self.connection.0.state.lock().tick;
+        *self.state.lock() = State { start, isolation, ..State::default() };
+    }
+
+    fn start(&self) -> Tick {
+        self.state.lock().start
     }
 
     pub fn connection(&self) -> &Connection {
@@ -230,7 +244,7 @@ impl Transaction {
         // First, since freeing a large transaction's memory takes a while.
         self.release_locks_from(0);
         if !is_committed {
-            self.connection.0.roll_back(self.start);
+            self.connection.0.roll_back(self.start());
         }
         self.connection.0.end_transaction();
         let mut state = self.state.lock();

@@ -20,7 +20,10 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::Call) -> Result<Expr> {
         let references = self.references();
         let mut arguments = self.arguments(call)?;
+        let direct = if call.within_group { arguments.values.clone() } else { Vec::new() };
         let order = self.sort_keys(&call.order_by)?;
+        let depth = self.level_named_since(&references);
+        self.levels[depth].direct_arguments.extend(direct);
         if call.within_group && ["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.name.name.as_str()) {
             let keys = order.iter().map(|key| (key.expr.clone(), key.order)).collect();
             arguments = Arguments::hypothetical(arguments.values, keys, self)?;

@@ -62,8 +62,9 @@ impl Binder<'_> {
             }
         };
         let mut keys = self.placed(Place::stored("index expressions"), |binder| binder.expressions(keys))?;
-        let filter =
+        let mut filter =
             filter.as_ref().map(|filter| self.condition(Place::stored("index predicates"), filter)).transpose()?;
+        keys.iter_mut().chain(&mut filter).for_each(|expr| self.host.inline_functions(expr));
         let mut conditions = filter.map(conjuncts).unwrap_or_default();
         keys.iter_mut().chain(&mut conditions).for_each(|expr| expr.fold_constants(self));
         let fits = |index: &&std::sync::Arc<Index>| {

@@ -32,7 +32,9 @@ impl Binder<'_> {
     /// The parts of an optional WHERE clause.
     pub(super) fn filter(&mut self, filter: &Option<ast::Expr>) -> Result<Vec<Expr>> {
         let Some(filter) = filter else { return Ok(Vec::new()) };
-        Ok(conjuncts(self.condition(Place::plain("WHERE"), filter)?))
+        let mut condition = self.condition(Place::plain("WHERE"), filter)?;
+        self.host.inline_functions(&mut condition);
+        Ok(conjuncts(condition))
     }
 
     pub(super) fn expressions(&mut self, all: &[ast::Expr]) -> Result<Vec<Expr>> {
@@ -226,7 +228,15 @@ impl Binder<'_> {
         if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", operand.ty);
         }
-        if !COLLATIONS.contains(&collation.name.as_str()) {
+        let is_known = COLLATIONS.contains(&collation.name.as_str());
+        // The names of locales, such as `en_US` and `de-x-icu`.
+        if !is_known && (collation.name.ends_with("-x-icu") || collation.name.find('_') == Some(2)) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "the collation \"{}\" is not supported: text is ordered by its bytes",
+                collation.name
+            );
+        } else if !is_known {
             bail!(UNDEFINED_OBJECT, "collation \"{}\" for encoding \"UTF8\" does not exist", collation.name);
         }
         Ok(operand)

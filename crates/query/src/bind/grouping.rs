@@ -136,7 +136,16 @@ impl Binder<'_> {
             };
             aggregate.groupings.push((slot, positions));
         }
-        for expr in above {
+        let mut direct = std::mem::take(&mut self.level().direct_arguments);
+        // They are read from the group's rows, where no key is ever NULL for being left out.
+        let optional = (0..written.len()).filter(|key| aggregate.sets.iter().any(|set| !set.contains(key)));
+        let optional: Vec<Slot> = optional.flat_map(|key| written[key].columns()).collect();
+        if direct.iter().any(|argument| reads_any(argument, |slot| optional.contains(&slot))) {
+            return Err(Error::unsupported(
+                "a direct argument of an ordered-set aggregate that a grouping set leaves out",
+            ));
+        }
+        for expr in above.into_iter().map(|expr| &mut *expr).chain(&mut direct) {
             let is_constant = matches!(expr.kind, ExprKind::Constant(_));
             expr.rewrite(&mut |part| match (position(part), &part.kind) {
                 // A constant within an expression is not the key that it happens to equal, which may become NULL.

@@ -8,6 +8,7 @@ use siding_values::{Error, Expr, ExprKind, Field, Result, Test, Text, Type, bail
 
 use super::Binder;
 use super::with::NamedQuery;
+use crate::OnAmbiguity;
 use crate::plan::{AggregateCall, Slot, TableSlots, Window};
 
 /// The hidden column that every table has.
@@ -15,6 +16,9 @@ pub const ROW_ID: &str = "_row_id";
 
 /// The hidden column that holds a relation's own OID.
 const TABLE_OID: &str = "tableoid";
+
+/// PostgreSQL's hidden columns that describe its own storage, and so have no values here.
+const STORAGE_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
 
 /// One query, as far as it has been bound.
 #[derive(Default)]
@@ -29,6 +33,8 @@ pub struct Level {
     /// How often a column of this level was named. An aggregate belongs to the nearest level whose columns it names.
     pub references: usize,
     pub aggregates: Vec<AggregateCall>,
+    /// What ordered-set aggregates are given before WITHIN GROUP, which must be the same throughout a group.
+    pub direct_arguments: Vec<Expr>,
     /// The slot and the arguments of each `GROUPING(..)`.
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
@@ -165,19 +171,32 @@ impl Binder<'_> {
             _ => self.qualified_column(qualifiers, name)?,
         };
         match (column, self.variable(names)) {
-            (Some(_), Some(Ok(_))) if self.parameters.refuse_ambiguity => Err(ambiguous(&names.join("."))
-                .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            (Some(_), Some(Ok(_))) if self.parameters.on_ambiguity == OnAmbiguity::Fail => {
+                Err(ambiguous(&names.join("."))
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (_, Some(Ok(variable))) if self.parameters.on_ambiguity == OnAmbiguity::UseVariable => {
+                Ok(Column::new(name, variable))
+            }
             (Some(column), _) => {
                 self.depend_on_column(&column);
                 Ok(column)
             }
             (None, Some(variable)) => Ok(Column::new(name, variable?)),
+            (None, None) if STORAGE_COLUMNS.contains(&name.as_str()) && self.has_tables() => {
+                Err(Error::unsupported(format_args!("the system column {name}"))
+                    .with_hint("A row is identified by _row_id."))
+            }
             (None, None) if qualifiers.is_empty() => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
             (None, None) => match self.item(qualifiers)? {
                 Some(_) => bail!(UNDEFINED_COLUMN, "column {} does not exist", names[names.len() - 2..].join(".")),
                 None => Err(self.missing_item(qualifiers)),
             },
         }
+    }
+
+    fn has_tables(&self) -> bool {
+        self.levels.iter().flat_map(|level| &level.items).any(|item| matches!(item.whole_row, WholeRow::Relation(_)))
     }
 
     fn unqualified_column(&mut self, name: &String) -> Result<Option<Column>> {

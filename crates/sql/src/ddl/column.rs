@@ -180,7 +180,10 @@ impl Runner {
     pub fn default_of(&self, column: &Column) -> Result<Option<Expr>> {
         match column.default.clone().or(column.identity.map(|identity| next_value_of(identity.sequence))) {
             Some(sql) => self.bind_default(&parse_expression(&sql)?, &column.name, &column.data_type).map(Some),
-            None => Ok(column.data_type.as_domain().and_then(|domain| domain.default.clone())),
+            None => {
+                let default = column.data_type.as_domain().and_then(|domain| domain.default.clone());
+                default.map(|default| default.assign_to(&column.name, &column.data_type, self)).transpose()
+            }
         }
     }
 

@@ -147,8 +147,11 @@ impl Dependents {
 
     /// Adds whatever has an expression that uses a type, function or sequence. `spelling` is in the SQL of any such.
     fn add_users_in_expressions(&mut self, runner: &Runner, catalog: &Catalog, oid: Oid, spelling: &str) {
-        let used = |expression: &Expression| uses(&expression.bound, oid);
         for table in catalog.tables() {
+            let used = |expression: &Expression| {
+                let called = || uses(&runner.as_declared(table, expression), oid);
+                uses(&expression.bound, oid) || (expression.sql.contains(spelling) && called())
+            };
             for column in &table.columns {
                 let bind = |sql: &String| runner.bind_default(&parse_expression(sql)?, &column.name, &column.data_type);
                 let default =

@@ -136,8 +136,9 @@ impl Runner {
 
     pub(super) fn generation(&self, expr: &ast::Expr, table: &Table, column: &Column) -> Result<Expression> {
         let assign = |bound: Expr| bound.assign_to(&column.name, &column.data_type, self);
-        let expression =
+        let mut expression =
             self.stored_expression(expr, (&table.name, &fields(table)), "column generation expressions", assign)?;
+        self.inline(&mut expression.bound);
         check_immutable(&expression, "generation expression is not immutable")?;
         let mut inputs = expression.bound.columns().into_iter().map(|position| &table.columns[position]);
         match inputs.find(|input| input.generated.is_some() || input.oid == column.oid) {

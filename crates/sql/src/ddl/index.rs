@@ -112,8 +112,9 @@ impl Runner {
         if written.keys.len() + written.include.len() > MOST_KEYS {
             bail!(TOO_MANY_COLUMNS, "cannot use more than {MOST_KEYS} columns in an index");
         }
-        let predicate =
+        let mut predicate =
             written.filter.as_ref().map(|filter| self.condition(filter, table, "index predicates")).transpose()?;
+        predicate.iter_mut().for_each(|predicate| self.inline(&mut predicate.bound));
         let message = "functions in index predicate must be marked IMMUTABLE";
         predicate.iter().try_for_each(|predicate| check_immutable(predicate, message))?;
         Ok(Index {
@@ -136,8 +137,9 @@ impl Runner {
             expr => (expr, key.collation.as_ref()),
         };
         let columns = fields(table);
-        let expression =
+        let mut expression =
             self.stored_expression(expr, (&table.name, &columns), "index expressions", |bound| bound.settle(self))?;
+        self.inline(&mut expression.bound);
         check_immutable(&expression, "functions in index expression must be marked IMMUTABLE")?;
         let ty = expression.bound.ty.clone();
         if !ty.is_comparable() {

@@ -61,7 +61,7 @@ impl Runner {
             Some(old) => old.oid,
         };
         let function = Arc::new(Function { oid, schema, name, routine });
-        self.store(Definition::Function(Function::clone(&function)))?;
+        self.keeping_inlined_bodies(|| self.store(Definition::Function(Function::clone(&function))))?;
         if self.values().get("check_function_bodies") == Some("on") { self.check_body(&function) } else { Ok(()) }
     }
 
@@ -75,7 +75,8 @@ impl Runner {
             [only] if !create.procedure => Some(only.data_type.clone()),
             _ => Some(Type::RECORD),
         };
-        let returns = match (create.returns.as_ref().map(|written| self.resolve_type(written)).transpose()?, implied) {
+        let returns = match (create.returns.as_ref().map(|written| self.signature_type(written)).transpose()?, implied)
+        {
             (Some(stated), Some(implied)) if !stated.is(&implied) => {
                 bail!(INVALID_FUNCTION_DEFINITION, "function result type must be {implied} because of OUT parameters")
             }
@@ -106,12 +107,25 @@ impl Runner {
                 "input parameters after one with a default value must also have defaults"
             );
         }
+        let is_open = |parameter: &Parameter| parameter.data_type.is_polymorphic();
+        if (routine.returns.is_polymorphic() || routine.parameters.iter().any(is_open))
+            && !routine.inputs().any(is_open)
+        {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
+        }
         self.apply_function_options(&mut routine, &create.options)?;
         Ok(routine)
     }
 
+    fn signature_type(&self, written: &ast::SignatureType) -> Result<Type> {
+        match written {
+            ast::SignatureType::Named(name) => self.resolve_type(name),
+            ast::SignatureType::LikeColumn(relation, column) => self.column_type(relation, column),
+        }
+    }
+
     fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
-        let data_type = self.resolve_type(&written.type_name)?.without_typmod();
+        let data_type = self.signature_type(&written.type_name)?.without_typmod();
         let mode = match written.mode {
             ast::ParameterMode::In => ParameterMode::In,
             ast::ParameterMode::Out => ParameterMode::Out,
@@ -149,7 +163,7 @@ impl Runner {
     pub(super) fn alter_function(&self, signature: &ast::Signature, options: &ast::FunctionOptions) -> Result<()> {
         let mut function = Function::clone(&*self.function(signature)?);
         self.apply_function_options(&mut function.routine, options)?;
-        self.store(Definition::Function(function))
+        self.keeping_inlined_bodies(|| self.store(Definition::Function(function)))
     }
 
     pub(super) fn function(&self, signature: &ast::Signature) -> Result<Arc<Function>> {

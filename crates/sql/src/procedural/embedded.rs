@@ -7,7 +7,7 @@ use siding_syntax::ast;
 use siding_values::{Error, Expr, Result, Subscript, Type, Value, bail, error};
 
 use super::interpreter::Frame;
-use super::program::{DeclaredType, Into, Source, Sql, Target};
+use super::program::{DeclaredType, Into, Part, Slot, Source, Sql, Target};
 use super::{convert, record_type};
 use crate::statement::{Inputs, PlanCache, Results};
 
@@ -31,12 +31,16 @@ impl Frame<'_> {
             types: &self.types[..visible],
             values: &self.values[..visible],
             variables: &sql.names,
-            refuse_ambiguity: !self.program.prefers_columns,
+            on_ambiguity: self.program.on_ambiguity,
         }
     }
 
     pub fn evaluate(&self, sql: &Sql) -> Result<(Value, Type)> {
         if let Some(expr) = sql.expression() {
+            // Most expressions need no snapshot. If a stable function asks for one, it must show all writes so far.
+            if !self.runner.in_stable_function.get() {
+                self.runner.current_snapshot.take();
+            }
             return self.runner.evaluate(expr, None, self.inputs(sql));
         }
         let mut results = self.runner.execute(&sql.statement, self.inputs(sql))?;
@@ -103,17 +107,65 @@ impl Frame<'_> {
         }
     }
 
-    /// `target[index] := value`.
-    pub fn assign_element(&mut self, target: &Target, index: &Sql, value: &Sql) -> Result<()> {
-        let constant = |(value, ty): (Value, Type)| Expr::constant(value, ty);
-        let mut container = Expr::constant(self.values[target.slot].clone(), self.types[target.slot].clone());
-        if let Some(field) = &target.field {
-            container = container.field(field)?;
+    /// `variable.field[index] := value`, to any depth.
+    pub fn assign_part(&mut self, slot: Slot, path: &[Part], value: &Sql) -> Result<()> {
+        let (field, path) = match path {
+            [Part::Field(name), rest @ ..] => (Some(name.clone()), rest),
+            _ => (None, path),
+        };
+        let target = Target { slot, field };
+        if path.is_empty() {
+            return self.assign(&target, self.evaluate(value)?);
         }
-        let element = container.ty.element().unwrap_or(container.ty.clone());
-        let (index, value) = (constant(self.evaluate(index)?), constant((self.evaluate_as(value, &element)?, element)));
-        let changed = container.assign_subscript(vec![Subscript::Index(index)], value, self.runner)?;
-        self.assign(target, (changed.eval(&[], self.runner)?, changed.ty))
+        let mut whole = Expr::constant(self.values[slot].clone(), self.types[slot].clone());
+        if let Some(field) = &target.field {
+            whole = whole.field(field)?;
+        }
+        let ty = whole.ty.clone();
+        self.assign(&target, (self.replaced(whole, path, value)?, ty))
+    }
+
+    /// A value with the part at the end of a path replaced.
+    fn replaced(&self, whole: Expr, path: &[Part], value: &Sql) -> Result<Value> {
+        self.runner.check_stack()?;
+        let Some((part, deeper)) = path.split_first() else { return self.evaluate_as(value, &whole.ty) };
+        match part {
+            Part::Field(name) => {
+                let new = self.replaced(whole.clone().field(name)?, deeper, value)?;
+                let old = whole.eval(&[], self.runner)?;
+                let field = |(index, field): (usize, &siding_values::Field)| match old.as_record() {
+                    _ if field.name == *name => new.clone(),
+                    record => record.and_then(|record| record.values.get(index)).cloned().unwrap_or_default(),
+                };
+                let values = whole.ty.fields().unwrap_or_default().iter().enumerate().map(field).collect();
+                convert(self.runner, Value::record(whole.ty.base().clone(), values), whole.ty.base(), &whole.ty)
+            }
+            Part::Subscripts(indices) => {
+                let index = |sql| self.evaluate(sql).map(|(value, ty)| Subscript::Index(Expr::constant(value, ty)));
+                let subscripts = indices.iter().map(index).collect::<Result<Vec<_>>>()?;
+                let old = whole.clone().subscript(subscripts.clone(), self.runner)?;
+                let new = Expr::constant(self.replaced(old.clone(), deeper, value)?, old.ty);
+                whole.assign_subscript(subscripts, new, self.runner)?.eval(&[], self.runner)
+            }
+        }
+    }
+
+    /// Assigns a value to one target, or its fields to several.
+    pub fn assign_spread(&mut self, targets: &[Target], (value, ty): (Value, Type)) -> Result<()> {
+        let record = value.as_record();
+        match targets {
+            [only] => self.assign(only, (value, ty)),
+            _ if !ty.is_record() => bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a row variable"),
+            _ => {
+                let column = |field: &siding_values::Field| OutputColumn {
+                    name: field.name.clone(),
+                    ty: field.ty.clone(),
+                    origin: None,
+                };
+                let columns: Vec<_> = record.iter().flat_map(|record| record.fields()).map(column).collect();
+                self.assign_row(targets, record.map(|record| &record.values[..]), &columns)
+            }
+        }
     }
 
     /// Assigns a row to one variable that takes all of it, or else column by column. What is missing is NULL.

@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use siding_values::{Context, Error, Result, SqlState, Type, Value, bail, error};
+use siding_syntax::ast::FetchDirection;
+use siding_values::{Array, Context, Error, Result, SqlState, Type, Value, bail, error};
 
 use super::program::{Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target};
 use super::{Wanted, convert, make_record, row_as};
-use crate::names::column_position;
 use crate::runner::Runner;
-use crate::statement::Budget;
+use crate::statement::{Budget, Results};
 
 /// One running call.
 pub struct Frame<'a> {
@@ -45,6 +45,25 @@ fn catches(condition: Option<SqlState>, state: SqlState) -> bool {
             state.as_str().starts_with(condition.as_str().strip_suffix("000").unwrap_or(condition.as_str()))
         }
     }
+}
+
+/// What FOREACH goes through, and its type.
+fn elements_of(array: &Value, ty: &Type, slice: usize) -> Result<(Vec<Value>, Type)> {
+    let element = ty
+        .element()
+        .ok_or_else(|| error!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}"))?;
+    let array =
+        array.as_array().ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))?;
+    let count = array.dimensions().len();
+    if slice == 0 {
+        return Ok((array.elements().to_vec(), element));
+    } else if slice > count {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "slice dimension ({slice}) is out of the valid range 0..{count}");
+    }
+    let inner = &array.dimensions()[count - slice..];
+    let parts = array.elements().chunks(inner.iter().map(|dimension| dimension.length).product());
+    let parts = parts.map(|part| Array::with_dimensions(inner, part.to_vec()).map(Value::from));
+    Ok((parts.collect::<Result<_>>()?, ty.clone()))
 }
 
 impl<'a> Frame<'a> {
@@ -123,10 +142,7 @@ impl<'a> Frame<'a> {
             DeclaredType::Given | DeclaredType::Record => (Value::Null, Type::RECORD),
             DeclaredType::Named(written) => (Value::Null, runner.resolve_type(written)?),
             DeclaredType::LikeVariable(other) => (Value::Null, self.types[*other].clone()),
-            DeclaredType::LikeColumn(table, column) => {
-                let table = runner.lock_table(table, siding_tables::TableLock::AccessShare)?;
-                (Value::Null, table.columns[column_position(&table, column)?].data_type.clone())
-            }
+            DeclaredType::LikeColumn(relation, column) => (Value::Null, runner.column_type(relation, column)?),
             DeclaredType::Row(name) => {
                 (Value::Null, runner.find_type(name)?.ok_or_else(|| crate::names::undefined_relation(name))?)
             }
@@ -141,7 +157,10 @@ impl<'a> Frame<'a> {
     /// Runs statements so that an error undoes their writes, but not their assignments, and goes to a handler.
     fn guarded(&mut self, body: &'a [Step], handlers: &'a Handlers) -> Result<Flow> {
         let mark = self.runner.mark();
-        let error = match self.steps(body) {
+        let was_atomic = self.runner.is_atomic.replace(true);
+        let outcome = self.steps(body);
+        self.runner.is_atomic.set(was_atomic);
+        let error = match outcome {
             Ok(flow) => return Ok(flow),
             Err(error) => error,
         };
@@ -187,8 +206,7 @@ impl<'a> Frame<'a> {
                 self.add_row(value.as_ref().map_or_else(|| self.output(), |value| self.result(value))?)?
             }
             Action::ReturnQuery(source) => self.return_query(source)?,
-            Action::Assign { target, index: None, value } => self.assign(target, self.evaluate(value)?)?,
-            Action::Assign { target, index: Some(index), value } => self.assign_element(target, index, value)?,
+            Action::Assign { slot, path, value } => self.assign_part(*slot, path, value)?,
             Action::Raise(raise) => self.raise(raise)?,
             Action::Reraise => return Err(self.caught("RAISE without parameters")?.clone()),
             Action::Assert { condition, message } => self.assert(condition, message.as_deref())?,
@@ -200,6 +218,7 @@ impl<'a> Frame<'a> {
             Action::Open { cursor, source } => self.open(*cursor, source)?,
             Action::Fetch { cursor, direction, targets } => self.fetch(*cursor, *direction, targets)?,
             Action::Close(cursor) => self.runner.close(Some(self.cursor_name(*cursor)?))?,
+            Action::End { commit, chain } => self.runner.end_within(*commit, *chain)?,
             Action::Nothing => {}
         }
         Ok(Flow::Next)
@@ -269,10 +288,26 @@ impl<'a> Frame<'a> {
             }
             self.place = place;
         }
+        if let Some(cursor) = self.cursor_of(kind) {
+            self.runner.close(Some(self.cursor_name(cursor)?))?;
+        }
         if !matches!(kind, Loop::Endless | Loop::While(_)) {
             self.set_found(ran);
         }
         Ok(flow)
+    }
+
+    /// Whether a COMMIT may come while a loop is part of the way through its rows.
+    fn may_end_transaction(&self) -> bool {
+        self.program.may_end_transaction && self.runner.may_end_within()
+    }
+
+    /// The cursor that a loop opens, so that its body can say WHERE CURRENT OF.
+    fn cursor_of(&self, kind: &Loop) -> Option<Slot> {
+        match kind {
+            Loop::Rows { source: Source::Cursor { cursor, .. }, .. } if !self.may_end_transaction() => Some(*cursor),
+            _ => None,
+        }
     }
 
     /// What sets a loop's variables for the next round, and says whether there is one.
@@ -293,27 +328,36 @@ impl<'a> Frame<'a> {
                     Ok(numbers.next().map(|number| frame.give(*counter, (number.into(), Type::INT4), false)).is_some())
                 })
             }
-            Loop::Rows { targets, source } => {
-                let mut results = self.start(source)?;
-                Box::new(move |frame| match results.next_with_columns(frame.runner)? {
-                    Some((row, columns)) => frame.assign_row(targets, Some(row), columns).map(|()| true),
-                    None => Ok(false),
+            Loop::Rows { targets, source } if let Some(cursor) = self.cursor_of(kind) => {
+                self.open(cursor, source)?;
+                Box::new(move |frame| {
+                    let mut results =
+                        frame.runner.fetch(frame.cursor_name(cursor)?, FetchDirection::Forward(1), false)?;
+                    let Some((row, columns)) = results.next_with_columns(frame.runner)? else { return Ok(false) };
+                    frame.assign_row(targets, Some(row), columns).map(|()| true)
                 })
             }
-            Loop::Elements { targets, array } => {
-                let (array, ty) = self.evaluate(array)?;
-                let element = ty.element().ok_or_else(|| {
-                    error!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}")
-                })?;
-                let array = array
-                    .as_array()
-                    .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))?;
-                let mut elements = Vec::from(array.elements()).into_iter();
-                let [target] = &targets[..] else { return Err(Error::unsupported("FOREACH with several targets")) };
+            Loop::Rows { targets, source } => {
+                let (runner, mut results) = (self.runner, self.start(source)?);
+                let snapshot = runner.current_snapshot.borrow().clone();
+                if self.may_end_transaction() {
+                    results =
+                        Results::listed(results.columns().unwrap_or_default().to_vec(), results.rest(runner)?, "");
+                }
                 Box::new(move |frame| {
-                    elements
-                        .next()
-                        .map_or(Ok(false), |value| frame.assign(target, (value, element.clone())).map(|()| true))
+                    match runner.resuming(snapshot.clone(), || results.next_with_columns(runner))? {
+                        Some((row, columns)) => frame.assign_row(targets, Some(row), columns).map(|()| true),
+                        None => Ok(false),
+                    }
+                })
+            }
+            Loop::Elements { targets, slice, array } => {
+                let (array, ty) = self.evaluate(array)?;
+                let (elements, ty) = elements_of(&array, &ty, *slice)?;
+                let mut elements = elements.into_iter();
+                Box::new(move |frame| match elements.next() {
+                    Some(value) => frame.assign_spread(targets, (value, ty.clone())).map(|()| true),
+                    None => Ok(false),
                 })
             }
         })

@@ -7,6 +7,7 @@ mod statements;
 
 use std::rc::Rc;
 
+use siding_query::OnAmbiguity;
 use siding_syntax::ast;
 use siding_values::{Error, Result, SqlState, bail, error};
 
@@ -17,7 +18,13 @@ use super::tokens::{Kind, Token, tokenise};
 const DEPTH_LIMIT: usize = 200;
 
 /// Parses the body of `function`. The caller supplies one variable for each entry of `given`, which lists its names.
-pub fn parse(text: &str, function: &str, given: &[Vec<String>], returns_value: bool) -> Result<Program> {
+pub fn parse(
+    text: &str,
+    function: &str,
+    given: &[Vec<String>],
+    returns_value: bool,
+    mut on_ambiguity: OnAmbiguity,
+) -> Result<Program> {
     let tokens = tokenise(text)?;
     let mut parser = Parser {
         text,
@@ -28,6 +35,7 @@ pub fn parse(text: &str, function: &str, given: &[Vec<String>], returns_value: b
         names: Names::default(),
         enclosing: Vec::new(),
         returns_value,
+        may_end_transaction: false,
     };
     let label = Some(Rc::from(function));
     for names in given {
@@ -37,12 +45,11 @@ pub fn parse(text: &str, function: &str, given: &[Vec<String>], returns_value: b
         }
     }
     let found = parser.declare(&label, "found", DeclaredType::Given);
-    let mut prefers_columns = false;
     while parser.take("#") {
-        prefers_columns = parser.take("variable_conflict") && parser.take("use_column");
-        if !prefers_columns && !parser.take("error") {
-            return Err(Error::unsupported("a compiler option other than #variable_conflict use_column or error"));
+        if !parser.take("variable_conflict") {
+            return Err(Error::unsupported("a compiler option other than #variable_conflict"));
         }
+        on_ambiguity = rule_named(&parser.name()?).ok_or_else(|| parser.unexpected())?;
     }
     let label = parser.label()?;
     let body = parser.block(label)?;
@@ -50,7 +57,23 @@ pub fn parse(text: &str, function: &str, given: &[Vec<String>], returns_value: b
     if parser.token().kind != Kind::End {
         return Err(parser.unexpected());
     }
-    Ok(Program { variables: parser.variables, found, prefers_columns, body })
+    Ok(Program {
+        variables: parser.variables,
+        found,
+        on_ambiguity,
+        may_end_transaction: parser.may_end_transaction,
+        body,
+    })
+}
+
+/// A value of `#variable_conflict`.
+pub fn rule_named(name: &str) -> Option<OnAmbiguity> {
+    match name {
+        "use_column" => Some(OnAmbiguity::UseColumn),
+        "use_variable" => Some(OnAmbiguity::UseVariable),
+        "error" => Some(OnAmbiguity::Fail),
+        _ => None,
+    }
 }
 
 struct Parser<'a> {
@@ -64,6 +87,7 @@ struct Parser<'a> {
     enclosing: Vec<(Option<Rc<str>>, bool)>,
     /// Whether RETURN takes an expression.
     returns_value: bool,
+    may_end_transaction: bool,
 }
 
 impl Parser<'_> {
@@ -205,14 +229,23 @@ impl Parser<'_> {
     }
 
     fn target(&mut self) -> Result<Target> {
+        let (slot, mut fields) = self.writable()?;
+        match (fields.pop(), fields.is_empty()) {
+            (field, true) => Ok(Target { slot, field }),
+            _ => Err(Error::unsupported("a field of a field as the target of this statement")),
+        }
+    }
+
+    /// A variable that may be assigned to, and the fields that follow its name.
+    fn writable(&mut self) -> Result<(Slot, Vec<String>)> {
         let path = self.dotted_name()?;
-        let Some((slot, fields @ ([] | [_]))) = find(&self.names, &path) else {
+        let Some((slot, fields)) = find(&self.names, &path) else {
             bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", path.join("."));
         };
         if self.variables[slot].constant {
             bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", self.variables[slot].name);
         }
-        Ok(Target { slot, field: fields.first().cloned() })
+        Ok((slot, fields.to_vec()))
     }
 
     fn targets(&mut self) -> Result<Vec<Target>> {

@@ -15,8 +15,9 @@ pub struct Program {
     /// By slot. The variables that the caller supplies come first.
     pub variables: Vec<Variable>,
     pub found: Slot,
-    /// `#variable_conflict use_column`: a name that is both a column and a variable is no error.
-    pub prefers_columns: bool,
+    pub on_ambiguity: siding_query::OnAmbiguity,
+    /// Whether it has a COMMIT or a ROLLBACK, or a CALL or a DO that might.
+    pub may_end_transaction: bool,
     pub body: Block,
 }
 
@@ -96,6 +97,13 @@ pub struct Target {
     pub field: Option<String>,
 }
 
+/// One step into a value that is assigned to.
+pub enum Part {
+    Field(String),
+    /// One for each dimension.
+    Subscripts(Vec<Sql>),
+}
+
 /// `INTO [STRICT] targets`.
 pub struct Into {
     pub targets: Vec<Target>,
@@ -119,8 +127,8 @@ pub enum Source {
 pub enum Action {
     Block(Block),
     Assign {
-        target: Target,
-        index: Option<Box<Sql>>,
+        slot: Slot,
+        path: Vec<Part>,
         value: Box<Sql>,
     },
     /// IF, and CASE with no operand. A CASE with one compares a hidden variable.
@@ -169,15 +177,34 @@ pub enum Action {
         targets: Vec<Target>,
     },
     Close(Slot),
+    /// COMMIT or ROLLBACK.
+    End {
+        commit: bool,
+        chain: bool,
+    },
     Nothing,
 }
 
 pub enum Loop {
     Endless,
     While(Box<Sql>),
-    Counted { counter: Slot, reverse: bool, from: Box<Sql>, to: Box<Sql>, step: Option<Box<Sql>> },
-    Rows { targets: Vec<Target>, source: Source },
-    Elements { targets: Vec<Target>, array: Box<Sql> },
+    Counted {
+        counter: Slot,
+        reverse: bool,
+        from: Box<Sql>,
+        to: Box<Sql>,
+        step: Option<Box<Sql>>,
+    },
+    Rows {
+        targets: Vec<Target>,
+        source: Source,
+    },
+    /// With a `slice` above 0, each is an array of that many dimensions.
+    Elements {
+        targets: Vec<Target>,
+        slice: usize,
+        array: Box<Sql>,
+    },
 }
 
 /// RAISE.
@@ -218,6 +245,8 @@ impl Action {
             Self::Open { .. } => "OPEN",
             Self::Fetch { .. } => "FETCH",
             Self::Close(_) => "CLOSE",
+            Self::End { commit: true, .. } => "COMMIT",
+            Self::End { .. } => "ROLLBACK",
             Self::Nothing => "NULL",
         }
     }

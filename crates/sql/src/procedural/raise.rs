@@ -65,7 +65,7 @@ impl Frame<'_> {
     }
 
     pub fn assert(&self, condition: &Sql, message: Option<&Sql>) -> Result<()> {
-        if self.holds(condition)? {
+        if self.runner.values().get("plpgsql.check_asserts") == Some("off") || self.holds(condition)? {
             return Ok(());
         }
         let message = message.map(|message| self.text(message)).transpose()?.flatten();

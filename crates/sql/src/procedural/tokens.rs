@@ -29,8 +29,8 @@ pub enum Kind {
 }
 
 /// Longer symbols come before their prefixes.
-const SYMBOLS: [&str; 19] =
-    [":=", "..", "<<", ">>", "::", "<=", ">=", "!=", "=>", "(", ")", "[", "]", ",", ";", ".", "=", "%", "#"];
+const SYMBOLS: [&str; 20] =
+    [":=", "..", "<<", ">>", "::", "<=", ">=", "!=", "=>", "(", ")", "[", "]", ",", ";", ".", "=", "%", "#", ":"];
 
 /// The tokens of a text, the last of which is [`Kind::End`].
 pub fn tokenise(text: &str) -> Result<Vec<Token>> {

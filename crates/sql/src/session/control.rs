@@ -86,11 +86,17 @@ impl Session {
             }
             self.runner()?.warn(error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
         }
-        let modes = self.runner.as_ref().map_or(self.values().default_modes, Runner::modes);
+        let modes = self
+            .runner
+            .as_ref()
+            .map(Runner::modes)
+            .or(self.chained_modes.take())
+            .unwrap_or(self.values().default_modes);
         self.status = TransactionStatus::Idle;
         self.savepoints.clear();
         self.runner.take().filter(|_| commit).map_or(Ok(()), Runner::commit)?;
         if chain {
+            self.chained_modes = Some(modes);
             self.runner = Some(Runner::begin(&self.state, timestamp_now()));
             self.begin(TransactionModes {
                 isolation: Some(modes.isolation),

@@ -95,7 +95,7 @@ impl Reader<'_> {
             .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
             .add_list(" WITH ", &commas(options));
         if let Some(predicate) = &index.predicate {
-            text.add(" WHERE ").add(self.deparse(&predicate.bound, table, brackets));
+            text.add(" WHERE ").add(self.deparse(&self.runner.as_declared(table, predicate), table, brackets));
         }
         Some(text.0)
     }
@@ -113,8 +113,9 @@ impl Reader<'_> {
         match &key.source {
             KeySource::Column(position) => column_names(table, [position]),
             KeySource::Expression(expression, _) => {
-                let sql = self.deparse_key(&expression.bound, table, brackets);
-                let is_call = match &expression.bound.kind {
+                let declared = self.runner.as_declared(table, expression);
+                let sql = self.deparse_key(&declared, table, brackets);
+                let is_call = match &declared.kind {
                     ExprKind::Call { function, .. } => !function.is_operator(),
                     kind => matches!(
                         kind,

@@ -54,7 +54,10 @@ impl Reader<'_> {
     /// A column's default, or the expression that generates it.
     pub(super) fn column_expression(&self, column: &Column, brackets: Brackets) -> Option<String> {
         match &column.generated {
-            Some(generated) => Some(self.deparse(&generated.bound, self.catalog.table(column.table)?, brackets)),
+            Some(generated) => {
+                let table = self.catalog.table(column.table)?;
+                Some(self.deparse(&self.runner.as_declared(table, generated), table, brackets))
+            }
             None => Some(self.deparse_default(column.default.as_ref()?, &column.data_type, brackets)),
         }
     }

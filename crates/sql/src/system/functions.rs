@@ -217,12 +217,15 @@ fn stored_expression(reader: &Reader, tree: &str, brackets: Brackets) -> Option<
             reader.deparse(&check.bound, reader.catalog.table(table)?, brackets)
         }
         ("PREDICATE", Definition::Index(index)) => {
-            reader.deparse(&index.predicate?.bound, reader.catalog.table(index.table)?, brackets)
+            let table = reader.catalog.table(index.table)?;
+            reader.deparse(&reader.runner.as_declared(table, &index.predicate?), table, brackets)
         }
         ("KEYS", Definition::Index(index)) => {
             let table = reader.catalog.table(index.table)?;
             let keys = index.keys.iter().filter_map(|key| match &key.source {
-                KeySource::Expression(expression, _) => Some(reader.deparse_key(&expression.bound, table, brackets)),
+                KeySource::Expression(expression, _) => {
+                    Some(reader.deparse_key(&reader.runner.as_declared(table, expression), table, brackets))
+                }
                 KeySource::Column(_) => None,
             });
             keys.collect::<Vec<_>>().join(", ")

@@ -127,7 +127,7 @@ impl Dependencies<'_> {
                 KeySource::Column(_) => None,
             });
             for expression in keys.chain(&index.predicate) {
-                self.on_expression(object, &expression.bound);
+                self.on_expression(object, &self.reader.runner.as_declared(table, expression));
                 self.on_columns(object, table, expression.bound.columns(), AUTOMATIC);
             }
             let columns = index.keys.iter().filter_map(|key| key.position()).chain(index.include.iter().copied());
@@ -152,7 +152,7 @@ impl Dependencies<'_> {
         let default = (class::ATTRDEF, column.oid, 0);
         if let Some(generated) = &column.generated {
             self.add(default, column.oid, INTERNAL);
-            self.on_expression(default, &generated.bound);
+            self.on_expression(default, &self.reader.runner.as_declared(table, generated));
             self.on_columns(default, table, generated.bound.columns(), NORMAL);
         } else if let Some(sql) = &column.default {
             self.add(default, column.oid, AUTOMATIC);

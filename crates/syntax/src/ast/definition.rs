@@ -218,7 +218,7 @@ pub struct CreateFunction {
     pub or_replace: bool,
     pub parameters: Vec<FunctionParameter>,
     /// With `RETURNS TABLE`, the one column's type or `record`.
-    pub returns: Option<TypeName>,
+    pub returns: Option<SignatureType>,
     pub returns_set: bool,
     pub language: Option<String>,
     pub body: FunctionBody,
@@ -241,8 +241,16 @@ pub enum FunctionBody {
 pub struct FunctionParameter {
     pub name: Option<String>,
     pub mode: ParameterMode,
-    pub type_name: TypeName,
+    pub type_name: SignatureType,
     pub default: Option<Expr>,
+}
+
+/// The type of a parameter or a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SignatureType {
+    Named(TypeName),
+    /// `relation.column%TYPE`.
+    LikeColumn(Name, String),
 }
 
 /// Which way a parameter goes.

@@ -35,12 +35,21 @@ pub(super) fn create_function(create: &nodes::CreateFunctionStmt) -> Result<Crea
         procedure: create.is_procedure,
         or_replace: create.replace,
         parameters: each(create.parameters(), parameter)?,
-        returns: create.return_type().map(element_type_name).transpose()?,
+        returns: create.return_type().map(signature_type).transpose()?,
         returns_set: create.return_type().is_some_and(|name| name.setof),
         language,
         body: body(source, create.sql_body())?,
         options,
     })
+}
+
+fn signature_type(written: &nodes::TypeName) -> Result<SignatureType> {
+    if !written.pct_type {
+        return element_type_name(written).map(SignatureType::Named);
+    }
+    let mut parts = typed_words(written.names());
+    let column = required(parts.pop())?;
+    Ok(SignatureType::LikeColumn(super::name_from_parts(parts, written.location)?, column))
 }
 
 fn body(source: Option<Vec<String>>, inline: Node) -> Result<FunctionBody> {
@@ -71,10 +80,12 @@ fn parameter(parameter: &nodes::FunctionParameter) -> Result<FunctionParameter> 
         FunctionParameterMode::FUNC_PARAM_TABLE => ParameterMode::Table,
         _ => ParameterMode::In,
     };
+    let written = required(parameter.arg_type())?;
+    refuse_if(written.setof, "SETOF here")?;
     Ok(FunctionParameter {
         name: optional_text(parameter.name()),
         mode,
-        type_name: type_name(parameter.arg_type())?,
+        type_name: signature_type(written)?,
         default: optional_expression(parameter.defexpr())?,
     })
 }

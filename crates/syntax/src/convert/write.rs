@@ -124,6 +124,8 @@ impl Depth {
             };
             match (member.source(), assignments.last_mut()) {
                 (Node::RowExpr(row), _) => {
+                    let is_star = |node: Node| matches!(node, Node::ColumnRef(it) if it.fields().iter().any(|part| matches!(part, Node::A_Star(_))));
+                    super::refuse_if(row.args().iter().any(is_star), "\"*\" in the ROW of a multiple-column UPDATE")?;
                     if row.args().len() != member.ncolumns as usize {
                         bail!(SYNTAX_ERROR, "number of columns does not match number of values");
                     }

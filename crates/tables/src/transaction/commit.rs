@@ -37,7 +37,7 @@ struct Drafted {
 
 impl Transaction {
     /// Checks deferred constraints, and returns once the transaction is on disk. On an error it is rolled back.
-    /// Either way it is over, and must not be used again.
+    /// Either way it is over, and must not be used before [`Self::begin_again`].
     pub fn commit(&self) -> Result<()> {
         let mut is_committed = false;
         let outcome = self.run_deferred_checks().and_then(|()| self.write_out(&mut is_committed));
@@ -54,8 +54,9 @@ impl Transaction {
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
         let state = self.state.lock();
-        let has_written =
-            self.connection.0.state.lock().tick != self.start || !state.sequences.is_empty() || !state.local.is_empty();
+        let has_written = self.connection.0.state.lock().tick != state.start
+            || !state.sequences.is_empty()
+            || !state.local.is_empty();
         let restarts = BTreeMap::from_iter(state.restarts.iter().map(|(_, oid, restart)| (*oid, restart.clone())));
         let (participant, sequences) = (state.participant.clone(), state.sequences.clone());
         drop(state);

@@ -276,7 +276,7 @@ impl Transaction {
     /// as in `SET id = id + 1`, does not inherit the children.
     fn had_duplicate(&self, link: &Link, key: &[u8]) -> Result<bool> {
         let latest = self.latest();
-        let before = crate::Snapshot { tick: self.start, ..latest.clone() };
+        let before = crate::Snapshot { tick: self.start(), ..latest.clone() };
         let earlier = before.rows_with_key(link.parent, link.index.oid, key)?.collect::<Result<Vec<_>>>()?;
         if earlier.len() < 2 {
             return Ok(false);

@@ -167,7 +167,7 @@ fn require_portable(expression: &Expr, place: &str) -> Result<()> {
     }
     if !depends_on_row_alone(expression) {
         let error = Error::unsupported(format_args!("a user-defined function in {place}"));
-        return Err(error.with_hint("Write the function's body out in its place."));
+        return Err(error.with_hint("Only a function that is one immutable expression in SQL can be used."));
     }
     Ok(())
 }

@@ -105,9 +105,12 @@ impl<'a> Frames<'a> {
             Edge::Groups(by) => starts[moved(peers[row], *by, starts.len() - 1)],
             Edge::Distance { keys, edges } => keys.partition_point(|key| {
                 // An infinite distance from an infinite key is not a number, and is taken to reach every number.
-                let is_reached = is_nan(&edges[row]) && !is_nan(&keys[row]) && !is_nan(key) && !key.is_null();
-                let ordering =
-                    if is_reached { Ordering::Equal } else { window.order[0].order.compare(key, &edges[row]) };
+                let reaches_all = is_nan(&edges[row]) && !is_nan(&keys[row]);
+                let ordering = match reaches_all {
+                    true if is_nan(key) || key.is_null() => window.order[0].order.compare(key, &keys[row]),
+                    true => Ordering::Equal,
+                    false => window.order[0].order.compare(key, &edges[row]),
+                };
                 ordering.is_lt() || (is_end && ordering.is_eq())
             }),
         }
@@ -126,7 +129,7 @@ fn checked(offset: Value, side: &str) -> Result<Value> {
         Value::Null => bail!(NULL_VALUE_NOT_ALLOWED, "frame {side} offset must not be null"),
         Value::Int(number) => *number >= 0,
         Value::Float8(number) => *number >= 0.0,
-        Value::Numeric(number) => *number >= Numeric::from(0),
+        Value::Numeric(number) => *number >= Numeric::from(0) && !number.is_nan(),
         other => *other >= Value::Interval(Interval::default()),
     };
     if !is_valid {

@@ -9,8 +9,6 @@ CREATE EXTENSION postgis;
 > ERROR 0A000
 CREATE FUNCTION f() RETURNS int LANGUAGE c AS 'library';
 > ERROR 0A000
-DO $$ BEGIN COMMIT; END $$;
-> ERROR 0A000
 SET client_encoding = 'LATIN1';
 > ERROR 0A000
 SET standard_conforming_strings = off;
@@ -28,4 +26,28 @@ ALTER TABLE t ADD c int;
 > ERROR 0A000
 DROP TABLE holder; ALTER TABLE t ALTER a TYPE int USING b, ALTER b TYPE int USING a;
 > DROP TABLE
+> ERROR 0A000
+
+-- What PostgreSQL has and Siding lacks is not said not to exist.
+SELECT pg_export_snapshot();
+> ERROR 0A000
+SELECT * FROM pg_stat_bgwriter;
+> ERROR 0A000
+SHOW wal_level;
+> ERROR 0A000
+SELECT xmax FROM pg_class;
+> ERROR 0A000
+SELECT 'a' COLLATE "en_US";
+> ERROR 0A000
+SELECT rank(g) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 3) g GROUP BY ROLLUP (g);
+> ERROR 0A000
+
+-- An index has the bodies of its functions written out in it.
+CREATE FUNCTION inner_one(int) RETURNS int IMMUTABLE RETURN $1 + 1;
+> CREATE FUNCTION
+CREATE FUNCTION outer_one(int) RETURNS int IMMUTABLE RETURN inner_one($1);
+> CREATE FUNCTION
+CREATE TABLE inlined (a int, b int GENERATED ALWAYS AS (outer_one(a)) STORED);
+> CREATE TABLE
+CREATE OR REPLACE FUNCTION inner_one(int) RETURNS int IMMUTABLE RETURN $1 + 2;
 > ERROR 0A000

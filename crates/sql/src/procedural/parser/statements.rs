@@ -6,7 +6,7 @@ use siding_syntax::ast;
 use siding_values::{Error, Result, bail};
 
 use super::Parser;
-use crate::procedural::program::{Action, DeclaredType, Into, Loop, Raise, Slot, Source, Sql, find};
+use crate::procedural::program::{Action, DeclaredType, Into, Loop, Part, Raise, Slot, Source, Sql, find};
 use crate::procedural::tokens::Kind;
 
 const SEVERITIES: [(&str, &str); 5] =
@@ -43,8 +43,9 @@ impl Parser<'_> {
             "fetch" | "move" => self.fetch(word == "fetch"),
             "close" => Ok(Action::Close(self.cursor()?)),
             "null" => Ok(Action::Nothing),
-            "commit" | "rollback" => Err(Error::unsupported("ending a transaction inside PL/pgSQL")),
+            "commit" | "rollback" => self.end_of_transaction(word == "commit"),
             _ => {
+                self.may_end_transaction |= word == "call" || word == "do";
                 self.at -= 1;
                 self.plain_sql()
             }
@@ -60,13 +61,34 @@ impl Parser<'_> {
     }
 
     fn assignment(&mut self) -> Result<Action> {
-        let target = self.target()?;
-        let index = if self.take("[") { Some(Box::new(self.expression(&["]"])?)) } else { None };
-        self.take("]");
-        if !self.take_any(&[":=", "="]) {
-            return Err(Error::unsupported("assigning to more than one subscript or field"));
+        let (slot, fields) = self.writable()?;
+        let mut path: Vec<Part> = fields.into_iter().map(Part::Field).collect();
+        while !self.take_any(&[":=", "="]) {
+            path.push(if self.take(".") { Part::Field(self.name()?) } else { self.subscripts()? });
         }
-        Ok(Action::Assign { target, index, value: Box::new(self.expression(&[";"])?) })
+        Ok(Action::Assign { slot, path, value: Box::new(self.expression(&[";"])?) })
+    }
+
+    fn subscripts(&mut self) -> Result<Part> {
+        let mut subscripts = Vec::new();
+        while subscripts.is_empty() || self.sees("[") {
+            self.expect("[")?;
+            subscripts.push(self.expression(&["]", ":"])?);
+            if !self.take("]") {
+                return Err(Error::unsupported("assigning to a slice of a variable"));
+            }
+        }
+        Ok(Part::Subscripts(subscripts))
+    }
+
+    fn end_of_transaction(&mut self, commit: bool) -> Result<Action> {
+        self.may_end_transaction = true;
+        let mut chain = false;
+        if self.take("and") {
+            chain = !self.take("no");
+            self.expect("chain")?;
+        }
+        Ok(Action::End { commit, chain })
     }
 
     /// An SQL statement, whose INTO clause may stand anywhere.
@@ -158,12 +180,11 @@ impl Parser<'_> {
             self.for_loop(&label)?
         } else if self.take("foreach") {
             let targets = self.targets()?;
-            if self.sees("slice") {
-                return Err(Error::unsupported("FOREACH with SLICE"));
-            }
+            let slice = if self.take("slice") { self.text_until(&["in"])?.parse().ok() } else { Some(0) };
+            let slice = slice.ok_or_else(|| self.unexpected())?;
             self.expect("in")?;
             self.expect("array")?;
-            Loop::Elements { targets, array: Box::new(self.expression(&["loop"])?) }
+            Loop::Elements { targets, slice, array: Box::new(self.expression(&["loop"])?) }
         } else {
             Loop::Endless
         };
@@ -302,17 +323,25 @@ impl Parser<'_> {
         }
     }
 
+    /// A cursor's arguments are given in order or by name.
     fn cursor_source(&mut self, cursor: Slot) -> Result<Source> {
-        if self.sees("(") && self.is(self.at + 2, ":=") {
-            return Err(Error::unsupported("passing a cursor's arguments by name"));
+        let parameters = self.variables[cursor].cursor.as_ref().map(|(parameters, _)| parameters.clone());
+        let mut given: Vec<(Option<usize>, Sql)> = Vec::new();
+        while self.take(if given.is_empty() { "(" } else { "," }) {
+            let mut position = Some(given.len());
+            if self.is(self.at + 1, ":=") {
+                let name = self.name()?;
+                self.advance();
+                position = parameters.iter().flatten().position(|slot| self.variables[*slot].name == name);
+            }
+            given.push((position, self.expression(&[",", ")"])?));
         }
-        let arguments: Vec<Sql> = if self.take("(") { self.expressions(&[")"])? } else { Vec::new() };
         self.take(")");
-        let variable = &self.variables[cursor];
-        if variable.cursor.as_ref().is_none_or(|(parameters, _)| parameters.len() != arguments.len()) {
-            bail!(SYNTAX_ERROR, "wrong number of arguments for cursor \"{}\"", variable.name);
+        given.sort_by_key(|(position, _)| *position);
+        if parameters.is_none_or(|all| !given.iter().map(|(position, _)| *position).eq((0..all.len()).map(Some))) {
+            bail!(SYNTAX_ERROR, "wrong arguments for cursor \"{}\"", self.variables[cursor].name);
         }
-        Ok(Source::Cursor { cursor, arguments })
+        Ok(Source::Cursor { cursor, arguments: given.into_iter().map(|(_, argument)| argument).collect() })
     }
 
     fn open(&mut self) -> Result<Action> {

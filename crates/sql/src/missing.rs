@@ -1,0 +1,27 @@
+//! What PostgreSQL 15 has built in and Siding lacks, by name.
+//!
+//! Asking for one of these is no mistake of the application's, so the error is 0A000 and not "does not exist". The lists
+//! are consulted only after a look-up has failed, so a name that stays in one after it is implemented does no harm.
+
+use siding_syntax::ast::Name;
+use siding_values::Error;
+
+fn lists(names: &str, name: &str) -> bool {
+    names.split_ascii_whitespace().any(|listed| listed.eq_ignore_ascii_case(name))
+}
+
+pub fn function(name: &Name) -> Option<Error> {
+    let is_system = name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
+    (is_system && lists(include_str!("missing/functions.txt"), &name.name))
+        .then(|| Error::unsupported(format_args!("the function {}", name.name)))
+}
+
+pub fn relation(name: &Name) -> Option<Error> {
+    let name = format!("{}.{}", name.schema.as_deref().unwrap_or("pg_catalog"), name.name);
+    lists(include_str!("missing/relations.txt"), &name).then(|| Error::unsupported(name))
+}
+
+pub fn setting(name: &str) -> Option<Error> {
+    lists(include_str!("missing/settings.txt"), name)
+        .then(|| Error::unsupported(format_args!("the configuration parameter \"{name}\"")))
+}
