@@ -15,10 +15,12 @@ pub(crate) mod checks;
 mod counting;
 mod describe;
 pub(crate) mod flaws;
+pub(crate) mod listed;
 pub(crate) mod note;
 pub(crate) mod upkeep;
 mod verify;
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
@@ -28,7 +30,7 @@ use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
 use self::describe::Describer;
 use crate::catalog::Oid;
 use crate::errors::{from_members, from_store};
-use crate::keys::{FLAWS, Span};
+use crate::keys::{self, FLAWS, Span};
 use crate::snapshot::Snapshot;
 
 /// The store's table of `incomplete` entries that were dismissed, by their row ids.
@@ -96,6 +98,25 @@ pub(crate) fn flawed_rows(
     table: Option<Oid>,
 ) -> impl Iterator<Item = Result<RowKey>> + use<> {
     let span = Span::prefixed(&[&FLAWS[..], &Vec::from_iter(table.into_iter().flat_map(Oid::to_be_bytes))].concat());
+    flawed_rows_in(stored, &span)
+}
+
+/// The row with this id, if it is in conflict by itself. It takes a seek or two for each table that has such rows.
+pub(crate) fn flawed_row(stored: &siding_store::Snapshot, row: RowId) -> Result<Option<RowKey>> {
+    let mut rest = Span::prefixed(&FLAWS);
+    while let Some(next) = flawed_rows_in(stored, &rest).next().transpose()? {
+        let table = match next.row.cmp(&row) {
+            Ordering::Equal => return Ok(Some(next)),
+            Ordering::Less => next.table,
+            Ordering::Greater if next.table.0 == u32::MAX => break,
+            Ordering::Greater => TableId(next.table.0 + 1),
+        };
+        rest.start = keys::flaw(RowKey::new(table, row)).to_vec();
+    }
+    Ok(None)
+}
+
+fn flawed_rows_in(stored: &siding_store::Snapshot, span: &Span) -> impl Iterator<Item = Result<RowKey>> + use<> {
     let entries = stored.entries(&span.start, Some(&span.end), Direction::Forward);
     let keys = entries.decoded(|entry, _| Ok(RowKey::from_bytes(&entry[FLAWS.len()..])));
     keys.map(|key| key.map_err(from_store)?.ok_or_else(|| Error::corrupt("the entry of a conflict is damaged")))

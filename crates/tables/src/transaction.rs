@@ -89,8 +89,8 @@ struct State {
     /// Keys and values of the node's own, to be stored with the commit.
     local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
-    /// Whether some children may be left to follow a row that is no longer their parent.
-    needs_upkeep: bool,
+    /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
+    keeps_notes: bool,
     warnings: Vec<String>,
 }
 

@@ -29,6 +29,8 @@ transcripts!(
     constraints_after_merges,
     loose_constraints,
     lost_parents,
+    migrations,
+    no_worse,
     many_conflicts,
     queries_over_conflicts,
     schema_changes,
@@ -109,7 +111,7 @@ fn lines(client: &mut Client, sql: &str) -> Vec<String> {
 }
 
 fn run(script: &str, yard: &mut Yard) {
-    let (mut clients, mut speaker) = (BTreeMap::new(), ("depot", ""));
+    let (mut clients, mut speaker, mut wrong) = (BTreeMap::new(), ("depot", ""), 0);
     let (mut script, mut sql) = (script.lines().enumerate().peekable(), String::new());
     while let Some((number, line)) = script.next() {
         match line.strip_prefix("-- @") {
@@ -138,8 +140,12 @@ fn run(script: &str, yard: &mut Yard) {
             } else {
                 expected.is_empty() || expected == result
             };
-            assert!(is_right, "line {}, on {speaker:?}: {sql}expected {expected:#?}\nbut got {result:#?}", number + 1);
+            if !is_right {
+                eprintln!("line {}, on {speaker:?}: {sql}expected {expected:?}\n but got {result:?}", number + 1);
+                wrong += 1;
+            }
             sql.clear();
         }
     }
+    assert_eq!(wrong, 0, "some answers were wrong");
 }

@@ -64,10 +64,14 @@ impl Bell {
     }
 
     /// Waits for a ring and then some more. False once the checker is stopped.
-    fn wait(&self, patience: impl FnOnce() -> Duration) -> bool {
+    fn wait(&self, patience: impl Fn() -> Duration) -> bool {
         let mut is_stopped = self.is_stopped.lock();
         self.changed.wait_while(&mut is_stopped, |is_stopped| !*is_stopped && !self.has_rung.load(Ordering::Acquire));
-        self.changed.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, patience());
+        // In steps, since a change of schema can make the work urgent.
+        let start = Instant::now();
+        while let Some(left) = patience().checked_sub(start.elapsed()).filter(|_| !*is_stopped) {
+            self.changed.wait_for(&mut is_stopped, left.min(PATIENCE / 16));
+        }
         self.has_rung.store(false, Ordering::Release);
         !*is_stopped
     }

@@ -94,7 +94,7 @@ impl Transaction {
         if is_stored {
             self.rewrite(&before, &table, position, convert)?;
         }
-        self.validate_column(table.oid, position, &NoSession)
+        self.validate_column(old, position, &NoSession)
     }
 
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.

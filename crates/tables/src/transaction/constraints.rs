@@ -223,7 +223,7 @@ impl Transaction {
     /// Holds another parent with this key, if there is one. The children may then have to move to its scope.
     fn hands_children_over(&self, link: &Link, key: &[u8]) -> Result<bool> {
         let has_heir = self.hold_parent(link, key, Wait::Block)?.is_some();
-        self.state.lock().needs_upkeep |= has_heir && link.child.scope_key.is_some();
+        self.state.lock().keeps_notes |= has_heir && link.child.scope_key.is_some();
         Ok(has_heir)
     }
 

@@ -36,9 +36,7 @@ impl Transaction {
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
         let latest = self.latest();
         let catalog = latest.catalog();
-        let flawed =
-            conflicts::flawed_rows(&latest.stored, None).find(|key| key.as_ref().map_or(true, |key| key.row == row));
-        let key = flawed.transpose()?.unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
+        let key = conflicts::flawed_row(&latest.stored, row)?.unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
         let seen = latest.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {

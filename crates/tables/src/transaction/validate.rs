@@ -1,5 +1,8 @@
 //! Checking the rows that exist against a rule that is new. Rows that other nodes have yet to deliver cannot be
 //! checked, and are listed as conflicts if they turn out to break it.
+//!
+//! A rule is also checked when it is only defined anew, after a rename or a change of type. The rows that it lists
+//! already do not fail that, or one conflict would hold up every migration.
 
 use std::sync::Arc;
 
@@ -8,6 +11,7 @@ use siding_values::{Context, Error, Expr, Result, Value, bail};
 
 use super::Transaction;
 use crate::catalog::*;
+use crate::conflicts::listed::{Listed, Rule};
 use crate::errors::{Violation, vanished};
 use crate::keys::{Membership, Reference};
 use crate::layout::depends_on_row_alone;
@@ -52,16 +56,23 @@ impl Transaction {
         }
     }
 
-    /// Checks all that depends on a column whose values have changed, except CHECK constraints and expressions, which
-    /// are about to be defined anew.
-    pub(super) fn validate_column(&self, table: Oid, position: usize, context: &dyn Context) -> Result<()> {
+    /// Checks all that depends on a column whose values have changed. If its type differs from `old` in more than a
+    /// modifier, CHECK constraints and expressions are left until they are defined anew.
+    pub(super) fn validate_column(&self, old: &Column, position: usize, context: &dyn Context) -> Result<()> {
         let catalog = self.catalog();
-        let table = catalog.table(table).ok_or_else(|| vanished(table))?;
+        let table = catalog.table(old.table).ok_or_else(|| vanished(old.table))?;
         self.validate_values(&catalog, table, position)?;
-        for index in
-            table.indexes.iter().filter(|index| index.keys.iter().any(|part| part.position() == Some(position)))
-        {
-            self.validate_index(&catalog, table, index.oid)?;
+        let reads =
+            |inputs: &[usize]| inputs.contains(&position) && table.columns[position].data_type.is(&old.data_type);
+        for (index, layout) in table.indexes.iter().zip(&table.layout.indexes) {
+            if reads(&layout.inputs) || index.keys.iter().any(|part| part.position() == Some(position)) {
+                self.validate_index(&catalog, table, index.oid)?;
+            }
+        }
+        for constraint in &table.constraints {
+            if matches!(&constraint.kind, ConstraintKind::Check(condition) if reads(&condition.bound.columns())) {
+                self.validate_constraint(&catalog, table, constraint.oid, context)?;
+            }
         }
         let own =
             table.foreign_keys().filter(|(_, key)| key.columns.contains(&position)).map(|(constraint, _)| constraint);
@@ -76,12 +87,18 @@ impl Transaction {
     fn for_each_row(
         &self,
         table: &Arc<Table>,
-        columns: &[usize],
+        (rule, columns): (Rule, &[usize]),
         mut visit: impl FnMut(&[Value]) -> Result<()>,
     ) -> Result<()> {
-        let (mut scan, mut row) = (self.latest().scan(table, columns)?, table.empty_row());
-        while scan.next(&mut row)?.is_some() {
-            visit(&row)?;
+        let latest = self.latest();
+        let (mut scan, mut row, listed) = (latest.scan(table, columns)?, table.empty_row(), Listed::before(&latest));
+        while let Some(id) = scan.next(&mut row)? {
+            if let Err(error) = visit(&row) {
+                if !listed.has(table.oid, id, rule)? {
+                    return Err(error);
+                }
+                self.state.lock().keeps_notes = true;
+            }
         }
         Ok(())
     }
@@ -89,14 +106,15 @@ impl Transaction {
     fn validate_values(&self, catalog: &Catalog, table: &Arc<Table>, position: usize) -> Result<()> {
         let column = &table.columns[position];
         let null = || Violation { catalog, table }.existing_null(position);
+        let rule = Rule::NotNull(column.oid);
         match &column.generated {
-            Some(generated) => self.for_each_row(table, &generated.bound.columns(), |row| {
+            Some(generated) => self.for_each_row(table, (rule, &generated.bound.columns()), |row| {
                 let value = generated.bound.eval(row, &siding_values::NoSession)?;
                 if column.not_null && value.is_null() { Err(null()) } else { Ok(()) }
             }),
-            None if column.not_null => {
-                self.for_each_row(table, &[position], |row| if row[position].is_null() { Err(null()) } else { Ok(()) })
-            }
+            None if column.not_null => self.for_each_row(table, (rule, &[position]), |row| {
+                if row[position].is_null() { Err(null()) } else { Ok(()) }
+            }),
             None => Ok(()),
         }
     }
@@ -115,7 +133,7 @@ impl Transaction {
         }
         // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
-        self.for_each_row(table, &table.layout.indexes[place].inputs, |row| {
+        self.for_each_row(table, (Rule::Unique(oid), &table.layout.indexes[place].inputs), |row| {
             index.evaluate(row)?;
             let hash = |key: &[u8]| *blake3::hash(key).as_bytes().first_chunk::<16>().expect("a hash has 32 bytes");
             if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
@@ -134,28 +152,32 @@ impl Transaction {
     ) -> Result<()> {
         let constraint = table.constraint(oid).ok_or_else(|| vanished(oid))?;
         // It may have taken over the table's scope rule from a key to another parent.
-        self.state.lock().needs_upkeep |= table.scope_key.as_ref().is_some_and(|key| key.oid == oid);
+        self.state.lock().keeps_notes |= table.scope_key.as_ref().is_some_and(|key| key.oid == oid);
         if !constraint.validated {
             return Ok(());
         }
         if let ConstraintKind::Check(condition) = &constraint.kind {
-            return self.for_each_row(table, &condition.bound.columns(), |row| {
-                match condition.bound.eval(row, context)? {
+            return self.for_each_row(
+                table,
+                (Rule::Constraint(oid), &condition.bound.columns()),
+                |row| match condition.bound.eval(row, context)? {
                     Value::Bool(false) => Err(Violation { catalog, table }.existing_check(constraint)),
                     _ => Ok(()),
-                }
-            });
+                },
+            );
         }
         let Some(link) = catalog.link(constraint) else { return Ok(()) };
         let (latest, mut found, mut key) = (self.latest(), HashSet::default(), Vec::new());
-        self.for_each_row(table, &link.key.columns, |row| match link.parent_key(row, &mut key) {
-            Reference::None => Ok(()),
-            Reference::Key if found.contains(&key) => Ok(()),
-            Reference::Key if latest.parent(&link, &key)?.is_some() => {
-                found.insert(key.clone());
-                Ok(())
+        self.for_each_row(table, (Rule::Constraint(oid), &link.key.columns), |row| {
+            match link.parent_key(row, &mut key) {
+                Reference::None => Ok(()),
+                Reference::Key if found.contains(&key) => Ok(()),
+                Reference::Key if latest.parent(&link, &key)?.is_some() => {
+                    found.insert(key.clone());
+                    Ok(())
+                }
+                Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
             }
-            Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
         })
     }
 }

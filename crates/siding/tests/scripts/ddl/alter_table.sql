@@ -179,3 +179,15 @@ ALTER TABLE t ADD f required;
 > ERROR 23502
 ALTER TABLE t ADD f t;
 > ERROR 42P16
+
+-- New values are checked against constraints and expression indexes even where the type stays the same.
+CREATE TABLE rounded (n numeric(5, 2) CHECK (n > 0), m int);
+> CREATE TABLE
+CREATE UNIQUE INDEX ON rounded (abs(m));
+> CREATE INDEX
+INSERT INTO rounded VALUES (0.25, 1), (3, 2);
+> INSERT 0 2
+ALTER TABLE rounded ALTER n TYPE numeric(5, 0);
+> ERROR 23514
+ALTER TABLE rounded ALTER m TYPE int USING 2 * m - 3;
+> ERROR 23505
