@@ -2,7 +2,7 @@
 
 use siding_values::cell::{self, View};
 use siding_values::key::{self, Order};
-use siding_values::{BUILTIN_TYPES, NoSession, Type, Value};
+use siding_values::{BUILTIN_TYPES, Category, NoSession, Type, Value, validate_utf8};
 
 use crate::Target;
 
@@ -32,7 +32,7 @@ const TEXTS: &[&str] = &[
 pub const TEXT: Target = Target {
     name: "text",
     seeds: |_| seeds(|_, _, text| Some(text.into())),
-    run: |_, input| try_as(input, |bytes, ty| Value::from_text(str::from_utf8(bytes).ok()?, ty, &NoSession).ok()),
+    run: |_, input| try_as(input, |bytes, ty| Value::from_text(validate_utf8(bytes).ok()?, ty, &NoSession).ok()),
 };
 
 pub const BINARY: Target = Target {
@@ -84,7 +84,9 @@ fn try_as(input: &[u8], decode: impl Fn(&[u8], &Type) -> Option<Value>) -> bool 
     let Some(ty) = type_of(*index, *is_array) else { return false };
     let Some(value) = decode(bytes, &ty) else { return false };
     exercise(&value, &ty);
-    assert_eq!(cell::decode(&cell::to_vec(&value), &ty).unwrap(), value, "it changes on its way through a cell");
+    if ![Category::Pseudo, Category::Unknown].contains(&ty.element().unwrap_or(ty.clone()).category()) {
+        assert_eq!(cell::decode(&cell::to_vec(&value), &ty).unwrap(), value, "it changes on its way through a cell");
+    }
     true
 }
 

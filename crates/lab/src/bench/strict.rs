@@ -10,6 +10,8 @@ use super::{Options, Report};
 const CLIENTS: usize = 32;
 /// At full size.
 const SECONDS: f64 = 10.0;
+/// What a longer link adds to a commit tells round trips from fsyncs.
+const DETOUR: Duration = Duration::from_millis(180);
 
 /// Runs `strict`.
 pub fn strict(options: &Options) -> Result<Report> {
@@ -22,18 +24,30 @@ pub fn strict(options: &Options) -> Result<Report> {
 
     let time = Duration::from_secs_f64(SECONDS * options.scale);
     let ((alone, lone_rate), (together, shared_rate)) = (commit(&writer, 1, time)?, commit(&writer, CLIENTS, time)?);
+    link.set_profile(Profile { round_trip: Profile::BACKBONE.round_trip + DETOUR, ..Profile::BACKBONE });
+    let (far, _) = commit(&writer, 1, time)?;
     writer.kill();
     let kept: i64 = depot.connect()?.query_one("SELECT count(*) FROM notes", &[])?.get(0);
-    ensure!(kept as usize == alone.len() + together.len(), "the depot lacks commits that were acknowledged");
+    ensure!(
+        kept as usize == alone.len() + together.len() + far.len(),
+        "the depot lacks commits that were acknowledged"
+    );
 
     let mut report = Report::new("strict on backbone");
     report.add("round trip", Profile::BACKBONE.round_trip.as_secs_f64() * 1e3, "ms");
+    report.add("round trips in a commit", (median(&far) - median(&alone)) / DETOUR.as_secs_f64(), "");
     report.latencies("commit, 1 client", alone);
     report.latencies(&format!("commit, {CLIENTS} clients"), together);
     report.add("commits a second, 1 client", lone_rate, "");
     report.add(format!("commits a second, {CLIENTS} clients"), shared_rate, "");
     report.add("ratio", shared_rate / lone_rate, "x");
     Ok(report)
+}
+
+fn median(times: &[Duration]) -> f64 {
+    let mut times = times.to_vec();
+    times.sort();
+    times.get(times.len() / 2).map_or(f64::NAN, Duration::as_secs_f64)
 }
 
 /// How long each commit took, and how many there were a second.
