@@ -36,6 +36,9 @@ pub struct Clients {
     is_over: AtomicBool,
 }
 
+/// What one client does again and again.
+type Step = Box<dyn FnMut(&Clients, &mut StdRng) + Send>;
+
 impl Clients {
     pub fn new(recorder: Recorder, members: Vec<Member>, urls: Vec<String>) -> Arc<Self> {
         let turnstiles = urls.iter().map(|_| RwLock::new(())).collect();
@@ -45,7 +48,7 @@ impl Clients {
     /// Starts them all. Their threads are not scoped, so that a node which hangs cannot hang the run.
     pub fn start(self: &Arc<Self>, seed: u64) -> Vec<JoinHandle<()>> {
         let (mut threads, mut seeds, count) = (Vec::new(), StdRng::seed_from_u64(seed), self.members.len() as u32);
-        let mut repeat = |pause: Duration, mut step: Box<dyn FnMut(&Self, &mut StdRng) + Send>| {
+        let mut repeat = |pause: Duration, mut step: Step| {
             let (clients, mut random) = (self.clone(), StdRng::from_rng(&mut seeds));
             threads.push(thread::spawn(move || {
                 while !clients.is_over.load(Relaxed) {

@@ -28,11 +28,13 @@ impl Plan {
     }
 }
 
+/// A depot, after its number.
+type Depot = (usize, Node);
+
 /// This host's nodes.
 pub(super) struct Layout {
     pub(super) plan: Plan,
-    /// With their numbers.
-    pub(super) depots: Vec<(usize, Node)>,
+    pub(super) depots: Vec<Depot>,
     /// In order of region.
     pub(super) tablets: Vec<Tablet>,
     /// With the numbers of the depot that dials and of the one that it reaches.
@@ -99,12 +101,7 @@ impl Layout {
 }
 
 /// Loads the first depot, and enrols the others from it. Returns this host's depots, and an invite for each tablet.
-fn enrol_depots(
-    hosts: &Hosts,
-    fleet: &Fleet,
-    dataset: &Dataset,
-    plan: Plan,
-) -> Result<(Vec<(usize, Node)>, Vec<String>)> {
+fn enrol_depots(hosts: &Hosts, fleet: &Fleet, dataset: &Dataset, plan: Plan) -> Result<(Vec<Depot>, Vec<String>)> {
     let depot = |number: usize| hosts.expose(fleet.node(&format!("depot-{}", number + 1)).patience(PATIENCE));
     let (mut depots, mut invites) = (Vec::new(), Vec::new());
     if hosts.is_first() {
