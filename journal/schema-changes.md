@@ -26,3 +26,10 @@ every node holds.
 **Cost.** `ADD COLUMN` with a constant default took 2.5 ms on 2M rows. Each change rebuilds the catalog's maps of names,
 though it shares the tables that it did not touch: with 1,000 tables, `CREATE TABLE` takes 41 ms. Updating those maps in
 place would be faster, but would be a second way to resolve a catalog that must never differ from the first.
+
+## A conversion is not a write
+
+A review found that `ALTER TYPE` wrote the values that reading cannot cast (`int` to `bool`, say) with the migration's own version.
+They silently beat a tablet's week-old updates, and on a second depot they beat the first one's updates from after its migration.
+Listing every late write whenever some row needs converting was the other idea, but two depots with different rows would then
+choose differently. A converted value now takes the version just after its source's (`conversions.rs`).

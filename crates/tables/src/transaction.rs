@@ -9,6 +9,7 @@
 mod columns;
 mod commit;
 mod constraints;
+mod conversions;
 mod define;
 mod locking;
 mod numbering;

@@ -10,14 +10,13 @@ use std::sync::Arc;
 use siding_store::ColumnId;
 use siding_values::{Context, NoSession, Result, Value, bail, cell};
 
-use super::Transaction;
 use super::commit::Sweep;
+use super::{Transaction, conversions};
 use crate::catalog::identity::cell_id;
 use crate::catalog::{Catalog, Column, Definition, Oid, Storage, Table};
 use crate::errors::vanished;
 use crate::layout::Decoder;
 use crate::locks::{TableLock, Wait};
-use crate::writes::push_change;
 use crate::{Snapshot, scopes};
 
 /// PostgreSQL's limit, which counts dropped columns too.
@@ -118,7 +117,8 @@ impl Transaction {
             // A late value that did not fit the old type read as NULL. It is kept, and may fit the new one.
             let stays_null = value.is_null() && old_row[position].is_null();
             if !stays_null && !value.is_identical(&new_row[position]) {
-                push_change(&mut changes, new.columns[position].storage.cell, |out| cell::encode(&value, out));
+                let cells = (old.columns[position].storage.cell, new.columns[position].storage.cell);
+                conversions::push(&mut changes, &version, cells, &value);
                 new_row[position] = value;
             }
             if decides_scope {

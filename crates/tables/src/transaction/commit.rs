@@ -9,7 +9,7 @@ use std::sync::Arc;
 use siding_store::{Cell, CellValue, ColumnId, Document, Draft, Location, RowId, RowKey, ScopeId, TableId};
 use siding_values::Result;
 
-use super::Transaction;
+use super::{Transaction, conversions};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::{Catalog, Oid, Table, identity};
 use crate::conflicts;
@@ -214,7 +214,15 @@ impl RowWriter<'_> {
         }
         let location = self.locator.locate(table, &write.version, &seen)?;
         self.scope = self.scope.max(Some(location.scope));
-        let is_written = |(cell, _): &(ColumnId, &[u8])| cell.is_user() && !erased.contains(cell);
-        self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)
+        let mut converted = conversions::cells(&write.version, &seen, location.scope);
+        converted.retain(|cell| !erased.contains(&cell.column));
+        let is_written = |(cell, _): &(ColumnId, &[u8])| {
+            cell.is_user() && !erased.contains(cell) && converted.iter().all(|other| other.column != *cell)
+        };
+        self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)?;
+        if !converted.is_empty() {
+            self.draft.adopt(key, Document::from_cells(converted)).map_err(from_store)?;
+        }
+        Ok(())
     }
 }

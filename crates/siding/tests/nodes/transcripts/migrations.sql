@@ -86,3 +86,23 @@ TABLE base;
 TABLE stale;
 --> ERROR 42703
 DROP VIEW stale;
+
+-- Converting a value is not a new write of it, so it beats no write that the converting node had not seen.
+-- @depot
+CREATE TABLE prices (id int PRIMARY KEY, paid int, pence int); INSERT INTO prices VALUES (1, 0, 100), (2, 0, 200), (3, 1, 300);
+-- @sync
+-- @tablet
+UPDATE prices SET paid = 1 WHERE id = 1;
+-- @depot
+UPDATE prices SET pence = 150 WHERE id = 1;
+ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
+UPDATE prices SET pence = 9, paid = true WHERE id = 2; SELECT pg_sleep(0.01);
+-- @depot2
+ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
+-- @sync
+SELECT id, paid, round(pence, 1) FROM prices ORDER BY id;
+--> 1 | NULL | 1.5
+--> 2 | t | 9.0
+--> 3 | t | 3.0
+SELECT kind, row_data->'id', row_data->'paid', written_by FROM siding.conflicts;
+--> schema | 1 | 1 | tablet

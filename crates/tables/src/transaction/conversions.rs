@@ -1,0 +1,48 @@
+//! Values that a change of type has converted.
+//!
+//! As new writes, they would beat every update that another node had made and not yet delivered, and nothing would be
+//! listed. So each takes the version just after that of the value which it was made from.
+//!
+//! Until the commit, a conversion is a change like any other, with a *receipt* beside it under an id that no column has.
+//! It counts for as long as the change still has the value that the receipt shows.
+//!
+//! ```text
+//! | the cell that it was made from: 4 | the value |
+//! ```
+
+use siding_store::{Cell, CellValue, ColumnId, Document, Place, ScopeId, Time, Version};
+use siding_values::{Value, cell};
+
+use crate::conflicts::upkeep::FILLED_AT;
+use crate::writes::{RowVersion, push_change};
+
+fn receipt_of(cell: ColumnId) -> ColumnId {
+    ColumnId(cell.0 | 1 << 31)
+}
+
+/// Adds to `changes` that the cell `to` of a row has this value, which was made from its cell `from`.
+pub(super) fn push(changes: &mut Vec<u8>, row: &RowVersion, (from, to): (ColumnId, ColumnId), value: &Value) {
+    let value = cell::to_vec(value);
+    push_change(changes, to, |out| out.extend(&value));
+    // What the transaction itself has written is a new write in any form.
+    if row.change(from).is_none() {
+        push_change(changes, receipt_of(to), |out| out.extend(from.0.to_le_bytes().iter().chain(&value)));
+    }
+}
+
+/// The cells of a row's changes that are conversions of cells in `seen`.
+pub(super) fn cells(row: &RowVersion, seen: &Document, scope: ScopeId) -> Vec<Cell> {
+    if seen.is_empty() {
+        return Vec::new();
+    }
+    let conversion = |(column, value): (ColumnId, &[u8])| {
+        let (from, _) = row.change(receipt_of(column))?.split_first_chunk().filter(|(_, shown)| *shown == value)?;
+        let source = seen.cell(ColumnId(u32::from_le_bytes(*from)));
+        let Version { time, author } = source.or_else(|| seen.cell(ColumnId::LOCATION))?.version;
+        // A value that was the column's default loses to any write, even one from before the row last moved.
+        let time = source.map_or(FILLED_AT, |_| Time { micros: time.micros.saturating_add(1), ..time });
+        let (version, value) = (Version { time, author }, CellValue::from_slice(value));
+        Some(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None })
+    };
+    row.changes().filter(|(column, _)| column.is_user()).filter_map(conversion).collect()
+}
