@@ -431,37 +431,43 @@ impl ColumnRenaming<'_> {
         query
     }
 
-    /// What the relation is called in a query where it is plain to see which references are to the column: one
-    /// SELECT, in which the relation is alone or both names are always qualified.
+    /// What the relation is called in a query where it is plain to see which references are to the column: it is read
+    /// once, by the outermost SELECT, and a name that has no qualifier can mean nothing else.
     fn alias_if_plain(&self, query: &mut ast::Query) -> Option<String> {
-        let (mut aliases, mut tables, mut queries, mut plain, mut bare) = (Vec::new(), 0, 0, true, false);
+        let ast::QueryBody::Select(select) = &query.body else { return None };
+        let is_either = |name: &str| [self.old, self.new].contains(&name);
+        let hides = select.targets.iter().any(|target| target.alias.as_deref().is_some_and(is_either));
+        let is_alone = matches!(&select.from[..], [FromItem::Table { name, .. }] if means(name, self.relation, &[]));
+        let (mut aliases, mut others, mut queries, mut plain) = (Vec::new(), Vec::new(), 0, query.with.is_none());
         Each(|node: Node| match node {
             Node::Query(query) => {
+                let is_nested = queries > 0;
+                plain &= (is_alone || !is_nested) && !(self.has_bare_name(query) && (is_nested || hides || !is_alone));
                 queries += 1;
-                let ast::QueryBody::Select(select) = &query.body else { return };
-                let hides = |target: &ast::Target| {
-                    target.alias.as_deref().is_some_and(|alias| [self.old, self.new].contains(&alias))
-                };
-                plain &= !select.targets.iter().any(hides);
             }
             Node::Source(FromItem::Table { name, alias }) => {
-                tables += 1;
                 plain &= alias.as_ref().is_none_or(|alias| alias.columns.is_empty());
-                aliases.extend(
-                    means(name, self.relation, &[])
-                        .then(|| alias.as_ref().map_or(&name.name, |alias| &alias.name).clone()),
-                );
+                let list = if means(name, self.relation, &[]) { &mut aliases } else { &mut others };
+                list.push(alias.as_ref().map_or(&name.name, |alias| &alias.name).clone());
             }
             Node::Source(FromItem::Join(join)) => {
                 plain &= join.alias.is_none()
                     && matches!(join.condition, ast::JoinCondition::On(_) | ast::JoinCondition::Cross);
             }
             Node::Source(_) | Node::Expression(ast::Expr::Field { .. }) => plain = false,
-            Node::Expression(ast::Expr::Column(path, _)) => bare |= *path == [self.old] || *path == [self.new],
             _ => {}
         })
         .query(query);
-        aliases.pop().filter(|_| plain && queries == 1 && aliases.is_empty() && (tables == 1 || !bare))
+        aliases.pop().filter(|alias| plain && aliases.is_empty() && !others.contains(alias))
+    }
+
+    /// Whether a query mentions the old or the new name with no qualifier.
+    fn has_bare_name(&self, query: &mut ast::Query) -> bool {
+        let is_bare = |path: &[String]| path == [self.old] || path == [self.new];
+        let mut found = false;
+        Each(|node: Node| found |= matches!(node, Node::Expression(ast::Expr::Column(path, _)) if is_bare(path)))
+            .query(query);
+        found
     }
 
     fn rename_references(&self, query: &mut ast::Query, alias: &str) {

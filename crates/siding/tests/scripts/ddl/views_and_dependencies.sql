@@ -122,3 +122,32 @@ CREATE OR REPLACE VIEW narrow AS SELECT 1 AS a, 3 AS c;
 TABLE above;
 > a int4 | b int4
 > 1 | 2
+
+-- Views stay updatable when a column is renamed, and renamed back.
+CREATE TABLE stock (id int, amount int); CREATE TABLE wanted (item int, amount int); INSERT INTO wanted VALUES (1, 5);
+> CREATE TABLE
+> CREATE TABLE
+> INSERT 0 1
+CREATE VIEW short AS SELECT id, amount FROM stock WHERE amount < (SELECT w.amount FROM wanted w WHERE item = id AND stock.amount > 0);
+> CREATE VIEW
+CREATE VIEW labelled AS SELECT id, stock.amount AS quantity FROM stock;
+> CREATE VIEW
+CREATE VIEW ambiguous AS SELECT id, amount FROM stock WHERE 5 IN (SELECT amount FROM wanted);
+> CREATE VIEW
+ALTER TABLE stock RENAME amount TO quantity;
+> ALTER TABLE
+INSERT INTO short VALUES (1, 2); UPDATE labelled SET quantity = 3; TABLE short; TABLE ambiguous;
+> INSERT 0 1
+> UPDATE 1
+> id int4 | amount int4
+> 1 | 3
+> id int4 | amount int4
+> 1 | 3
+ALTER TABLE stock RENAME quantity TO amount;
+> ALTER TABLE
+UPDATE short SET amount = 4; TABLE labelled; TABLE ambiguous;
+> UPDATE 1
+> id int4 | quantity int4
+> 1 | 4
+> id int4 | amount int4
+> 1 | 4
