@@ -6,10 +6,8 @@ use siding_query::OutputColumn;
 use siding_syntax::ast::{self, ColumnAction, ColumnDefinition, SequenceOptions};
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid};
-use siding_tables::{Locked, Oid, RowLock, Table, Wait};
-use siding_values::{
-    Category, Coercion, Context, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error,
-};
+use siding_tables::{Oid, Table};
+use siding_values::{Category, Coercion, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error};
 
 use super::expression::{collation, fields};
 use super::naming;
@@ -161,8 +159,8 @@ impl Runner {
             Some(default) if default.volatility() == Volatility::Volatile => {
                 column.not_null = false;
                 self.transaction.add_column(column, &Value::Null, self)?;
-                let current = self.table(table)?;
-                self.fill_column(&current, column_position(&current, &written.name)?, &default)?;
+                let position = column_position(&*self.table(table)?, &written.name)?;
+                self.transaction.fill_column(table, position, &mut |row| default.eval(row, self))?;
                 self.change_column(table, &written.name, |column| column.not_null = not_null)?;
             }
             Some(default) => self.transaction.add_column(column, &default.eval(&[], self)?, self)?,
@@ -185,22 +183,6 @@ impl Runner {
                 default.map(|default| default.assign_to(&column.name, &column.data_type, self)).transpose()
             }
         }
-    }
-
-    /// Writes a value to every row, firing no trigger.
-    fn fill_column(&self, table: &Arc<Table>, position: usize, value: &Expr) -> Result<()> {
-        let (snapshot, checks) = (self.transaction.snapshot(), self.transaction.start_writing());
-        let mut scan = snapshot.scan(table, &[])?;
-        while let Some(id) = scan.next(&mut [])? {
-            self.check_interrupt()?;
-            let locked = self.transaction.lock_row(&snapshot, table, id, RowLock::NoKeyUpdate, Wait::Block)?;
-            if let Locked::Same(row) | Locked::Changed(row) = locked {
-                let mut values = row.values.clone();
-                values[position] = value.eval(&row.values, self)?;
-                self.transaction.update(table, &row, &mut values, self)?;
-            }
-        }
-        self.transaction.check_constraints(checks)
     }
 
     pub(super) fn alter_column(&self, table: &Arc<Table>, name: &str, action: &ColumnAction) -> Result<()> {

@@ -30,8 +30,8 @@ impl Transaction {
 
     /// Adds a column in which rows that do not know it, now or when they arrive, hold `missing`. No row is written.
     ///
-    /// If `missing` is NULL although the column has a default, the caller is expected to give the existing rows their
-    /// values. See [`Database::set_default_source`](crate::Database::set_default_source) for those that arrive later.
+    /// If `missing` is NULL although the column has a default, the caller is expected to call [`Self::fill_column`].
+    /// See [`Database::set_default_source`](crate::Database::set_default_source) for those that arrive later.
     pub fn add_column(&self, mut column: Column, missing: &Value, context: &dyn Context) -> Result<()> {
         self.lock_exclusively(column.table)?;
         let catalog = self.catalog();
@@ -54,6 +54,17 @@ impl Transaction {
         let definition = Definition::Column(column);
         self.write_definition(definition.clone())?;
         self.validate(&definition, None, context)
+    }
+
+    /// Gives each row its value of a column that has just been added. Any node's own write of the column beats it.
+    pub fn fill_column(
+        &self,
+        table: Oid,
+        position: usize,
+        value: &mut dyn FnMut(&[Value]) -> Result<Value>,
+    ) -> Result<()> {
+        let table = self.lock_exclusively(table)?;
+        self.rewrite(&self.latest(), &table, position, value)
     }
 
     pub(super) fn change_column(&self, mut column: Column, old: &Column, context: &dyn Context) -> Result<()> {
@@ -87,6 +98,10 @@ impl Transaction {
             storage.cell = cell_id(column.oid, storage.rewrites);
             storage.missing.clear();
             self.erase_cells(&table, old.storage.cell);
+        } else if !table.layout.missing[position].is_null()
+            && let Ok(missing) = convert(&table.layout.missing)
+        {
+            column.storage.missing = cell::to_vec(&missing);
         }
         let is_stored = column.generated.is_none();
         self.write_definition(Definition::Column(column))?;

@@ -1,4 +1,4 @@
-//! Values that a change of type has converted.
+//! Values that a change of type has converted, or that a new column's default has given.
 //!
 //! As new writes, they would beat every update that another node had made and not yet delivered, and nothing would be
 //! listed. So each takes the version just after that of the value which it was made from.

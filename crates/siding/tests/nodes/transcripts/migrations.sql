@@ -106,3 +106,24 @@ SELECT id, paid, round(pence, 1) FROM prices ORDER BY id;
 --> 3 | t | 3.0
 SELECT kind, row_data->'id', row_data->'paid', written_by FROM siding.conflicts;
 --> schema | 1 | 1 | tablet
+
+-- Nor is giving a row a volatile default.
+SELECT siding.dismiss(row_id) FROM siding.conflicts;
+-- @tablet
+DELETE FROM prices WHERE id = 1;
+-- @depot
+ALTER TABLE prices ADD luck float8 DEFAULT random(); UPDATE prices SET luck = 7 WHERE id = 2; SELECT pg_sleep(0.01);
+-- @depot2
+ALTER TABLE prices ADD luck float8 DEFAULT random();
+-- @sync
+SELECT count(luck), max(luck), (SELECT count(*) FROM siding.conflicts) FROM prices;
+--> 2 | 7 | 0
+
+-- A late row takes a new column's default even if the column's type has changed since.
+ALTER TABLE prices ADD checked int DEFAULT 1;
+ALTER TABLE prices ALTER checked DROP DEFAULT, ALTER checked TYPE bool USING checked::bool;
+-- @tablet
+INSERT INTO prices (id) VALUES (4);
+-- @sync
+SELECT checked, count(*) FROM prices GROUP BY 1;
+--> t | 3
