@@ -20,3 +20,8 @@ help a fleet in which a few tablets insert far more than the rest; they are not 
 commit that uses the values. Marks in the scope that all nodes hold would have sent 3,040 nodes' marks to 3,040 nodes,
 so a mark goes into a scope that its commit writes anyway. A commit of its own would have made `nextval` wait for peers in
 strict mode.
+
+**What a review found.** "Enrol the node again" was the advice for a used-up share, but a node that kept its folder also kept its
+count, and was still at the end. The count is now saved under the slot. And a copy from before the founder's first peer never leapt,
+since it starts as a lone node. It now leaps when it learns of a first invite that another run made. Until then nothing tells it
+from a lone node, which must count on without a gap.

@@ -60,6 +60,7 @@ fn history_cache_size_and_cached_plans_change_no_result() {
     other.wait_for_sync().unwrap();
     let (newcomer, _link) = enrol(&fleet, "newcomer", &other, &[]);
 
+    assert_identical(&[&depot, &other, &newcomer], &[]);
     let cold = [session(&other), session(&newcomer)];
     for (at, query) in QUERIES.iter().enumerate() {
         cold.iter().for_each(|session| session.run(&format!("PREPARE q{at}(int) AS {query}")));

@@ -65,3 +65,48 @@ TABLE listed;
 --> foreign_key | 1
 --> not_null | 1
 --> unique | 4
+
+-- The list is that of the query's snapshot, whatever is repaired, merged or checked in the background after it.
+-- @depot reader
+BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM siding.conflicts;
+--> 8
+-- @depot
+DELETE FROM child; DELETE FROM things; INSERT INTO child VALUES (7);
+-- @tablet
+INSERT INTO child VALUES (7);
+-- @sync
+-- @depot
+TABLE listed;
+--> unique | 2
+SELECT pg_sleep(2.5);
+-- @depot reader
+SELECT count(*) FROM siding.conflicts;
+--> 8
+COMMIT;
+
+-- A tablet lists what a scope brings when it is given it, and no longer when it is taken away.
+-- @depot
+DELETE FROM child; CREATE TABLE sites (id int PRIMARY KEY, region int, next int REFERENCES sites);
+SELECT siding.set_scope_column('sites', 'region');
+-- @sync
+INSERT INTO sites VALUES (1, 4, NULL), (2, 4, NULL), (3, 3, 2);
+-- @tablet
+INSERT INTO sites VALUES (1, 3);
+-- @sync
+TABLE listed;
+--> foreign_key | 1
+-- @depot
+SELECT siding.set_scopes('tablet', ARRAY['3', '4']);
+-- @sync
+-- @sync
+-- @tablet
+TABLE listed;
+--> unique | 2
+SELECT pg_sleep(2.5);
+-- @depot
+SELECT siding.set_scopes('tablet', ARRAY['3']);
+-- @sync
+-- @sync
+-- @tablet
+TABLE listed;
+--> foreign_key | 1
