@@ -18,7 +18,9 @@ knows what a late value means (pence or pounds?), so the column moves to a new c
 wins. The row shows NULL for a moment.
 
 **Scope rules outlive their foreign key.** At first, dropping the key made the table unscoped. Migration tools drop keys
-only to make them again, and new rows would have gone to every tablet from then on.
+only to make them again, and new rows would have gone to every tablet from then on. Dropping the parent or its
+unique index still did that. Refusing the drop would break `DROP TABLE parent CASCADE; DROP TABLE child`, so the child refuses new
+rows instead, until its column has a foreign key again.
 
 **Scoping a table that has rows is refused.** The rows could be moved, but their old cells would stay in the scope that
 every node holds.

@@ -28,7 +28,8 @@ with a load of 70 to 120 on 32 cores:
 What is left is flat: about half is the sessions, a quarter compaction and a fifth the publish. Sorting a COPY's keys and
 checking them at its end is the next thing to try.
 
-**Differences from PostgreSQL that are known.** An UPDATE that changes nothing writes nothing, so it does not fail a
-concurrent REPEATABLE READ transaction. `FOR KEY SHARE` in REPEATABLE READ fails on any change of the row, not only of its
-key. A row that a merge has changed counts as changed by another transaction. `ALTER SEQUENCE ... RESTART` is not undone by
-a rollback.
+**Updates that change nothing.** They must write no cell, or they would beat other nodes' writes. At first they therefore did
+not fail a concurrent REPEATABLE READ writer, as they do in PostgreSQL. They are now remembered in memory for as long as such a
+transaction is running (`touches.rs`).
+
+**A difference from PostgreSQL that is known.** A row that a merge has changed counts as changed by another transaction.
