@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use siding_tables::Interrupt;
+use siding_tables::{Connection, Interrupt};
 use siding_values::{Error, Result, error, timestamp_now};
 
 use crate::{Notification, Startup, TransactionStatus};
@@ -18,6 +18,8 @@ const INBOX_LIMIT: usize = 100_000;
 pub struct Activity {
     pub process_id: i32,
     pub secret: i32,
+    /// The id by which locks know it.
+    pub connection: u32,
     pub user: String,
     pub address: Option<SocketAddr>,
     pub connected_at: i64,
@@ -41,7 +43,7 @@ pub struct Progress {
 }
 
 impl Activity {
-    pub fn new(process_id: i32, startup: Startup, interrupt: Arc<Interrupt>) -> Self {
+    pub fn new(process_id: i32, startup: Startup, connection: &Connection) -> Self {
         Self {
             process_id,
             secret: rand::random(),
@@ -52,7 +54,8 @@ impl Activity {
             channels: Mutex::default(),
             inbox: Mutex::default(),
             terminated: AtomicBool::new(false),
-            interrupt,
+            connection: connection.id(),
+            interrupt: Arc::clone(connection.interrupt()),
             wake: startup.wake,
         }
     }

@@ -78,7 +78,7 @@ impl Engine {
         let (connection, values) = (self.database.connect(), Values::new(&administrator.name, true));
         let (login, database) = (administrator.login(), self.database_name.clone());
         let startup = Startup { login, database, parameters: Vec::new(), address: None, wake: Box::new(|| ()) };
-        let activity = Arc::new(Activity::new(0, startup, Arc::clone(connection.interrupt())));
+        let activity = Arc::new(Activity::new(0, startup, &connection));
         let runner = Runner::begin(&Rc::new(SessionState::new(self, connection, activity, values)), timestamp_now());
         let value = runner.default_of(column)?.map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
         runner.commit().map(|()| value)
@@ -122,7 +122,7 @@ impl Engine {
         let activity = {
             let mut sessions = self.sessions.lock();
             let process_id = sessions.next_process_id();
-            let activity = Arc::new(Activity::new(process_id, startup, Arc::clone(connection.interrupt())));
+            let activity = Arc::new(Activity::new(process_id, startup, &connection));
             sessions.by_process_id.insert(process_id, Arc::clone(&activity));
             if sessions.shutting_down {
                 activity.terminate();
@@ -131,6 +131,14 @@ impl Engine {
         };
         let process_id = activity.process_id;
         Session::new(Arc::clone(self), connection, activity, &parameters).inspect_err(|_| self.disconnect(process_id))
+    }
+
+    /// The process ids of the sessions whose locks a session is waiting for.
+    pub(crate) fn blockers_of(&self, process_id: i32) -> Vec<i32> {
+        let blockers = self.activity(process_id).map_or(Vec::new(), |it| self.database.blockers_of(it.connection));
+        let sessions = self.sessions.lock();
+        let blocking = sessions.by_process_id.values().filter(|other| blockers.contains(&other.connection));
+        blocking.map(|other| other.process_id).collect()
     }
 
     /// Cancels the running statement of the session that has this key, if there is one.

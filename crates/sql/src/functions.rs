@@ -72,6 +72,7 @@ fn declare_session(library: &mut Library) {
             })
         })
         .volatile();
+    library.scalar("pg_blocking_pids(int4) -> int4[]", blocking_sessions).volatile();
     library.scalar("pg_trigger_depth() -> int4", |call| Ok(runner(call)?.triggers.depth().into())).stable();
     library.scalar("txid_current() -> int8", |call| Ok(runner(call)?.id().into())).stable();
     library.scalar("pg_current_xact_id() -> xid8", |call| Ok(runner(call)?.id().into())).stable();
@@ -94,7 +95,12 @@ fn setting_if_any(call: &Call) -> Result<Value> {
     runner(call)?
         .show(call.text(0))
         .map(Value::from)
-        .or_else(|error| if call.bool(1) { Ok(Value::Null) } else { Err(error) })
+        .or_else(|error| if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT { Ok(Value::Null) } else { Err(error) })
+}
+
+fn blocking_sessions(call: &Call) -> Result<Value> {
+    let blockers = runner(call)?.engine().blockers_of(call.int(0) as i32);
+    Ok(Value::array(blockers))
 }
 
 fn set_config(call: &Call) -> Result<Value> {

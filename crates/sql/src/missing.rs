@@ -10,10 +10,17 @@ fn lists(names: &str, name: &str) -> bool {
     names.split_ascii_whitespace().any(|listed| listed.eq_ignore_ascii_case(name))
 }
 
-pub fn function(name: &Name) -> Option<Error> {
+fn built_in(noun: &str, names: &str, name: &Name) -> Option<Error> {
     let is_system = name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
-    (is_system && lists(include_str!("missing/functions.txt"), &name.name))
-        .then(|| Error::unsupported(format_args!("the function {}", name.name)))
+    (is_system && lists(names, &name.name)).then(|| Error::unsupported(format_args!("the {noun} {}", name.name)))
+}
+
+pub fn function(name: &Name) -> Option<Error> {
+    built_in("function", include_str!("missing/functions.txt"), name)
+}
+
+pub fn data_type(name: &Name) -> Option<Error> {
+    built_in("type", include_str!("missing/types.txt"), name)
 }
 
 pub fn relation(name: &Name) -> Option<Error> {

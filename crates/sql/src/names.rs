@@ -273,10 +273,8 @@ impl Runner {
         let name = &written_type.name;
         let Some(mut ty) = self.find_type(name)? else {
             self.check_schema_of(name)?;
-            if MISSING_TYPES.split(' ').any(|missing| missing == name.name) {
-                return Err(at(name, Error::unsupported(format_args!("the type {}", name.name))));
-            }
-            return Err(at(name, error!(UNDEFINED_OBJECT, "type \"{}\" does not exist", written(name))));
+            let undefined = || error!(UNDEFINED_OBJECT, "type \"{}\" does not exist", written(name));
+            return Err(at(name, crate::missing::data_type(name).unwrap_or_else(undefined)));
         };
         if !written_type.modifiers.is_empty() {
             ty = ty.with_modifiers(&written_type.modifiers)?;
@@ -325,7 +323,3 @@ impl Runner {
         Ok(found)
     }
 }
-
-/// PostgreSQL's types that Siding lacks. Naming one is 0A000, not a misspelling.
-const MISSING_TYPES: &str = "box circle datemultirange int4multirange int8multirange line lseg macaddr8 money \
-    nummultirange path pg_snapshot point polygon tsmultirange tsquery tstzmultirange tsvector txid_snapshot xml";

@@ -54,6 +54,13 @@ impl Portal {
         Self { number, text, opened_at, bound: None, columns, formats, hold: false, scroll: Some(false), cursor }
     }
 
+    /// Whether it is part of the way through a query on this table.
+    pub fn is_reading(&self, table: Oid) -> bool {
+        let cursor = self.cursor.try_borrow();
+        let open = cursor.as_ref().ok().and_then(|it| it.as_ref()).filter(|it| !it.exhausted && !it.failed);
+        open.is_some_and(|it| matches!(&it.results, Results::Running { plan, .. } if plan.dependencies().contains(&table)))
+    }
+
     /// The cursor, after starting the statement if that is still to do.
     pub fn cursor(&self, runner: &Runner) -> Result<RefMut<'_, Cursor>> {
         let busy = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run");

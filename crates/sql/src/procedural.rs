@@ -125,10 +125,15 @@ fn record_type(columns: &[siding_query::OutputColumn]) -> Type {
     Type::new_record(columns.iter().map(|column| Field::new(&column.name, column.ty.clone())).collect())
 }
 
+/// Whether a query's only column, as in `SELECT ROW(1, 2)`, is all of a result rather than its first field.
+fn is_whole_row(column: &Type, result: &Type) -> bool {
+    column.is(&Type::RECORD) && !result.is(&Type::RECORD)
+}
+
 /// A query's row as one value of a function's result type.
 fn row_as(runner: &Runner, row: &[Value], columns: &[siding_query::OutputColumn], ty: &Type) -> Result<Value> {
     match (row, columns) {
-        ([only], [column]) if !ty.is_record() || column.ty.base().is(ty.base()) => {
+        ([only], [column]) if !ty.is_record() || column.ty.base().is(ty.base()) || is_whole_row(&column.ty, ty) => {
             convert(runner, only.clone(), &column.ty, ty)
         }
         _ if ty.is(&Type::RECORD) && ty.fields().is_none() => Ok(Value::record(record_type(columns), row.to_vec())),

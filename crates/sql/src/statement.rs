@@ -211,10 +211,11 @@ impl Runner {
         outcome
     }
 
-    /// Fails if a table is being written, or has checks or triggers still to come, so that it must stay as it is.
+    /// Fails if a table is being written or read by a cursor, or has checks or triggers still to come, so that it must stay as it is.
     pub fn check_not_in_use(&self, table: &Table, command: &str) -> Result<()> {
         let (oid, name) = (table.oid, &table.name);
         if self.triggers.is_firing_on(oid)
+            || self.cursors().iter().any(|(_, portal)| portal.is_reading(oid))
             || self.writing.borrow().iter().any(|plan| plan.dependencies().contains(&oid))
         {
             bail!(

@@ -60,6 +60,11 @@ impl Connection {
         Transaction::new(self.clone(), isolation)
     }
 
+    /// What tells it from the node's other connections.
+    pub fn id(&self) -> u32 {
+        self.0.id
+    }
+
     pub fn interrupt(&self) -> &Arc<Interrupt> {
         &self.0.interrupt
     }

@@ -62,6 +62,11 @@ impl Database {
         Connection::new(Arc::clone(self), self.connections.fetch_add(1, Ordering::Relaxed))
     }
 
+    /// The [ids](Connection::id) of the connections whose locks a connection is waiting for.
+    pub fn blockers_of(&self, connection: u32) -> Vec<u32> {
+        self.locks.blockers_of(connection)
+    }
+
     /// For a clean stop: saves where sequences stand, so that they go on without a gap, and ends background work.
     pub fn close(&self) {
         self.checker.stop();

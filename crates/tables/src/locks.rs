@@ -190,6 +190,13 @@ impl Locks {
         result
     }
 
+    /// Whom an owner is waiting for, if it is.
+    pub fn blockers_of(&self, owner: Owner) -> Vec<Owner> {
+        let waiters = self.waiters.lock();
+        let place = waiters.iter().position(|waiter| waiter.owner == owner);
+        place.into_iter().flat_map(|place| blockers(&waiters, place, true)).collect()
+    }
+
     pub fn release(&self, owner: Owner, target: Target, bit: u8) {
         let mut shard = self.shard(target).lock();
         let Some(entry) = shard.get_mut(&target) else { return };

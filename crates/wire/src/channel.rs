@@ -14,6 +14,8 @@ const READ_SIZE: usize = 32 << 10;
 const WRITE_SIZE: usize = 64 << 10;
 /// The most that a client may send in one message before it has logged in, as in PostgreSQL.
 const HANDSHAKE_MESSAGE_SIZE: usize = 10_000;
+/// PostgreSQL's limit. A greater length is taken for garbage.
+const LARGEST_MESSAGE_SIZE: usize = 1 << 30;
 
 /// Why no message came.
 #[derive(Debug)]
@@ -21,6 +23,8 @@ pub(crate) enum Silence {
     Interrupted(Interruption),
     /// Where the next message starts is unknown, so the connection cannot go on.
     Garbled(Error),
+    /// A message with this tag was over the node's limit, and has been passed over.
+    TooLarge(u8, Error),
 }
 
 pub(crate) struct Channel {
@@ -90,7 +94,12 @@ impl Channel {
         self.fill(tag_size + 4, wait)?;
         let length = (&self.input[tag_size..]).get_u32() as usize;
         let limit = self.message_size.unwrap_or(HANDSHAKE_MESSAGE_SIZE);
-        if !(4..=limit).contains(&length) {
+        if self.message_size.is_some() && length > limit && length < LARGEST_MESSAGE_SIZE {
+            let tag = self.input[0];
+            self.discard(tag_size + length, wait)?;
+            let error = error!(PROGRAM_LIMIT_EXCEEDED, "a message of {length} bytes is over this node's limit of {limit}");
+            return Err(Silence::TooLarge(tag, error.with_hint("The node's --max-message-mb sets the limit.")));
+        } else if !(4..=limit).contains(&length) {
             let detail = format!("It is {length} bytes, and must be from 4 to {limit}.");
             return Err(Silence::Garbled(error!(PROTOCOL_VIOLATION, "invalid message length").with_detail(detail)));
         }
@@ -102,6 +111,17 @@ impl Channel {
             self.input = BytesMut::from(&self.input[..]);
         }
         Ok(body)
+    }
+
+    /// Reads past some bytes without keeping them. This cannot be resumed, so only a time-out or a close ends it early.
+    fn discard(&mut self, mut size: usize, wait: Wait) -> Result<(), Silence> {
+        while self.input.len() < size {
+            size -= self.input.len();
+            self.input.clear();
+            self.fill(1, Wait { wakeable: false, ..wait })?;
+        }
+        self.input.advance(size);
+        Ok(())
     }
 
     /// Memory is taken as bytes arrive, never on the word of a length.
@@ -136,6 +156,7 @@ impl Client for Channel {
                     return Err(self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY")));
                 }
                 Err(Silence::Garbled(error)) => return Err(self.break_with(error)),
+                Err(Silence::TooLarge(_, error)) => return Err(error),
             };
             match Request::read(tag, &body)? {
                 Request::CopyData => return Ok(Some(body)),

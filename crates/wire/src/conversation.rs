@@ -20,7 +20,7 @@ pub(crate) fn converse(channel: &mut Channel, session: Session) -> Result<()> {
     let mut conversation = Conversation { channel, session, skipping: false };
     conversation.ready()?;
     while let Some((tag, body)) = conversation.next_message()? {
-        conversation.answer(tag, &body)?;
+        conversation.answer(tag, body)?;
     }
     Ok(())
 }
@@ -34,13 +34,16 @@ struct Conversation<'a> {
 
 impl Conversation<'_> {
     /// Waits for a message, and meanwhile passes on notifications. `None` means that the client has left.
-    fn next_message(&mut self) -> Result<Option<(u8, Bytes)>> {
+    fn next_message(&mut self) -> Result<Option<(u8, Result<Bytes>)>> {
         let limit = self.session.idle_limit();
         let deadline = limit.as_ref().and_then(|(limit, _)| Instant::now().checked_add(*limit));
         loop {
             match self.channel.receive(Wait { deadline, wakeable: true }) {
                 Ok((b'X', _)) | Err(Silence::Interrupted(Interruption::Closed)) => return Ok(None),
-                Ok(message) => return Ok(Some(message)),
+                Ok((tag, body)) => return Ok(Some((tag, Ok(body)))),
+                // What is left of a COPY that has failed.
+                Err(Silence::TooLarge(b'd', _)) => {}
+                Err(Silence::TooLarge(tag, error)) => return Ok(Some((tag, Err(error)))),
                 Err(Silence::Garbled(error)) => return Err(error),
                 Err(Silence::Interrupted(Interruption::TimedOut)) => {
                     return limit.map_or(Ok(None), |limit| Err(limit.1));
@@ -53,12 +56,13 @@ impl Conversation<'_> {
         }
     }
 
-    fn answer(&mut self, tag: u8, body: &Bytes) -> Result<()> {
+    fn answer(&mut self, tag: u8, body: Result<Bytes>) -> Result<()> {
         if self.skipping && tag != b'S' {
             return Ok(());
         }
         let ends_exchange = matches!(tag, b'Q' | b'S' | b'F');
-        let request = Request::read(tag, body).inspect_err(|_| self.session.abort());
+        let request = body.as_ref().map_err(Error::clone).and_then(|body| Request::read(tag, body));
+        let request = request.inspect_err(|_| self.session.abort());
         if let Err(error) = request.and_then(|request| self.carry_out(request)) {
             if self.channel.is_broken() || error.state == SqlState::ADMIN_SHUTDOWN {
                 return Err(error);

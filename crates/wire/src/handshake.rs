@@ -120,7 +120,7 @@ fn take(parameters: &mut Parameters, name: &str) -> Option<String> {
 
 fn failure(silence: Silence) -> Error {
     match silence {
-        Silence::Garbled(error) => error,
+        Silence::Garbled(error) | Silence::TooLarge(_, error) => error,
         Silence::Interrupted(Interruption::TimedOut) => {
             error!(QUERY_CANCELED, "canceling authentication due to timeout")
         }

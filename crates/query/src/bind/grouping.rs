@@ -157,7 +157,16 @@ impl Binder<'_> {
                 _ => Ok(None),
             })?;
         }
+        self.depend_on_primary_keys(&aggregate);
         Ok(node.then(Step::Aggregate(Box::new(aggregate))))
+    }
+
+    /// A view that groups by a primary key means nothing once that is dropped.
+    fn depend_on_primary_keys(&mut self, aggregate: &Aggregate) {
+        let tables = self.level().items.iter().filter_map(|item| item.table.as_ref());
+        let tables = tables.filter(|it| aggregate.dependents.iter().any(|slot| it.contains(*slot)));
+        let keys: Vec<_> = tables.filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid)).collect();
+        keys.into_iter().for_each(|key| self.depend_on(key));
     }
 
     /// Allows a column that is not a key, if its table's primary key is in every grouping set.

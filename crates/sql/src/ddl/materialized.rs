@@ -32,6 +32,9 @@ impl Runner {
         let mode = if concurrently { TableLock::Exclusive } else { TableLock::AccessExclusive };
         let oid = self.locked_object(&Object::Relation(RelationKind::MaterializedView, name.clone()), mode)?;
         let mut definition = self.table(oid)?.definition.clone();
+        if concurrently && definition.materialized.as_ref().is_some_and(|view| !view.populated) {
+            bail!(FEATURE_NOT_SUPPORTED, "CONCURRENTLY cannot be used when the materialized view is not populated");
+        }
         if let Some(view) = definition.materialized.as_mut().filter(|view| view.populated != with_data) {
             view.populated = with_data;
             self.store(Definition::Table(definition))?;

@@ -6,7 +6,8 @@ use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
 use siding_tables::catalog::{
     Definition, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
 };
-use siding_tables::{Catalog, Oid, TableLock, Wait};
+use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
+use siding_syntax::visit::{Visitor, walk_expression};
 use siding_values::{Error, Result, Type, Volatility, bail, error};
 
 use crate::names::{column_position, undefined_relation, written};
@@ -53,12 +54,7 @@ impl Runner {
             Some(old) if old.routine.is_procedure != routine.is_procedure => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change routine kind")
             }
-            Some(old)
-                if !old.routine.returns.is(&routine.returns) || old.routine.returns_set != routine.returns_set =>
-            {
-                bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
-            }
-            Some(old) => old.oid,
+            Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
         };
         let function = Arc::new(Function { oid, schema, name, routine });
         self.keeping_inlined_bodies(|| self.store(Definition::Function(Function::clone(&function))))?;
@@ -177,6 +173,7 @@ impl Runner {
         let mut found = schemas.iter().flat_map(|&schema| catalog.functions_named(schema, &name.name)).filter(fits);
         let noun = super::object::noun(&ast::Object::Function(signature.clone()));
         match (found.next(), found.next()) {
+            (None, _) if let Some(error) = crate::missing::function(name) => Err(error),
             (None, _) => {
                 let types: Vec<String> = types.iter().map(Type::to_string).collect();
                 bail!(UNDEFINED_FUNCTION, "{noun} {}({}) does not exist", written(name), types.join(", "))
@@ -256,7 +253,51 @@ impl Runner {
                 );
             }
         }
+        if let Some(table) = self.catalog().table(table).filter(|_| create.timing == TriggerTiming::Before) {
+            let mut search = ReadsGenerated { table, found: false };
+            search.expression(&mut condition.clone());
+            if search.found {
+                bail!(INVALID_OBJECT_DEFINITION, "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+            }
+        }
         Ok(self.pinned(condition).to_string())
+    }
+}
+
+/// Callers that are kept in the schema rely on a function's result, and on its parameters' names and defaults.
+fn check_replacement(old: &Routine, new: &Routine) -> Result<()> {
+    let columns = |routine: &Routine| -> Vec<_> {
+        let outputs = routine.parameters.iter().filter(|it| crate::procedural::is_output(it));
+        outputs.filter(|_| routine.returns.is(&Type::RECORD)).map(|it| (it.name.clone(), it.data_type.oid())).collect()
+    };
+    if !old.returns.is(&new.returns) || old.returns_set != new.returns_set || columns(old) != columns(new) {
+        bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
+    }
+    for (old, new) in old.inputs().zip(new.inputs()) {
+        if let Some(name) = old.name.as_ref().filter(|_| old.name != new.name) {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"{name}\"");
+        } else if old.default.is_some() && new.default.is_none() {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
+        }
+    }
+    Ok(())
+}
+
+/// Looks in a WHEN condition for a generated column of NEW, which has no value until the BEFORE triggers have run.
+struct ReadsGenerated<'a> {
+    table: &'a Table,
+    found: bool,
+}
+
+impl Visitor for ReadsGenerated<'_> {
+    fn expression(&mut self, expr: &mut ast::Expr) {
+        if let ast::Expr::Column(path, _) | ast::Expr::Star(path, _) = expr
+            && path.first().is_some_and(|row| row == "new")
+        {
+            let mut generated = self.table.columns.iter().filter(|column| column.generated.is_some());
+            self.found |= generated.any(|column| path.get(1).is_none_or(|name| *name == column.name));
+        }
+        walk_expression(self, expr);
     }
 }
 

@@ -1,7 +1,7 @@
 //! PL/pgSQL's cursors. A cursor variable holds the name of one of the session's portals.
 
 use siding_syntax::ast::{self, FetchDirection};
-use siding_values::{Error, Result, Value, bail, error};
+use siding_values::{Error, Result, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{Slot, Source, Sql, Target};
@@ -32,6 +32,17 @@ impl<'a> Frame<'a> {
             };
             runner.declare(&ast::DeclareCursor { name, binary: false, scroll: None, hold: false, statement }, inputs)
         })
+    }
+
+    /// A direction with its number computed.
+    pub fn counted(&self, mut direction: FetchDirection, count: Option<&Sql>) -> Result<FetchDirection> {
+        use FetchDirection::{Absolute, Backward, Forward, Relative};
+        if let Some(count) = count {
+            let (Absolute(number) | Backward(number) | Forward(number) | Relative(number)) = &mut direction;
+            let null = || error!(NULL_VALUE_NOT_ALLOWED, "relative or absolute cursor position is null");
+            *number = self.evaluate_as(count, &Type::INT4)?.as_int().ok_or_else(null)?;
+        }
+        Ok(direction)
     }
 
     /// FETCH, or MOVE if there are no targets.

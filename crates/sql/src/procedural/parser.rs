@@ -297,7 +297,9 @@ impl Parser<'_> {
 
     fn declaration(&mut self, label: &Option<Rc<str>>, declarations: &mut Vec<(Slot, Option<Sql>)>) -> Result<()> {
         let name = self.name()?;
-        if self.take("alias") {
+        if declarations.iter().any(|(slot, _)| self.variables[*slot].name == name) {
+            bail!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\"");
+        } else if self.take("alias") {
             self.expect("for")?;
             let path = self.dotted_name()?;
             let Some((slot, [])) = find(&self.names, &path) else {
@@ -311,7 +313,10 @@ impl Parser<'_> {
             declarations.push((slot, None));
         } else {
             let constant = self.take("constant");
-            let declared_type = self.declared_type(&[";", "not", ":=", "=", "default"])?;
+            let declared_type = self.declared_type(&[";", "not", ":=", "=", "default", "collate"])?;
+            if self.sees("collate") {
+                return Err(Error::unsupported("COLLATE on a variable"));
+            }
             let not_null = self.take("not") && self.take("null");
             let default = if self.take_any(&[":=", "=", "default"]) { Some(self.expression(&[";"])?) } else { None };
             if not_null && default.is_none() {

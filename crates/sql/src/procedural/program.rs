@@ -174,6 +174,8 @@ pub enum Action {
     Fetch {
         cursor: Slot,
         direction: ast::FetchDirection,
+        /// What gives the direction its number, unless that is a constant.
+        count: Option<Box<Sql>>,
         targets: Vec<Target>,
     },
     Close(Slot),

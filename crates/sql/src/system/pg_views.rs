@@ -161,6 +161,7 @@ impl Reader<'_> {
                 continue;
             }
             let address = activity.address.map(|address| address.ip().to_string());
+            let is_blocked = !self.runner.engine().blockers_of(activity.process_id).is_empty();
             let state = match progress.idle {
                 None => "active",
                 Some(TransactionStatus::Idle) => "idle",
@@ -172,6 +173,7 @@ impl Reader<'_> {
                 client_port: activity.address.map(|address| i32::from(address.port())),
                 backend_start: Value::TimestampTz(activity.connected_at), state: state, query: &*progress.query,
                 query_start: progress.query_started_at.map(Value::TimestampTz), backend_type: "client backend",
+                wait_event_type: is_blocked.then_some("Lock"),
             );
         }
     }

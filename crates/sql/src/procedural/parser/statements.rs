@@ -352,18 +352,28 @@ impl Parser<'_> {
         Ok(Action::Open { cursor, source })
     }
 
-    /// The direction is read by the SQL parser, whose FETCH has the same forms.
+    /// The SQL parser reads a direction that is only words. A count can be any expression.
     fn fetch(&mut self, into_targets: bool) -> Result<Action> {
-        let mut direction = ast::FetchDirection::Forward(1);
+        use ast::FetchDirection::{Absolute, Backward, Forward, Relative};
+        let (mut direction, mut count) = (Forward(1), None);
         if !self.is(self.at + 1, "into") && !self.is(self.at + 1, ";") {
+            let start = self.at;
             let text = format!("FETCH {} FROM c", self.text_until(&["from", "in"])?);
-            self.advance();
-            if let ast::Statement::Fetch { direction: given, .. } = self.sql(text)?.statement {
+            if let Ok(Sql { statement: ast::Statement::Fetch { direction: given, .. }, .. }) = self.sql(text) {
                 direction = given;
+            } else {
+                self.at = start;
+                let words = [("absolute", Absolute(0)), ("relative", Relative(0)), ("backward", Backward(0)), ("forward", Forward(0))];
+                direction = words.into_iter().find(|(word, _)| self.take(word)).map_or(direction, |(_, kind)| kind);
+                count = Some(Box::new(self.expression(&["from", "in"])?));
             }
+            self.advance();
+        }
+        if into_targets && matches!(direction, Forward(rows) | Backward(rows) if rows != 1 || count.is_some()) {
+            bail!(FEATURE_NOT_SUPPORTED, "FETCH statement cannot return multiple rows");
         }
         let cursor = self.cursor()?;
         let targets = if into_targets { self.expect("into").and_then(|()| self.targets())? } else { Vec::new() };
-        Ok(Action::Fetch { cursor, direction, targets })
+        Ok(Action::Fetch { cursor, direction, count, targets })
     }
 }

@@ -75,7 +75,7 @@ impl<'a> Layout<'a> {
         let significant = fraction.trim_end_matches('0').len();
         let keeps_zero = !self.has_point() || (!fill && significant == 0 && self.zeros.is_none());
         let whole = if whole == "0" && !keeps_zero && self.whole > 0 { "" } else { whole };
-        if whole.len() > self.whole || !(number.is_finite() || number.is_nan()) {
+        if whole.len() > self.whole {
             return vec![Some('#'); self.whole + self.fraction];
         }
         let (first_zero, last_zero) = self.zeros.unwrap_or((usize::MAX, 0));
@@ -131,7 +131,7 @@ impl<'a> Layout<'a> {
                     place += 1;
                 }
                 Item::Keyword("." | "D", _)
-                    if number.is_nan() || (self.fraction == 0 && places.first() != Some(&Some('#'))) => {}
+                    if number.is_nan() || ((self.fraction == 0 || !number.is_finite()) && places.first() != Some(&Some('#'))) => {}
                 Item::Keyword("." | "D", _) => {
                     start(&mut out);
                     out.push('.');
@@ -214,6 +214,7 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
                     Some(digit @ '0'..='9') if !digits.contains('.') || fraction < layout.fraction => {
                         fraction += usize::from(digits.contains('.'));
                         digits.push(digit);
+                        negative |= layout.has("S") && characters.next_if_eq(&'-').is_some();
                     }
                     other => {
                         negative |= other == Some('-') && (layout.has("S") || layout.has("MI") || layout.has("SG"))
