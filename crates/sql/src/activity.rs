@@ -38,6 +38,9 @@ pub struct Progress {
     /// The running statement, or else the last one.
     pub query: Arc<str>,
     pub query_started_at: Option<i64>,
+    pub transaction_started_at: Option<i64>,
+    /// When it last began or ceased to be idle.
+    pub changed_at: Option<i64>,
     /// `None` while a statement runs.
     pub idle: Option<TransactionStatus>,
 }

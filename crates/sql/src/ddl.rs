@@ -12,6 +12,7 @@ mod expression;
 mod index;
 mod inline;
 mod materialized;
+mod moments;
 mod naming;
 mod object;
 mod rename;

@@ -92,10 +92,13 @@ fn schemas(call: &Call, implicit_too: bool) -> Result<Vec<String>> {
 }
 
 fn setting_if_any(call: &Call) -> Result<Value> {
-    runner(call)?
-        .show(call.text(0))
-        .map(Value::from)
-        .or_else(|error| if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT { Ok(Value::Null) } else { Err(error) })
+    runner(call)?.show(call.text(0)).map(Value::from).or_else(|error| {
+        if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT {
+            Ok(Value::Null)
+        } else {
+            Err(error)
+        }
+    })
 }
 
 fn blocking_sessions(call: &Call) -> Result<Value> {

@@ -58,7 +58,9 @@ impl Portal {
     pub fn is_reading(&self, table: Oid) -> bool {
         let cursor = self.cursor.try_borrow();
         let open = cursor.as_ref().ok().and_then(|it| it.as_ref()).filter(|it| !it.exhausted && !it.failed);
-        open.is_some_and(|it| matches!(&it.results, Results::Running { plan, .. } if plan.dependencies().contains(&table)))
+        open.is_some_and(
+            |it| matches!(&it.results, Results::Running { plan, .. } if plan.dependencies().contains(&table)),
+        )
     }
 
     /// The cursor, after starting the statement if that is still to do.

@@ -132,6 +132,8 @@ impl Session {
         let now = timestamp_now();
         let mut progress = self.state.activity.progress.lock();
         (progress.query, progress.query_started_at, progress.idle) = (text, Some(now), None);
+        progress.transaction_started_at.get_or_insert(now);
+        progress.changed_at = Some(now);
         now
     }
 
@@ -204,7 +206,10 @@ impl Session {
             self.state.activity.progress.lock().application_name =
                 values.get("application_name").unwrap_or_default().into();
         }
-        self.state.activity.progress.lock().idle = Some(self.status);
+        let mut progress = self.state.activity.progress.lock();
+        (progress.idle, progress.changed_at) = (Some(self.status), Some(timestamp_now()));
+        progress.transaction_started_at = self.runner.as_ref().map(siding_values::Context::transaction_time);
+        drop(progress);
         self.row_buffer.shrink_to(1 << 16);
         self.poll(client)?;
         Ok(self.status)

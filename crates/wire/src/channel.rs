@@ -23,7 +23,7 @@ pub(crate) enum Silence {
     Interrupted(Interruption),
     /// Where the next message starts is unknown, so the connection cannot go on.
     Garbled(Error),
-    /// A message with this tag was over the node's limit, and has been passed over.
+    /// A message with this tag was over the node's limit, and will be passed over.
     TooLarge(u8, Error),
 }
 
@@ -34,6 +34,8 @@ pub(crate) struct Channel {
     read_buffer: Box<[u8]>,
     /// The largest message allowed, once the client has logged in.
     message_size: Option<usize>,
+    /// How many of the next bytes belong to a message that was refused.
+    unwanted: usize,
     /// Whether a statement met something that ends the connection.
     broken: bool,
 }
@@ -47,6 +49,7 @@ impl Channel {
             input: BytesMut::new(),
             read_buffer,
             message_size: None,
+            unwanted: 0,
             broken: false,
         }
     }
@@ -71,6 +74,7 @@ impl Channel {
 
     /// The next message's tag and body. After an interruption, a later call goes on where this one stopped.
     pub(crate) fn receive(&mut self, wait: Wait) -> Result<(u8, Bytes), Silence> {
+        self.discard(wait)?;
         self.fill(1, wait)?;
         let tag = self.input[0];
         if self.message_size.is_some() && !Request::TAGS.contains(&tag) {
@@ -96,8 +100,9 @@ impl Channel {
         let limit = self.message_size.unwrap_or(HANDSHAKE_MESSAGE_SIZE);
         if self.message_size.is_some() && length > limit && length < LARGEST_MESSAGE_SIZE {
             let tag = self.input[0];
-            self.discard(tag_size + length, wait)?;
-            let error = error!(PROGRAM_LIMIT_EXCEEDED, "a message of {length} bytes is over this node's limit of {limit}");
+            self.unwanted = tag_size + length;
+            let error =
+                error!(PROGRAM_LIMIT_EXCEEDED, "a message of {length} bytes is over this node's limit of {limit}");
             return Err(Silence::TooLarge(tag, error.with_hint("The node's --max-message-mb sets the limit.")));
         } else if !(4..=limit).contains(&length) {
             let detail = format!("It is {length} bytes, and must be from 4 to {limit}.");
@@ -113,14 +118,14 @@ impl Channel {
         Ok(body)
     }
 
-    /// Reads past some bytes without keeping them. This cannot be resumed, so only a time-out or a close ends it early.
-    fn discard(&mut self, mut size: usize, wait: Wait) -> Result<(), Silence> {
-        while self.input.len() < size {
-            size -= self.input.len();
-            self.input.clear();
-            self.fill(1, Wait { wakeable: false, ..wait })?;
+    /// Reads past what is left of a message that was too large, without keeping it.
+    fn discard(&mut self, wait: Wait) -> Result<(), Silence> {
+        while self.unwanted > 0 {
+            self.fill(1, wait)?;
+            let count = self.unwanted.min(self.input.len());
+            self.input.advance(count);
+            self.unwanted -= count;
         }
-        self.input.advance(size);
         Ok(())
     }
 

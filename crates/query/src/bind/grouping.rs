@@ -165,7 +165,8 @@ impl Binder<'_> {
     fn depend_on_primary_keys(&mut self, aggregate: &Aggregate) {
         let tables = self.level().items.iter().filter_map(|item| item.table.as_ref());
         let tables = tables.filter(|it| aggregate.dependents.iter().any(|slot| it.contains(*slot)));
-        let keys: Vec<_> = tables.filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid)).collect();
+        let keys: Vec<_> =
+            tables.filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid)).collect();
         keys.into_iter().for_each(|key| self.depend_on(key));
     }
 

@@ -84,7 +84,10 @@ fn logging_in_and_each_message_have_limits() {
     client.query("SELECT 1");
     assert_eq!(client.answers(), "T D:1 C Z:I");
     client.send_bytes(b"Q\0\x10\0\x01");
-    assert_eq!(client.answers(), "FATAL:08P01 closed");
+    assert_eq!(client.answers(), "ERROR:54000 Z:I");
+    client.send_bytes(&vec![b' '; (1 << 20) - 3]);
+    client.query("SELECT 1");
+    assert_eq!(client.answers(), "T D:1 C Z:I");
 }
 
 /// Every file and folder below `path`.

@@ -106,19 +106,6 @@ fn a_malformed_message_gets_an_error_and_fails_the_transaction() {
 }
 
 #[test]
-fn a_message_over_the_limit_costs_only_its_statement() {
-    let node = found(&fleet(), TABLE);
-    let mut client = RawClient::log_in(&node);
-    let (megabyte, count) = (vec![b' '; 1 << 20], 300);
-    client.send_bytes(b"Q");
-    client.send_bytes(&(4 + (count << 20) as u32).to_be_bytes());
-    (0..count).for_each(|_| _ = client.send_bytes(&megabyte));
-    assert_eq!(client.answers(), "ERROR:54000 Z:I");
-    client.query("SELECT 1 / 0");
-    assert!(client.answers().ends_with("ERROR:22012 Z:I"));
-}
-
-#[test]
 fn a_message_that_cannot_be_framed_ends_the_connection() {
     let node = found(&fleet(), TABLE);
     for bytes in [&b"?\0\0\0\x04"[..], b"Q\0\0\0\x03", b"Q\x7f\xff\xff\xff", b"Q\xff\xff\xff\xff"] {

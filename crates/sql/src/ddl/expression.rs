@@ -176,7 +176,11 @@ impl Runner {
                 let text = Value::from_text(text, &base, self)?.to_text(&base, &siding_values::NoSession);
                 Some(ast::Expr::literal(Literal::String(text)).cast(type_name(&base)).to_string())
             }
-            _ => Some(self.pinned(expr).to_string()),
+            _ => {
+                let mut expr = self.pinned(expr);
+                self.pin_moments_in_default(&mut expr, ty);
+                Some(expr.to_string())
+            }
         })
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
+use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
     Definition, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
 };
 use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
-use siding_syntax::visit::{Visitor, walk_expression};
 use siding_values::{Error, Result, Type, Volatility, bail, error};
 
 use crate::names::{column_position, undefined_relation, written};
@@ -257,7 +257,10 @@ impl Runner {
             let mut search = ReadsGenerated { table, found: false };
             search.expression(&mut condition.clone());
             if search.found {
-                bail!(INVALID_OBJECT_DEFINITION, "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+                );
             }
         }
         Ok(self.pinned(condition).to_string())

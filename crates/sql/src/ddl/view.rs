@@ -57,6 +57,7 @@ impl Runner {
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
         columns.iter().try_for_each(|(name, ty)| check_storable(name, ty))?;
         let mut query = written.clone();
+        self.pin_moments_in_query(&mut query);
         Pin(self).query(&mut query);
         Ok(ViewQuery { sql: query.to_string(), columns, depends_on: plan.dependencies() })
     }

@@ -216,7 +216,9 @@ impl<'a> Frame<'a> {
                 items.iter().try_for_each(|(target, item)| self.assign(target, self.diagnostic(item, *stacked)?))?;
             }
             Action::Open { cursor, source } => self.open(*cursor, source)?,
-            Action::Fetch { cursor, direction, count, targets } => self.fetch(*cursor, self.counted(*direction, count.as_deref())?, targets)?,
+            Action::Fetch { cursor, direction, count, targets } => {
+                self.fetch(*cursor, self.counted(*direction, count.as_deref())?, targets)?
+            }
             Action::Close(cursor) => self.runner.close(Some(self.cursor_name(*cursor)?))?,
             Action::End { commit, chain } => self.runner.end_within(*commit, *chain)?,
             Action::Nothing => {}
@@ -354,7 +356,9 @@ impl<'a> Frame<'a> {
             Loop::Elements { targets, slice, array } => {
                 let (array, ty) = self.evaluate(array)?;
                 let (elements, ty) = elements_of(&array, &ty, *slice)?;
-                if *slice > 0 && !matches!(&targets[..], [only] if only.field.is_some() || self.types[only.slot].is_array()) {
+                if *slice > 0
+                    && !matches!(&targets[..], [only] if only.field.is_some() || self.types[only.slot].is_array())
+                {
                     bail!(DATATYPE_MISMATCH, "FOREACH ... SLICE loop variable must be of an array type");
                 }
                 let mut elements = elements.into_iter();

@@ -173,6 +173,8 @@ impl Reader<'_> {
                 client_port: activity.address.map(|address| i32::from(address.port())),
                 backend_start: Value::TimestampTz(activity.connected_at), state: state, query: &*progress.query,
                 query_start: progress.query_started_at.map(Value::TimestampTz), backend_type: "client backend",
+                xact_start: progress.transaction_started_at.map(Value::TimestampTz),
+                state_change: progress.changed_at.map(Value::TimestampTz),
                 wait_event_type: is_blocked.then_some("Lock"),
             );
         }

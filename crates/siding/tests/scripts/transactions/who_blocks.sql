@@ -16,3 +16,13 @@ SELECT pg_advisory_unlock(1);
 b: wait;
 > pg_advisory_lock void
 >
+b: BEGIN;
+> BEGIN
+SELECT state, xact_start <= state_change FROM pg_stat_activity WHERE application_name = 'waiter' AND datname = current_database();
+> state text | ?column? bool
+> idle in transaction | t
+b: COMMIT;
+> COMMIT
+SELECT state, xact_start FROM pg_stat_activity WHERE application_name = 'waiter' AND datname = current_database();
+> state text | xact_start timestamptz
+> idle | NULL

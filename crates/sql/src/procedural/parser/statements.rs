@@ -363,7 +363,12 @@ impl Parser<'_> {
                 direction = given;
             } else {
                 self.at = start;
-                let words = [("absolute", Absolute(0)), ("relative", Relative(0)), ("backward", Backward(0)), ("forward", Forward(0))];
+                let words = [
+                    ("absolute", Absolute(0)),
+                    ("relative", Relative(0)),
+                    ("backward", Backward(0)),
+                    ("forward", Forward(0)),
+                ];
                 direction = words.into_iter().find(|(word, _)| self.take(word)).map_or(direction, |(_, kind)| kind);
                 count = Some(Box::new(self.expression(&["from", "in"])?));
             }

@@ -131,7 +131,8 @@ impl<'a> Layout<'a> {
                     place += 1;
                 }
                 Item::Keyword("." | "D", _)
-                    if number.is_nan() || ((self.fraction == 0 || !number.is_finite()) && places.first() != Some(&Some('#'))) => {}
+                    if number.is_nan()
+                        || ((self.fraction == 0 || !number.is_finite()) && places.first() != Some(&Some('#'))) => {}
                 Item::Keyword("." | "D", _) => {
                     start(&mut out);
                     out.push('.');
