@@ -210,8 +210,8 @@ impl<'a> Binder<'a> {
         Expr::column(slot, self.slots[slot].ty.clone())
     }
 
-    /// Gives every column of a query a slot of its own that the query writes, so that an outer join or a grouping set can
-    /// fill it with NULL.
+    /// Gives every column of a query a slot of its own that the query writes, so that an outer join or a grouping set
+    /// can fill it with NULL.
     fn put_in_slots(&mut self, output: Output, relation: &str) -> Result<Output> {
         let mut unclaimed = output.node.writes();
         let (mut assignments, mut columns) = (Vec::new(), output.columns);

@@ -58,6 +58,11 @@ impl Runner {
         match &copy.direction {
             CopyDirection::IntoTable { table, columns, filter } => {
                 self.check_may_write("COPY FROM")?;
+                if let Ok(siding_query::Relation::View(view)) = self.readable_relation(table)
+                    && !self.catalog().triggers(view.oid).is_empty()
+                {
+                    bail!(FEATURE_NOT_SUPPORTED, "COPY into a view with triggers is not supported");
+                }
                 let table = self.lock_table(table, TableLock::RowExclusive)?;
                 Import::new(self, table, columns, filter.as_ref(), &copy.options)?.run(client)
             }

@@ -1,7 +1,7 @@
 //! What PostgreSQL 15 has built in and Siding lacks, by name.
 //!
-//! Asking for one of these is no mistake of the application's, so the error is 0A000 and not "does not exist". The lists
-//! are consulted only after a look-up has failed, so a name that stays in one after it is implemented does no harm.
+//! Asking for one of these is no mistake of the application's, so the error is 0A000 and not "does not exist". The
+//! lists are consulted only after a look-up has failed, so a name that stays in one once it is built does no harm.
 
 use siding_syntax::ast::Name;
 use siding_values::Error;

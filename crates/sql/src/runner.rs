@@ -42,7 +42,7 @@ pub struct Runner {
     pub current_snapshot: RefCell<Option<Snapshot>>,
     /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
     pub in_stable_function: Cell<bool>,
-    /// Whether something is running that must not see its transaction end: a function, a trigger or a block with handlers.
+    /// Whether something is running that its transaction must outlast: a function, a trigger or a block with handlers.
     pub is_atomic: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,

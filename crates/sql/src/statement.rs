@@ -211,7 +211,7 @@ impl Runner {
         outcome
     }
 
-    /// Fails if a table is being written or read by a cursor, or has checks or triggers still to come, so that it must stay as it is.
+    /// Fails if a table must stay as it is: a write or a cursor is under way, or checks or triggers are still to come.
     pub fn check_not_in_use(&self, table: &Table, command: &str) -> Result<()> {
         let (oid, name) = (table.oid, &table.name);
         if self.triggers.is_firing_on(oid)

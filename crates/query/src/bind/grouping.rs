@@ -87,7 +87,7 @@ impl Binder<'_> {
                 self.expression(expr)?
             }
             _ => {
-                // Two result columns are two keys even if they are equal, since a grouping set may have only one of them.
+                // Two result columns are two keys even if they are equal, since a grouping set may have only one.
                 if let Some(index) = output_position(expr, columns, "GROUP BY")?
                     && let ([earlier @ .., column], _) = columns.split_at_mut(index + 1)
                     && earlier.iter().any(|other| other.expr == column.expr && keys.contains(&other.expr))

@@ -1,8 +1,8 @@
 //! Dates and times that are written as strings in a view or a default.
 //!
-//! What `'01/02/2020 09:00'` or `'today'` means depends on the session that reads it, and PostgreSQL reads it once, at the
-//! DDL. We keep SQL, so such strings are rewritten in a form that every session reads alike. Which strings are times is
-//! found by binding a copy that has a parameter in the place of each.
+//! What `'01/02/2020 09:00'` or `'today'` means depends on the session that reads it, and PostgreSQL reads it once, at
+//! the DDL. We keep SQL, so such strings are rewritten in a form that every session reads alike. Which of them are
+//! times is found by binding a copy that has a parameter in the place of each.
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::{self, Literal};

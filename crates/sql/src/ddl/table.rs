@@ -76,11 +76,14 @@ impl Runner {
         }
         // These may name columns that come after their own.
         generated.iter().try_for_each(|(column, expr)| self.make_generated(table, column, expr))?;
-        for mut constraint in constraint::in_order_of_creation(constraints) {
-            constraint.not_valid = false;
-            self.add_constraint(table, &constraint)?;
-        }
-        models.iter().try_for_each(|(model, options)| self.copy_constraints(table, model, options))
+        // A foreign key may point to a key that LIKE brings.
+        let (foreign_keys, others): (Vec<_>, Vec<_>) = constraint::in_order_of_creation(constraints)
+            .into_iter()
+            .partition(|constraint| matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_)));
+        let add = |constraint| self.add_constraint(table, &ast::Constraint { not_valid: false, ..constraint });
+        others.into_iter().try_for_each(add)?;
+        models.iter().try_for_each(|(model, options)| self.copy_constraints(table, model, options))?;
+        foreign_keys.into_iter().try_for_each(add)
     }
 
     fn copy_column(&self, table: Oid, model: &Column, options: &ast::LikeOptions) -> Result<()> {
@@ -118,6 +121,9 @@ impl Runner {
         for index in model.indexes.iter().filter(|_| options.indexes) {
             let (target, owner) = (self.table(table)?, model.constraint_of(index.oid));
             let primary = owner.is_some_and(|owner| matches!(owner.kind, ConstraintKind::PrimaryKey { .. }));
+            if primary && target.primary_key().is_some() {
+                bail!(INVALID_TABLE_DEFINITION, "multiple primary keys for table \"{}\" are not allowed", target.name);
+            }
             let label = if owner.is_none() {
                 "idx"
             } else if primary {

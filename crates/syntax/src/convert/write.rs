@@ -124,7 +124,6 @@ impl Depth {
             };
             match (member.source(), assignments.last_mut()) {
                 (Node::RowExpr(row), _) => {
-                    let is_star = |node: Node| matches!(node, Node::ColumnRef(it) if it.fields().iter().any(|part| matches!(part, Node::A_Star(_))));
                     super::refuse_if(row.args().iter().any(is_star), "\"*\" in the ROW of a multiple-column UPDATE")?;
                     if row.args().len() != member.ncolumns as usize {
                         bail!(SYNTAX_ERROR, "number of columns does not match number of values");
@@ -183,4 +182,9 @@ fn overriding(kind: OverridingKind::Type) -> Option<Overriding> {
         OverridingKind::OVERRIDING_USER_VALUE => Some(Overriding::User),
         _ => None,
     }
+}
+
+/// Whether this is `relation.*`.
+fn is_star(node: Node) -> bool {
+    matches!(node, Node::ColumnRef(column) if column.fields().iter().any(|part| matches!(part, Node::A_Star(_))))
 }
