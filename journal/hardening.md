@@ -12,6 +12,12 @@ the full checks, signatures included. The same six copies then all passed. Small
 The other test, in which the sender crashes, never failed in that experiment. Reading the code showed the same cause in another form:
 the new round listed what was staged while the old connection's last frame was still being decoded. It now waits for that frame.
 
+## A stopped sender keeps back what it has not sent
+
+A tablet with two depots got a 2 MB batch in full from both, although it had told one to stop. That depot had put the whole batch into
+QUIC's send buffer within the round trip, and nothing can be taken back from there. Frames now wait outside QUIC while it has 512 kB
+unsent, and are dropped at a stop. A smaller send buffer would not do, since it must also hold all that is in flight.
+
 ## Fuzzing
 
 `cargo fuzz` wants nightly Rust and rebuilds RocksDB. LLVM's coverage pass can be turned on in stable Rust, and
@@ -20,8 +26,8 @@ no unsafe code. CI runs the same targets under seeded mutation, because a run th
 
 Seeds are taken from a running node rather than committed, so they cannot go stale.
 
-The fuzzer found no bug in its first runs. Its one failure was a wrong assertion of ours, that a cell read with no type survives being
-read with one. What did end a node was found by hand, since it takes a large valid input: a value and an expression nested 990 deep
+The fuzzer found no bug in 150 to 240 s on each target, about 32 million inputs in all. Its failures were wrong assertions of ours, such
+as that a value of type `void` can be stored. What did end a node was found by hand, since it takes a large valid input: a value and an expression nested 990 deep
 overflowed the 2 MB stack of the *receiving* node's merging thread (unoptimised build). Every thread that derives now has a session's stack.
 
 ## Slots past a depot's territory

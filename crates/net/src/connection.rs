@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::NodeId;
-use siding_sync::{Job, MAX_FRAME_BYTES, Session, Status};
+use siding_sync::{Demand, Job, MAX_FRAME_BYTES, Session, Status};
 use tokio::sync::{MutexGuard, Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 
@@ -28,6 +28,10 @@ use crate::{local, strict};
 
 /// How many frames of rows are encoded ahead of the link, side by side.
 const JOBS_AHEAD: usize = 3;
+/// Frames wait here while QUIC has this much that it has not sent, because what it has cannot be taken back.
+const MOST_UNSENT_BYTES: u64 = 512 << 10;
+/// The fastest links take longer than this to send that much.
+const UNSENT_INTERVAL: Duration = Duration::from_millis(4);
 /// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
 const SMALL_FRAME: usize = 8 << 10;
 const LARGE_FRAME: usize = 4 << 20;
@@ -39,7 +43,7 @@ const LONGEST_FAILURE: usize = 500;
 
 /// What a loop of a connection returns, since it only ever ends by failing.
 pub(crate) type Ending = Result<Infallible, Trouble>;
-type Encoding = JoinHandle<Result<(Bytes, Option<Job>), Trouble>>;
+type Encoding = (Demand, JoinHandle<Result<(Bytes, Option<Job>), Trouble>>);
 
 /// A link whose greeting is done.
 pub(crate) struct Opened {
@@ -267,7 +271,7 @@ impl Driver<'_> {
             let (connection, room) = (self.connection.clone(), if is_silent { 0 } else { jobs.capacity() });
             let turn = self.node.blocking(move |node| take_turn(node, &connection, room)).await?;
             for job in turn.jobs {
-                _ = jobs.try_send(tokio::spawn(encode_rows(self.node.clone(), job)));
+                _ = jobs.try_send((job.demand(), tokio::spawn(encode_rows(self.node.clone(), job))));
             }
             for frame in turn.frames {
                 lane.write(frame).await?;
@@ -280,14 +284,23 @@ impl Driver<'_> {
     }
 
     async fn send_rows(self, lane: &mut FrameWriter, mut encodings: mpsc::Receiver<Encoding>) -> Ending {
+        // What the count of bytes sent will be, at the least, once all that was written has left.
+        let (sent, mut drained_at) = (|| self.connection.line.reading().bytes_sent, 0);
         loop {
-            let encoding = encodings.recv().await.expect("the sender lives as long as this loop");
+            let (demand, encoding) = encodings.recv().await.expect("the sender lives as long as this loop");
             let (mut frame, mut rest) = encoding.await??;
-            while let Some(job) = rest {
+            loop {
+                while drained_at > sent() + MOST_UNSENT_BYTES {
+                    tokio::time::sleep(UNSENT_INTERVAL).await;
+                }
+                if demand.has_ended() {
+                    break;
+                }
+                drained_at = drained_at.max(sent()) + frame.len() as u64;
                 lane.write(frame).await?;
+                let Some(job) = rest else { break };
                 (frame, rest) = encode_rows(self.node.clone(), job).await?;
             }
-            lane.write(frame).await?;
             self.connection.woken.notify_one();
         }
     }

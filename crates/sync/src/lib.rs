@@ -54,4 +54,4 @@ pub use publication::Publication;
 pub use questions::Ticket;
 pub use replica::{Config, Replica};
 pub use session::{Progress, Role, Session, Status};
-pub use upload::Job;
+pub use upload::{Demand, Job};

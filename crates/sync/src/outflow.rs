@@ -18,7 +18,7 @@ use crate::message::Staged;
 use crate::replica::Replica;
 use crate::round::Setting;
 use crate::sets::position;
-use crate::upload::{Job, Source, Upload};
+use crate::upload::{Demand, Job, Source, Upload};
 
 /// With this many batches not yet shown, changes wait and go as one.
 const WINDOW: usize = 48;
@@ -48,6 +48,8 @@ pub(crate) struct Outflow {
     pub is_held_back: bool,
     /// The peer is getting the same from elsewhere, and will open a new round.
     pub is_stopped: bool,
+    /// For the frames of this round's batches. It ends when the peer says stop.
+    demand: Demand,
     /// The store has forgotten what changed since the basis, so it takes a new comparison.
     pub has_lost_track: bool,
 }
@@ -82,6 +84,7 @@ impl Outflow {
             shown_sequence: None,
             is_held_back: false,
             is_stopped: false,
+            demand: Demand::default(),
             has_lost_track: false,
         }
     }
@@ -190,7 +193,8 @@ impl Outflow {
 
     fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
-        Source { replica, snapshot, round: self.round, manifest, rows_sent }
+        let demand = if manifest.mends.is_some() { Demand::default() } else { self.demand.clone() };
+        Source { replica, snapshot, round: self.round, manifest, rows_sent, demand }
     }
 
     pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) {
@@ -213,6 +217,7 @@ impl Outflow {
 
     pub fn stop(&mut self) {
         (self.basis, self.upload, self.is_stopped) = (None, None, true);
+        self.demand.end();
     }
 
     /// Whether changes from now on will be sent in this round.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use siding_store::{Error as StoreError, Head, Place, Snapshot};
@@ -29,6 +29,21 @@ pub(crate) struct Source {
     pub round: u64,
     pub manifest: Manifest,
     pub rows_sent: Arc<AtomicU64>,
+    pub demand: Demand,
+}
+
+/// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any later of its batch.
+#[derive(Clone, Default)]
+pub struct Demand(Arc<AtomicBool>);
+
+impl Demand {
+    pub fn has_ended(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn end(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 /// A batch whose jobs have not all been taken.
@@ -104,6 +119,10 @@ pub struct Job {
 }
 
 impl Job {
+    pub fn demand(&self) -> Demand {
+        self.source.demand.clone()
+    }
+
     /// Returns the frame. Where rows are huge it also returns the rest of the job, whose frame is the next to send.
     pub fn run(mut self) -> Result<(Bytes, Option<Job>)> {
         let source = self.source.clone();
