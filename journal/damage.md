@@ -6,8 +6,8 @@
 
 - *Drop the damaged file and let repair fill the hole.* Reasoned about only. The heads would vouch for rows that are gone, older
   values would resurface from lower levels, and the node would hand both to peers until the descent had run.
-- **Set the database aside, take a new copy from a peer, then commit whatever the old one has beyond that copy's heads.** It costs
-  a whole copy, but it is only joining plus one commit, and at no moment is there a store with a hole in it.
+- **Set the database aside, take a new copy from a peer, then merge whatever the old one has beyond that copy's heads.** It costs
+  a whole copy, but it is only joining plus one merge, and at no moment is there a store with a hole in it.
 
 **What went wrong on the way.**
 
@@ -18,6 +18,8 @@
   now runs without compaction until it can be replaced.
 - *A scan cannot step over a bad block*, and the block hides sound newer values in its range too. The salvage leaps past it, walks
   back to its edge, and also looks rows up one by one from the sync order.
+- *Even that was not enough, and the salvaged cells should not have been given new places.* [The fault runs](fault-runs.md) found both.
 
-**Limits.** A transaction that no peer had, and that was partly in the damaged block, is salvaged in part. Damage to the very last
+**Limits.** A login or a sequence position whose latest value was in the damaged file can go back to an earlier one.
+A transaction that no peer had, and that was partly in the damaged block, is salvaged in part. Damage to the very last
 record of the log cannot be told from a power cut.

@@ -20,6 +20,9 @@ use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Write};
 /// How many violations of each promise are shown.
 const EXAMPLES: usize = 4;
 
+/// When something was sent, and when its answer came.
+type Span = (Micros, Micros);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Promise {
     Durability,
@@ -143,18 +146,18 @@ impl History<'_> {
         first.end + self.clock_error + ahead.abs_diff(behind) < second.start
     }
 
-    fn has_bad_disk(&self, node: usize, time: Micros) -> bool {
+    fn has_bad_disk(&self, node: usize, (start, end): Span) -> bool {
         self.events.iter().any(|event| match *event {
-            Event::BadDisk { node: bad, at, until } => bad == node && (at..until).contains(&time),
+            Event::BadDisk { node: bad, at, until } => bad == node && at <= end && start < until,
             _ => false,
         })
     }
 
     /// Whether a node in this state may fail a statement in this way.
-    fn excuses(&self, node: usize, at: Micros, failure: &Failure, is_write: bool) -> bool {
+    fn excuses(&self, node: usize, span: Span, failure: &Failure, is_write: bool) -> bool {
         match failure.code.as_deref() {
             None | Some("57P01") => true,
-            Some("58030" | "XX001") => self.has_bad_disk(node, at),
+            Some("58030" | "XX001") => self.has_bad_disk(node, span),
             Some("53100") => is_write,
             Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
             // A write may lose a race for a row, a code, a parent or the dropping of a column.
@@ -201,21 +204,22 @@ fn check_health(history: &History<'_>, verdict: &mut Verdict) {
                 let code = write.failure.as_ref().map(|failure| failure.code.as_deref().unwrap_or("lost"));
                 let success = if write.fate() == Fate::Acknowledged { "commits" } else { "rollbacks" };
                 verdict.tally(code.map_or(success.into(), |code| format!("error-{code}")), 1);
-                write.failure.as_ref().map(|failure| (write.node, write.end, failure, true))
+                write.failure.as_ref().map(|failure| (write.node, (write.start, write.end), failure, true))
             }
-            Event::FailedRead { node, at, failure } => Some((*node, *at, failure, false)),
+            Event::FailedRead { node, start, end, failure } => Some((*node, (*start, *end), failure, false)),
             _ => None,
         };
-        if let Some((node, at, failure, is_write)) = failed
-            && !history.excuses(node, at, failure, is_write)
+        if let Some((node, span, failure, is_write)) = failed
+            && !history.excuses(node, span, failure, is_write)
         {
             let what = if is_write { "write" } else { "read" };
-            verdict.violate(Promise::KeepsRunning, format!("a {what} on {} got {failure:?}", history.place(node, at)));
+            verdict
+                .violate(Promise::KeepsRunning, format!("a {what} on {} got {failure:?}", history.place(node, span.1)));
         }
         match event {
             Event::Read(_) => verdict.tally("reads", 1),
             Event::Fault { name, .. } => verdict.tally(format!("fault-{name}"), 1),
-            Event::Exit { node, at, status } if !history.has_bad_disk(*node, *at) => {
+            Event::Exit { node, at, status } if !history.has_bad_disk(*node, (*at, *at)) => {
                 verdict.violate(Promise::KeepsRunning, format!("{} ended: {status}", history.place(*node, *at)));
             }
             Event::Panic { node, line } => {

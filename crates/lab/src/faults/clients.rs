@@ -164,7 +164,7 @@ impl Clients {
     fn read(&self, node: usize, connection: &mut Option<Client>, is_closing: bool) -> Option<Read> {
         let mut client = connection.take().or_else(|| self.connect(node))?;
         let start = self.recorder.now();
-        let failed = |failure| self.recorder.add(&Event::FailedRead { node, at: self.recorder.now(), failure });
+        let failed = |failure| self.recorder.add(&Event::FailedRead { node, start, end: self.recorder.now(), failure });
         let read = reader::read(&mut client, is_closing).map_err(failed).ok()?;
         *connection = Some(client);
         Some(Read { node, start, end: self.recorder.now(), ..read })

@@ -40,7 +40,8 @@ pub enum Event {
     Read(Read),
     FailedRead {
         node: usize,
-        at: Micros,
+        start: Micros,
+        end: Micros,
         failure: Failure,
     },
     Fault {

@@ -20,6 +20,7 @@ use crate::parallel;
 
 /// One fault at a time for every so many nodes.
 const NODES_PER_FAULT: usize = 4;
+const DAY: i64 = 86_400;
 const EIO: i64 = 5;
 const ENOSPC: i64 = 28;
 
@@ -43,7 +44,7 @@ pub enum Fault {
     OneWay,
     /// A node's links are slow and lossy, or flap.
     BadLinks,
-    /// The clock is up to a day out for a while.
+    /// The clock is out for a while, by seconds or by years.
     ClockStep,
     /// The folder is replaced with a copy from a few seconds before.
     OldFolder,
@@ -231,7 +232,10 @@ impl Victim<'_> {
     }
 
     fn step_clock(&mut self) -> Result<()> {
-        let seconds = [-86_400, -60, -3, 3, 60, 86_400][self.random.random_range(0..6)];
+        // A node that admits others would rightly turn their invites down if it were years ahead.
+        let admits_none = self.fleet.routes.iter().all(|route| route.to != self.node);
+        let steps = [-DAY, -60, -3, 3, 60, DAY, -50 * 365 * DAY, 10 * 365 * DAY];
+        let seconds = steps[self.random.random_range(0..if admits_none { 8 } else { 6 })];
         self.record(Event::ClockStep { at: self.now(), offset: seconds * 1_000_000 });
         self.machine.hardware.set(Switch::ClockOffset, seconds)?;
         self.wait(1.0, 4.0);
