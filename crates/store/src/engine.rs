@@ -39,6 +39,7 @@ pub(crate) struct Engine {
 impl Engine {
     pub(crate) fn open_database(folder: &Folder, settings: &Options) -> Result<Database> {
         let (mut options, path) = (engine_options(settings)?, folder.rows());
+        crate::log_files::check(&path)?;
         options.set_disable_auto_compactions(folder.has(LIMPING));
         let mut open = |mode| {
             options.set_wal_recovery_mode(mode);

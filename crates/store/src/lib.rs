@@ -26,6 +26,7 @@ mod summary;
 mod engine;
 mod finder;
 mod folder;
+mod log_files;
 mod options;
 mod ranges;
 mod recent;

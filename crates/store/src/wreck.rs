@@ -11,32 +11,38 @@ use std::path::{Path, PathBuf};
 use rocksdb::{DB, DBRawIterator, DBRecoveryMode};
 use tempfile::TempDir;
 
-use crate::Result;
 use crate::engine::reading_options;
+use crate::log_files::is_list_damaged;
+use crate::{Result, keys};
 
 /// No key that is salvaged needs more bytes than this to tell it from its neighbours.
 const STEPPED_BYTES: usize = 32;
 
 pub(crate) struct Wreck {
-    /// `None` if the files cannot be opened together.
+    /// All the files together.
     whole: Option<DB>,
-    /// Whether its list of files had to be made anew. That loses the order of ingested files, so an old value can hide a new one.
+    /// Whether the list of files had to be made anew. That leaves out the ingested files, and whatever else is damaged.
     is_repaired: bool,
-    /// Each sound table and log by itself, oldest first.
+    /// Each table and log by itself, oldest first.
     parts: OnceCell<Vec<DB>>,
-    path: PathBuf,
-    /// Last, since the parts are in it.
+    files: Vec<PathBuf>,
+    /// Last, since databases are open in it. The wreck's own folder is never changed.
     workshop: TempDir,
 }
 
 impl Wreck {
     /// `scratch` is a folder on the same disk.
     pub(crate) fn open(path: &Path, scratch: &Path) -> Result<Self> {
-        let whole = DB::open_for_read_only(&options(), path, false).or_else(|_| open_repaired(path)).ok();
-        // A repair leaves this folder behind.
-        let is_repaired = path.join("lost").exists();
+        let mut files = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        files.retain(|file| is_log(file) || file.extension() == Some("sst".as_ref()));
+        // Names are numbers that rise, and a log is newer than any table.
+        files.sort_by_key(|file| (is_log(file), file.as_os_str().len(), file.clone()));
+
         let workshop = TempDir::new_in(scratch)?;
-        Ok(Self { whole, is_repaired, parts: OnceCell::new(), path: path.to_owned(), workshop })
+        let whole = (!is_list_damaged(path)).then(|| DB::open_for_read_only(&options(), path, false).ok()).flatten();
+        let is_repaired = whole.is_none();
+        let whole = if is_repaired { repair(&files, &workshop.path().join("whole"))? } else { whole };
+        Ok(Self { whole, is_repaired, parts: OnceCell::new(), files, workshop })
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -51,8 +57,9 @@ impl Wreck {
         }
         for part in self.parts()? {
             scan(part, space, &mut |key, value| match self.whole.as_ref().map(|whole| whole.get(key)) {
-                Some(Ok(None)) => Ok(()),
-                Some(Ok(Some(latest))) if latest != value && !self.is_repaired => Ok(()),
+                Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => Ok(()),
+                // An old form of a row loses when it is merged, but a login that was dropped must not come back.
+                Some(Ok(None)) if space == keys::LOCAL => Ok(()),
                 _ => visit(key, value),
             })?;
         }
@@ -63,30 +70,46 @@ impl Wreck {
         if let Some(parts) = self.parts.get() {
             return Ok(parts);
         }
-        let mut files = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        files.retain(|file| file.extension().is_some_and(|extension| extension == "sst" || extension == "log"));
-        // Names are numbers that rise, and a log is newer than any table.
-        files.sort_by_key(|file| (file.extension() == Some("log".as_ref()), file.as_os_str().len(), file.clone()));
         let mut parts = Vec::new();
-        for (number, file) in files.iter().enumerate() {
-            let folder = self.workshop.path().join(number.to_string());
-            fs::create_dir_all(&folder)?;
-            let link = folder.join(file.file_name().unwrap_or_default());
-            fs::hard_link(file, &link).or_else(|_| fs::copy(file, &link).map(drop))?;
-            match open_repaired(&folder) {
-                // A full disk must not be taken for damage.
-                Err(error) if error.kind() == rocksdb::ErrorKind::IOError => return Err(error.into()),
-                opened => parts.extend(opened.ok()),
-            }
+        for (number, file) in self.files.iter().enumerate() {
+            let folder = |kind| self.workshop.path().join(format!("{kind}-{number}"));
+            // A repair takes only the files that RocksDB wrote by itself, and ingestion only the others.
+            let ingested = if is_log(file) { None } else { ingest(file, &folder("ingested"))? };
+            parts.extend(if ingested.is_some() { ingested } else { repair([file], &folder("repaired"))? });
         }
         Ok(self.parts.get_or_init(|| parts))
     }
 }
 
-/// Makes a new list of files from the files, and leaves damaged tables off it.
-fn open_repaired(path: &Path) -> Result<DB, rocksdb::Error> {
-    DB::repair(&options(), path)?;
-    DB::open_for_read_only(&options(), path, false)
+fn is_log(file: &Path) -> bool {
+    file.extension() == Some("log".as_ref())
+}
+
+/// A new database in `folder` with those of `files` that are sound.
+fn repair<'a>(files: impl IntoIterator<Item = &'a PathBuf>, folder: &Path) -> Result<Option<DB>> {
+    fs::create_dir_all(folder)?;
+    for file in files {
+        let link = folder.join(file.file_name().unwrap_or_default());
+        fs::hard_link(file, &link).or_else(|_| fs::copy(file, &link).map(drop))?;
+    }
+    unless_damaged(DB::repair(&options(), folder).and_then(|()| DB::open_for_read_only(&options(), folder, false)))
+}
+
+/// A new database in `folder` with a copy of this table.
+fn ingest(file: &Path, folder: &Path) -> Result<Option<DB>> {
+    let mut options = options();
+    options.create_if_missing(true);
+    options.set_disable_auto_compactions(true);
+    let db = DB::open(&options, folder)?;
+    unless_damaged(db.ingest_external_file(vec![file]).map(|()| db))
+}
+
+/// A full disk must not be taken for damage, since the salvage would then go ahead without the file.
+fn unless_damaged(opened: Result<DB, rocksdb::Error>) -> Result<Option<DB>> {
+    match opened {
+        Err(error) if error.kind() == rocksdb::ErrorKind::IOError => Err(error.into()),
+        opened => Ok(opened.ok()),
+    }
 }
 
 fn options() -> rocksdb::Options {

@@ -25,6 +25,9 @@ const READER_PAUSE_PER_NODE: Duration = Duration::from_millis(40);
 const HEAVY_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// What one client does over and over.
+type Step = Box<dyn FnMut(&Clients, &mut StdRng) + Send>;
+
 /// What the clients share.
 pub struct Clients {
     pub recorder: Recorder,

@@ -100,13 +100,34 @@ fn salvaged_writes_keep_their_places() {
     assert_eq!(heads(&tablet), expected);
 }
 
+/// Makes the second record of a log claim to be longer than the file.
+fn spoil_a_length(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let second = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
+    bytes[second + 5] = 0x7f;
+    fs::write(file, bytes).unwrap();
+}
+
 #[test]
 fn a_damaged_list_of_files_loses_nothing() {
-    let (depot, tablet, _) = pair();
-    let expected = tablet.rows();
-    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.starts_with("MANIFEST")), 10));
-    recover(&tablet, &depot);
-    assert_eq!(tablet.rows(), expected);
+    for damage in [|file: &Path| spoil(file, 10), spoil_a_length] {
+        let (depot, tablet, _) = pair();
+        // These are in an ingested file.
+        tablet.insert(Location::GLOBAL, 10_000);
+        let expected = tablet.rows();
+        let tablet = tablet.restart_after(|rows| damage(&largest(rows, |name| name.starts_with("MANIFEST"))));
+        recover(&tablet, &depot);
+        assert_eq!(tablet.rows(), expected);
+    }
+}
+
+#[test]
+fn a_damaged_length_is_not_taken_for_the_end_of_the_log() {
+    let (_, tablet, keys) = pair();
+    let tablet = tablet.restart();
+    keys[..3].iter().for_each(|key| tablet.set(&[*key], LEFT, 9));
+    let tablet = tablet.restart_after(|rows| spoil_a_length(&largest(rows, |name| name.ends_with(".log"))));
+    assert!(tablet.store.needs_salvage());
 }
 
 #[test]
