@@ -10,44 +10,60 @@
 //! word, as it was some time ago, and deletes the newer tables as strays. But a write that was cut short has nothing after it.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::{Error, Result};
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
+const KIND_AT: usize = 6;
 /// The kinds that begin a write. The others go on with one, and may reach the disk before its beginning does.
 const BEGINNINGS: [u8; 2] = [1, 2];
-/// The list of files has only the four kinds of fragment.
-const LIST_KIND_MAX: u8 = 4;
+/// With our options there are only the four kinds of fragment.
+const KIND_MAX: u8 = 4;
 
 /// Fails if the list of files or a log in the database's folder is damaged before its end.
 pub(crate) fn check(rows: &Path) -> Result<()> {
-    if is_list_damaged(rows) {
-        return Err(Error::damaged("the list of files"));
-    }
+    let mut is_log_damaged = false;
     for entry in fs::read_dir(rows).into_iter().flatten() {
         let path = entry?.path();
         if path.extension() == Some("log".as_ref()) {
-            let log = fs::read(&path)?;
-            if first_flaw(&log).is_some_and(|flaw| has_write_after(&log, flaw)) {
-                return Err(Error::damaged("a commit in the log"));
-            }
+            is_log_damaged |= check_log(&path)?;
         }
     }
-    Ok(())
+    match is_log_damaged || is_list_damaged(rows) {
+        true => Err(Error::damaged("the log or the list of files")),
+        false => Ok(()),
+    }
+}
+
+/// Tells whether the log is damaged. RocksDB's reader never returns from some kinds that we do not write, so a bad
+/// record is also given an ordinary kind. That keeps it bad, and lets a salvage get past it.
+fn check_log(path: &Path) -> Result<bool> {
+    let (log, mut from, mut is_damaged) = (fs::read(path)?, 0, false);
+    while let Some(flaw) = next_flaw(&log, from) {
+        is_damaged = is_damaged || has_write_after(&log, flaw);
+        if has_strange_kind(&log, flaw) {
+            fs::File::options().write(true).open(path)?.write_all_at(&BEGINNINGS[..1], (flaw + KIND_AT) as u64)?;
+        }
+        from = (flaw + 1).next_multiple_of(BLOCK_BYTES);
+    }
+    Ok(is_damaged)
 }
 
 /// A list that cannot be read at all is for RocksDB to report.
 pub(crate) fn is_list_damaged(rows: &Path) -> bool {
     let list = fs::read_to_string(rows.join("CURRENT")).and_then(|name| fs::read(rows.join(name.trim_end())));
     let list = list.unwrap_or_default();
-    let has_no_kind = |flaw: usize| list.get(flaw + HEADER_BYTES - 1).is_some_and(|kind| *kind > LIST_KIND_MAX);
-    first_flaw(&list).is_some_and(|flaw| has_no_kind(flaw) || has_write_after(&list, flaw))
+    next_flaw(&list, 0).is_some_and(|flaw| has_strange_kind(&list, flaw) || has_write_after(&list, flaw))
 }
 
-fn first_flaw(file: &[u8]) -> Option<usize> {
-    let mut at = 0;
+fn has_strange_kind(file: &[u8], at: usize) -> bool {
+    file.get(at + KIND_AT).is_some_and(|kind| *kind > KIND_MAX)
+}
+
+fn next_flaw(file: &[u8], mut at: usize) -> Option<usize> {
     while at < file.len() {
         let left_in_block = BLOCK_BYTES - at % BLOCK_BYTES;
         let length = if left_in_block < HEADER_BYTES { Some(left_in_block) } else { sound_record(file, at) };
@@ -58,7 +74,7 @@ fn first_flaw(file: &[u8]) -> Option<usize> {
 }
 
 fn has_write_after(file: &[u8], flaw: usize) -> bool {
-    let begins_write = |at: &usize| file.get(at + HEADER_BYTES - 1).is_some_and(|kind| BEGINNINGS.contains(kind));
+    let begins_write = |at: &usize| file.get(at + KIND_AT).is_some_and(|kind| BEGINNINGS.contains(kind));
     (flaw + 1..file.len()).filter(begins_write).any(|at| sound_record(file, at).is_some())
 }
 

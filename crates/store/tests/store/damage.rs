@@ -102,9 +102,13 @@ fn salvaged_writes_keep_their_places() {
 
 /// Makes the second record of a log claim to be longer than the file.
 fn spoil_a_length(file: &Path) {
+    spoil_a_header(file, 5, 0x7f);
+}
+
+fn spoil_a_header(file: &Path, at: usize, byte: u8) {
     let mut bytes = fs::read(file).unwrap();
     let second = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
-    bytes[second + 5] = 0x7f;
+    bytes[second + at] = byte;
     fs::write(file, bytes).unwrap();
 }
 
@@ -128,6 +132,22 @@ fn a_damaged_length_is_not_taken_for_the_end_of_the_log() {
     keys[..3].iter().for_each(|key| tablet.set(&[*key], LEFT, 9));
     let tablet = tablet.restart_after(|rows| spoil_a_length(&largest(rows, |name| name.ends_with(".log"))));
     assert!(tablet.store.needs_salvage());
+}
+
+/// RocksDB's reader goes round in circles at a record that claims to be from a recycled log.
+#[test]
+fn a_damaged_kind_of_record_does_not_hang_the_start() {
+    for file in ["MANIFEST", ".log"] {
+        let (depot, tablet, keys) = pair();
+        let tablet = tablet.restart();
+        keys[..3].iter().for_each(|key| tablet.set(&[*key], LEFT, 9));
+        let tablet = tablet.restart_after(|rows| {
+            let file = largest(rows, |name| name.contains(file));
+            (0..4).for_each(|at| spoil_a_header(&file, at, 0));
+            spoil_a_header(&file, 6, 5);
+        });
+        recover(&tablet, &depot);
+    }
 }
 
 #[test]
