@@ -128,7 +128,7 @@ fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<(
             Some((url, scopes)) => (url, scopes.split(',').map(str::parse).collect::<Result<_, _>>()?),
             None => (text.as_str(), (0..REGIONS).collect()),
         };
-        members.push(Member { name: format!("url-{index}"), regions, guarantors: Vec::new(), is_narrow: false });
+        members.push(Member { name: format!("url-{index}"), regions, guarantors: Vec::new() });
         urls.push(url.to_owned());
     }
     let clients = Clients::new(recorder, members, urls);

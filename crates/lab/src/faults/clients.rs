@@ -135,7 +135,7 @@ impl Clients {
     }
 
     fn change_schema(&self, random: &mut StdRng) {
-        let may = |node: &usize| self.members[*node].holds_everything() && !self.members[*node].is_narrow;
+        let may = |node: &usize| self.members[*node].holds_everything();
         if let Some(node) = (0..self.members.len()).filter(may).choose(random) {
             self.write(node, &mut None, random, Work::SchemaChange);
         }

@@ -18,6 +18,7 @@ use super::hardware::{self, Hardware};
 use super::record::{Member, REGIONS};
 
 const DEPOTS: usize = 3;
+pub const LOSABLE_DEPOT: usize = 2;
 pub const STRICT: usize = DEPOTS;
 /// The tablet that is cloned.
 pub const ORIGINAL: usize = STRICT + 1;
@@ -36,6 +37,23 @@ pub struct Route {
     pub from: usize,
     pub to: usize,
     pub link: Link,
+    /// While this is true the link stays cut, whatever faults end at its other side.
+    is_barred: Mutex<bool>,
+}
+
+impl Route {
+    pub fn heal(&self) {
+        let is_barred = self.is_barred.lock();
+        if !*is_barred {
+            self.link.heal();
+        }
+    }
+
+    pub fn set_barred(&self, is_barred: bool) {
+        let mut state = self.is_barred.lock();
+        *state = is_barred;
+        if is_barred { self.link.cut() } else { self.link.heal() }
+    }
 }
 
 pub struct Machines {
@@ -63,7 +81,7 @@ impl Machines {
                 let address = all.machines[to].lock().node.sync_address();
                 let link = Link::start(address, Profile::PERFECT, seed ^ all.routes.len() as u64)?;
                 node = node.peer(link.address());
-                all.routes.push(Route { from: index, to, link });
+                all.routes.push(Route { from: index, to, link, is_barred: false.into() });
             }
             if index >= STRICT && (is_clone || !has_mate(index)) {
                 node = node.dial_only().arguments((index == STRICT).then_some("--strict"));
@@ -88,17 +106,17 @@ impl Machines {
         self.routes.iter().filter(move |route| route.from == node || route.to == node)
     }
 
-    /// Whether the node can go back to an older folder without leaving a part of a transaction elsewhere.
-    pub fn may_lose_folder(&self, node: usize) -> bool {
-        (node >= DEPOTS && !has_mate(node)) || self.members[node].is_narrow
+    /// Not the strict node's peers, nor a tablet whose mate may have the only other part of one of its transactions.
+    pub fn may_lose_folder(node: usize) -> bool {
+        node >= LOSABLE_DEPOT && !has_mate(node)
     }
 }
 
 /// A node, and the peers that it dials.
 fn plan(index: usize) -> (Member, Vec<usize>) {
-    let member = |name| Member { name, regions: (0..REGIONS).collect(), guarantors: Vec::new(), is_narrow: false };
+    let member = |name| Member { name, regions: (0..REGIONS).collect(), guarantors: Vec::new() };
     match index {
-        0..DEPOTS => (Member { is_narrow: index == 2, ..member(format!("depot-{index}")) }, (0..index).collect()),
+        0..DEPOTS => (member(format!("depot-{index}")), (0..index).collect()),
         STRICT => (Member { guarantors: vec![0, 1], ..member("strict".into()) }, vec![0, 1]),
         _ => {
             let number = index - ORIGINAL;

@@ -96,9 +96,6 @@ pub struct Member {
     pub regions: Vec<Region>,
     /// For a strict node, the peers that must have each write.
     pub guarantors: Vec<usize>,
-    /// Whether its transactions keep to one region. Only such a depot can lose its folder without leaving a part of a
-    /// transaction on some tablet, which takes an operator's `siding.release`.
-    pub is_narrow: bool,
 }
 
 impl Member {

@@ -14,7 +14,7 @@ use siding_fleet::{Direction, Profile};
 
 use super::clients::Clients;
 use super::hardware::{Switch, files};
-use super::machines::{Machine, Machines, ORIGINAL, STRICT, invite};
+use super::machines::{LOSABLE_DEPOT, Machine, Machines, ORIGINAL, STRICT, invite};
 use super::record::{Event, Micros};
 use crate::parallel;
 
@@ -115,7 +115,7 @@ fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<
 
 fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool {
     match fault {
-        Fault::OldFolder | Fault::EmptyFolder => fleet.may_lose_folder(node),
+        Fault::OldFolder | Fault::EmptyFolder => Machines::may_lose_folder(node),
         Fault::StrictAlone => node == STRICT,
         // The twins have one key, and would be shut out together.
         Fault::Revoke => node > ORIGINAL && node != fleet.clone_index(),
@@ -216,7 +216,7 @@ impl Victim<'_> {
         }
         self.wait(1.0, 8.0);
         for route in &routes {
-            route.link.heal();
+            route.heal();
             route.link.set_profile(Profile::PERFECT);
         }
         !routes.is_empty()
@@ -227,7 +227,7 @@ impl Victim<'_> {
         // The peer may well store the transactions that are about to be refused.
         route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down });
         self.wait(4.0, 6.0);
-        route.link.heal();
+        route.heal();
         true
     }
 
@@ -257,7 +257,9 @@ impl Victim<'_> {
         copy_folder(&data, &copy)?;
         self.machine.node.respawn()?;
         self.wait(2.0, 5.0);
-        self.discard_folder(to)?;
+        if !self.discard_folder(to)? {
+            return Ok(fs::remove_dir_all(copy).map(|()| false)?);
+        }
         fs::rename(copy, &data)?;
         self.machine.hardware.settle(&data)?;
         // Half of the time it cannot be told that it is old, and works on.
@@ -271,7 +273,9 @@ impl Victim<'_> {
 
     fn empty_folder(&mut self) -> Result<bool> {
         let Some(invite) = self.new_invite() else { return Ok(false) };
-        self.discard_folder(0)?;
+        if !self.discard_folder(0)? {
+            return Ok(false);
+        }
         self.machine.node.reconfigure(|node| node.join(invite));
         self.machine.node.respawn()?;
         self.wait(0.0, 2.0);
@@ -291,13 +295,29 @@ impl Victim<'_> {
         invite(&mut self.clients.connect(0)?, &self.fleet.members[self.node]).ok()
     }
 
-    fn discard_folder(&mut self, to: Micros) -> Result<()> {
-        self.kill()?;
-        self.record(Event::Rewind { node: self.node, to, at: self.now() });
-        if self.machine.node.data().exists() {
-            fs::remove_dir_all(self.machine.node.data())?;
+    /// A depot that took with it the rest of a transaction which some tablet has a part of would leave that tablet to
+    /// `siding.release`, which shows the part on purpose. So a depot first hands such things on to the others.
+    fn discard_folder(&mut self, to: Micros) -> Result<bool> {
+        let routes = Vec::from_iter(self.fleet.routes_of(self.node).filter(|_| self.node == LOSABLE_DEPOT));
+        routes.iter().filter(|route| route.to == self.node).for_each(|route| route.set_barred(true));
+        let is_safe = routes.is_empty() || self.syncs();
+        if is_safe {
+            routes.iter().for_each(|route| route.set_barred(true));
+            self.wait(0.0, 1.0);
+            self.kill()?;
+            self.record(Event::Rewind { node: self.node, to, at: self.now() });
+            if self.machine.node.data().exists() {
+                fs::remove_dir_all(self.machine.node.data())?;
+            }
         }
-        Ok(())
+        routes.iter().for_each(|route| route.set_barred(false));
+        Ok(is_safe)
+    }
+
+    /// Whether the node soon shows all that its peers have, and they all that it has.
+    fn syncs(&self) -> bool {
+        let sync = |mut client: postgres::Client| client.query_one("SELECT siding.wait_for_sync('3 s')", &[]).ok();
+        self.clients.connect(self.node).and_then(sync).is_some_and(|row| row.get(0))
     }
 
     fn fill_disk(&mut self) -> Result<()> {
@@ -336,8 +356,7 @@ impl Victim<'_> {
         let kind = if self.random.random_bool(0.75) { ".sst" } else { "MANIFEST" };
         tables.retain(|entry| entry.file_name().to_string_lossy().contains(kind));
         tables.retain(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0));
-        let sync = |mut client: postgres::Client| client.query_one("SELECT siding.wait_for_sync('3 s')", &[]).ok();
-        if !self.clients.connect(self.node).and_then(sync).is_some_and(|row| row.get(0)) {
+        if !self.syncs() {
             return Ok(false);
         }
         self.set_offline(true);
@@ -358,7 +377,7 @@ impl Victim<'_> {
     }
 
     fn set_offline(&self, is_offline: bool) {
-        self.fleet.routes_of(self.node).for_each(|route| if is_offline { route.link.cut() } else { route.link.heal() });
+        self.fleet.routes_of(self.node).for_each(|route| if is_offline { route.link.cut() } else { route.heal() });
     }
 
     /// Killing must not hide that the node had already ended.

@@ -65,7 +65,7 @@ impl Transaction<'_> {
         let region = self.any_region();
         self.write.marks.push(region);
         let settled = region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION;
-        match self.random.random_range(0..if self.member.is_narrow { 75 } else { 100 }) {
+        match self.random.random_range(0..100) {
             0..25 => self.overwrite(settled, 50),
             25..45 => self.overwrite(settled.start..settled.start + HOT_ROWS, 1),
             45..55 => self.add_site(region),
@@ -166,8 +166,7 @@ impl Transaction<'_> {
     }
 
     fn load(&mut self, rows: u32) -> Outcome {
-        let count = if self.member.is_narrow { 1 } else { 2 };
-        let regions = Vec::from_iter(self.member.regions.choose_multiple(self.random, count).copied());
+        let regions = Vec::from_iter(self.member.regions.choose_multiple(self.random, 2).copied());
         let (made, rows) = (self.write.id, rows / regions.len() as u32);
         for region in regions {
             let gone = self.send(format!(
