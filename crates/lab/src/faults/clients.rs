@@ -39,9 +39,6 @@ pub struct Clients {
     is_over: AtomicBool,
 }
 
-/// What one client does again and again.
-type Step = Box<dyn FnMut(&Clients, &mut StdRng) + Send>;
-
 impl Clients {
     pub fn new(recorder: Recorder, members: Vec<Member>, urls: Vec<String>) -> Arc<Self> {
         let turnstiles = urls.iter().map(|_| RwLock::new(())).collect();
