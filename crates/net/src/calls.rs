@@ -82,7 +82,7 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
         }
         node.peers.lock().dials[index].greeting = true;
         let line = link.line.clone();
-        let outcome = within_limits(&line, call(&node, index, link)).await;
+        let outcome = within_limits(&node, &line, call(&node, index, link)).await;
         node.note_call(index, outcome.clone().err());
         match outcome {
             Ok(()) => {}
@@ -155,7 +155,7 @@ pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
         }
         let caller = line.clone();
         let task = tokio::spawn(async move {
-            if let Err(trouble) = within_limits(&caller, answer(&node, link)).await {
+            if let Err(trouble) = within_limits(&node, &caller, answer(&node, link)).await {
                 node.note_refused_caller(&caller, trouble);
             }
         });
@@ -164,7 +164,11 @@ pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
     tracing::error!("the socket that listens for peers has failed; restart the node");
 }
 
-async fn within_limits<T>(line: &Line, greeting: impl Future<Output = Result<T, Trouble>>) -> Result<T, Trouble> {
+async fn within_limits<T>(
+    node: &Node,
+    line: &Line,
+    greeting: impl Future<Output = Result<T, Trouble>>,
+) -> Result<T, Trouble> {
     let outcome = tokio::select! {
         biased;
         outcome = greeting => outcome,
@@ -176,6 +180,9 @@ async fn within_limits<T>(line: &Line, greeting: impl Future<Output = Result<T, 
         }
         () = sleep(GREETING_LIMIT) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
     };
+    if matches!(&outcome, Err(Trouble::Failed(reason)) if siding_store::Error::is_damage(reason)) {
+        node.cannot_greet.store(true, Ordering::Relaxed);
+    }
     outcome.inspect_err(|_| line.close())
 }
 

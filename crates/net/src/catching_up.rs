@@ -187,7 +187,9 @@ impl Node {
         };
         let offered = done.iter().fold(Holdings::only([]), |all, peer| all.union(&peer.holdings));
         let is_done = |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
-        Ok(offered.union(&own.holdings) == offered || self.peers.lock().dials.iter().all(is_done))
+        // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
+        let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
+        Ok(offered.union(&own.holdings) == offered || will_do())
     }
 
     fn describe_join(&self) -> String {

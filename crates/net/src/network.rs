@@ -93,13 +93,14 @@ impl Network {
         self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
     }
 
-    /// Whether some connected peer holds every scope that this node does, and so could supply a new copy.
+    /// Whether some connected peer holds every scope that this node does, and so could supply a new copy. If damage keeps
+    /// this node from greeting a peer or from looking its scopes up, any peer will do: it could never sync as it is.
     pub fn has_full_peer(&self) -> bool {
         let own = self.node.store.snapshot().holdings().clone();
         let connections = self.node.connections();
-        let peers = connections.iter().filter(|connection| !connection.peer_joining);
-        let mut members = peers.filter_map(|connection| self.node.authority.member(connection.peer));
-        members.any(|member| member.holdings.intersection(&own) == own)
+        let mut peers = connections.iter().filter(|connection| !connection.peer_joining);
+        let is_full = |peer| self.node.authority.member(peer).is_none_or(|it| it.holdings.intersection(&own) == own);
+        self.node.cannot_greet.load(Ordering::Relaxed) || peers.any(|connection| is_full(connection.peer))
     }
 
     /// The rows of `siding.peers`.

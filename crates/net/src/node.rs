@@ -60,6 +60,8 @@ pub(crate) struct Node {
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
     pub is_stopping: AtomicBool,
+    /// Whether a greeting has failed on damage in this node's own store.
+    pub cannot_greet: AtomicBool,
     /// The invite and name of the options, to fall back on if this node turns out to be revoked.
     spare: Option<(Invite, String)>,
 }
@@ -109,6 +111,7 @@ impl Node {
             decoders: Semaphore::new(store.options().threads),
             failed_join: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
+            cannot_greet: AtomicBool::new(false),
             spare: config.join.and_then(|text| Some((text.parse().ok()?, config.name))),
             store,
         })

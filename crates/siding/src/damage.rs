@@ -41,11 +41,21 @@ pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Arc<At
                 flag.store(true, Ordering::SeqCst);
                 return stop.close();
             }
-            std::thread::sleep(Duration::from_secs(1));
+            // Often, since a connection that runs into the damage does not last.
+            std::thread::sleep(Duration::from_millis(50));
         }
     };
     store.on_damage(|| _ = std::thread::Builder::new().name("damage".into()).spawn(restart_when_it_helps));
     should_restart
+}
+
+/// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns any other error.
+pub fn after_failed_start(store: &Store, error: anyhow::Error) -> anyhow::Error {
+    if !siding_store::Error::is_damage(&format!("{error:#}")) || store.needs_salvage() || store.condemn().is_err() {
+        return error;
+    }
+    tracing::error!("{error:#}");
+    restart()
 }
 
 /// Starts this program again in the same process, so that whoever supervises it sees no exit. Returns only if it cannot.

@@ -32,8 +32,8 @@ pub fn run(settings: &Settings) -> Result<()> {
 
     let store = open_store(&settings.data, megabytes(settings.cache_mb))?;
     let tls = tls(settings)?;
-    let database = Database::new(store.clone())?;
-    let network = Arc::new(Network::start(store.clone(), network_config)?);
+    let (database, network, engine) =
+        start(&store, network_config, settings).map_err(|error| damage::after_failed_start(&store, error))?;
     let (failure, failed_join) = mpsc::channel();
     let stop_waiting = signals.handle();
     network.on_failed_join(move |reason| {
@@ -41,8 +41,6 @@ pub fn run(settings: &Settings) -> Result<()> {
         stop_waiting.close();
     });
     let should_restart = damage::watch(&store, &network, signals.handle());
-    let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
-    set_first_login(&engine, &settings.user)?;
 
     let sql_address = sql_listener.local_addr()?;
     let server = Server::start(sql_listener, engine, tls, limits(settings))?;
@@ -68,6 +66,19 @@ pub fn run(settings: &Settings) -> Result<()> {
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// The layers on top of the store, each of which reads something of its own from it.
+fn start(
+    store: &Arc<Store>,
+    network_config: siding_net::Config,
+    settings: &Settings,
+) -> Result<(Arc<Database>, Arc<Network>, Arc<Engine>)> {
+    let database = Database::new(store.clone())?;
+    let network = Arc::new(Network::start(store.clone(), network_config)?);
+    let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
+    set_first_login(&engine, &settings.user)?;
+    Ok((database, network, engine))
 }
 
 pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {

@@ -54,6 +54,11 @@ impl Error {
         }
     }
 
+    /// Whether `message` tells of damage. Each layer above has an error type of its own, and only the words survive in all.
+    pub fn is_damage(message: &str) -> bool {
+        message.contains(&Self::Damaged(String::new()).to_string())
+    }
+
     pub(crate) fn damaged(what: &str) -> Self {
         Self::Damaged(format!("{what} cannot be read"))
     }
