@@ -48,7 +48,7 @@ The miss was the run's fault: no strict write happened to be refused in it. Ther
 
 ## Bugs that it found
 
-All were in what happens after a disk goes wrong. Kills, power cuts, partitions, clocks and copied folders found none.
+All were in what happens after a disk goes wrong. Kills, power cuts, partitions, clocks, revocations and copied folders found none.
 
 - **Salvage lost acknowledged commits that were whole in the log** (5 of the first 5 runs with 20 nodes). RocksDB reads all of its files
   together, and the one block of a small table, or any table's footer, spans nearly every key. So every scan failed, and the salvage reported
@@ -58,9 +58,26 @@ All were in what happens after a disk goes wrong. Kills, power cuts, partitions,
   anything more from the mate. Salvaged cells now keep their places and bring their heads.
 - **A commit that was refused with `53100` appeared after a restart** (both runs of that fault alone). Its fsync had failed with ENOSPC, when the
   record was already in the log. A failed fsync is now `58030` whatever its reason, and the guarantees say that this leaves the outcome open.
+- **A damaged list of files went unnoticed, and the node served an index that disagreed with its table.** A spoilt length that points past the
+  end of the file looks to RocksDB like a write that was cut short, so it opens as it was earlier and deletes the newer tables. The log has the
+  same format. We now read both first, and look for a sound record after a bad one (`log_files.rs`). This cause was inferred, since RocksDB
+  had rewritten the list by the time that we looked; the store's tests now do that damage.
+- **A damaged list of files lost a committed schema change.** RocksDB's repair throws out every ingested file, which is where large commits are.
+  The salvage now ingests each of those into a database of its own, and repairs only copies.
+- **A node hung at its start for ever** (2 runs). RocksDB's log reader loops at a record whose kind has been spoilt. The same first reading catches it.
+- **A node whose damage was in the membership never mended.** It waited for a peer with all of its scopes, and could not read what scopes its
+  peers had. In another case the start itself failed, again and again. Both now set the database aside. One more run ended as the second did,
+  but its folder was deleted before anyone looked.
+- Found by reading while fixing that: a damaged depot that dials nobody would have taken the first tablet's part of the data for its new copy.
+
+Runs with all faults seldom met the later ones. They came quickly from runs of damage and a few other faults, on 2-core machines.
 
 ## Where the check was wrong
 
+- It took a depot's folder away at any moment, and kept that depot's clients to one scope so that no transaction could be left in part. One run
+  still ended with tablets held back. By elimination, the part was the depot's own forwarding of a late edit to a moved row, which writes two
+  scopes. Waiting for `siding.release` is then the documented outcome, and the guarantees now name the case. The depot now syncs with the other
+  depots before it loses its folder, so a depot that gets its writes back from tablets alone is left to the simulation and `net/catching_up.rs`.
 - It first allowed no `schema` conflicts. But a row that is inserted offline gets the default of a column that is being dropped, and is rightly
   listed. It now demands the entry where the row came after the drop, and forbids it where the row never had a dropped column.
 - Its bulk loads compressed to almost nothing, so that few transfers were long enough to be interrupted.
