@@ -68,6 +68,8 @@ All were in what happens after a disk goes wrong. Kills, power cuts, partitions,
 - **A node whose damage was in the membership never mended.** It waited for a peer with all of its scopes, and could not read what scopes its
   peers had. In another case the start itself failed, again and again. Both now set the database aside. One more run ended as the second did,
   but its folder was deleted before anyone looked.
+- **A node lost its enrolment with the damaged block** (2 runs), and then no peer would give it a new copy unless it still had its invite. A spare
+  is now kept in a file of its own.
 - Found by reading while fixing that: a damaged depot that dials nobody would have taken the first tablet's part of the data for its new copy.
 
 Runs with all faults seldom met the later ones. They came quickly from runs of damage and a few other faults, on 2-core machines.

@@ -16,6 +16,9 @@ use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_r
 use crate::slots::Slots;
 use crate::{Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms};
 
+/// A file in the node's folder.
+const SPARE_ENROLMENT: &str = "enrolment";
+
 /// Who made a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -62,6 +65,16 @@ impl Membership {
         self.store.enrol(invite.fleet(), certificate.offer().scopes.holdings())?;
         self.commit(Change { enrolment: Some(Enrolment { certificate, witness: None }), ..Change::default() })?;
         Ok(true)
+    }
+
+    /// Puts the enrolment back if it was lost with a damaged database. Without it no peer would supply a new copy.
+    pub fn restore_enrolment(&self) -> Result<()> {
+        let is_lost = self.store.needs_salvage() && self.roster().enrolment()?.is_none();
+        let spare = self.store.spare(SPARE_ENROLMENT).filter(|_| is_lost);
+        let Some(enrolment) = spare.and_then(|bytes| layout::decode::<Enrolment>(&bytes)) else { return Ok(()) };
+        let offer = enrolment.certificate.offer();
+        self.store.enrol(offer.fleet, offer.scopes.holdings())?;
+        self.commit(Change { enrolment: Some(enrolment), ..Change::default() })
     }
 
     /// Keeps a peer's word that this node used its invite in time.
@@ -226,7 +239,9 @@ impl Membership {
             draft.update(key, &seen, Location::GLOBAL, statements)?;
         }
         if let Some(enrolment) = change.enrolment {
-            draft.put_local(layout::ENROLMENT_KEY, &encode(&enrolment));
+            let enrolment = encode(&enrolment);
+            self.store.keep_spare(SPARE_ENROLMENT, &enrolment)?;
+            draft.put_local(layout::ENROLMENT_KEY, &enrolment);
         }
         self.store.commit(draft)?;
         Ok(())

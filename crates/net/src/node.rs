@@ -144,6 +144,7 @@ impl Node {
 
 /// Founds a fleet, or starts to join one, if the store is in none.
 fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> {
+    membership.restore_enrolment()?;
     let roster = membership.roster();
     let invite = || config.join.as_deref().map(str::parse::<Invite>).transpose();
     if roster.member(store.node())?.is_some() {

@@ -85,17 +85,19 @@ impl Folder {
         self.path.join(name).exists()
     }
 
-    /// A new file appears whole or not at all, and only its owner may read it.
     fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
         match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            read => return Ok(read?),
+            Err(error) if error.kind() == ErrorKind::NotFound => self.write(name, fresh).map(|()| fresh.to_vec()),
+            read => Ok(read?),
         }
+    }
+
+    /// The file appears whole or not at all, and only its owner may read it.
+    pub(crate) fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-        file.write_all(fresh)?;
+        file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(self.path.join(name)).map_err(|failure| failure.error)?;
-        self.sync()?;
-        Ok(fresh.to_vec())
+        self.sync()
     }
 }

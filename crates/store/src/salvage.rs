@@ -75,6 +75,15 @@ impl Store {
         self.shared.engine.on_damage(Box::new(listener));
     }
 
+    /// Keeps a copy, in a file of this name, of something that the node needs in order to get over damage.
+    pub fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.shared.engine.folder.write(name, bytes)
+    }
+
+    pub fn spare(&self, name: &str) -> Option<Vec<u8>> {
+        fs::read(self.folder().join(name)).ok()
+    }
+
     /// Whether damage keeps the store from taking any write until it is opened again.
     pub fn is_halted(&self) -> bool {
         self.shared.engine.is_halted.load(Ordering::Relaxed)

@@ -62,3 +62,17 @@ fn a_lone_node_is_salvaged_only_when_the_operator_says_so() {
     assert!((9_900..10_000).contains(&node.number("SELECT count(*) FROM readings")));
     assert_sound(&node);
 }
+
+#[test]
+fn a_founder_that_has_lost_every_file_of_its_database_gets_a_new_copy() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)");
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    depot.stop().unwrap();
+    for file in std::fs::read_dir(depot.data().join("rows")).unwrap() {
+        std::fs::write(file.unwrap().path(), [0x55; 100]).unwrap();
+    }
+    depot.restart().unwrap();
+    depot.run("INSERT INTO notes VALUES (2)");
+    other.eventually("SELECT sum(id) FROM notes", &["3"]);
+}
