@@ -58,7 +58,7 @@ It passed at its first run, which proved nothing. So rules were removed one at a
 
 ## Bugs
 
-None that the simulation found tore or lost anything. All left a node stuck, which is the commonest complaint about other systems too.
+The first three that the simulation found left a node stuck, which is the commonest complaint about other systems too.
 
 - **A stale offer of scopes blocked a good one** (4 seeds in 1,500). A node's rights grew and shrank again, and a held piece still offered the
   wider scopes. Gaining them made more needs count, which shut out the depot's batch. Such pieces are now discarded, and offers are also tried singly.
@@ -67,7 +67,12 @@ None that the simulation found tore or lost anything. All left a node stuck, whi
 - **The offer of an empty scope was lost** (2 seeds in 9,000). The scope could not be gained yet, but the batch had no rows there, so it was published
   without it, and later batches did not repeat the offer. Such a batch now waits like any other.
 
-After those fixes, seeds 0 to 8,999 pass.
+After those fixes, seeds 0 to 45,399 were run, and one failed:
+
+- **An edit was lost** (seed 32,561). A tablet had lost a row that had moved, and with it the links between its fragments. A second tablet handed
+  it a scope with an edit of that row. The check against invented moves believed only the first fragment and threw the edit away, and the second
+  tablet then dropped the only copy. All fragments of a row that is not placed here are now believed. The long run has not been repeated since.
+  The weakness behind it remains: a scope is dropped when a peer's *heads* cover it, without comparing the items.
 
 Found by reading, since the simulation has one thread and these need two, or a rare order:
 

@@ -58,8 +58,11 @@ fn believed_scopes(
     let scopes = |document: &Document| document.fragments().map(|fragment| fragment[0].scope).collect::<Vec<_>>();
     let (mut believed, arriving) = (BTreeSet::from_iter(scopes(stored)), scopes(change));
     believed.extend(arriving.iter().filter(|scope| !doubted.contains(scope)));
-    if believed.is_empty() {
-        believed.insert(arriving[0]);
+    // A row that nobody trusted has placed is new, or was lost here with its links. There is then nothing to reach
+    // into, and to believe only one of its fragments could throw away the only copy of an edit in another.
+    let is_placed = |cell: &Cell| cell.column == ColumnId::LOCATION && !doubted.contains(&cell.scope);
+    if stored.location().is_none() && !change.cells().iter().any(is_placed) {
+        believed.extend(&arriving);
     }
     let links = || {
         let cells = stored.cells().iter().chain(change.cells()).filter(|cell| cell.column.is_link());
