@@ -44,3 +44,12 @@ Healing cost far more than the backlog explains. A depot lacked about 1.2M rows.
 saturated, and the one depot that we looked at had *sent* 12M rows to the other half, since all 400 links across the split were carrying
 the same backlog. A receiver does stop all but one sender. But it asked a stopped sender again after 10 s even when the winner's copy
 was whole and only being published, and again whenever the winner paused for 4 s, which an overloaded sender does.
+
+We tried three small changes together: only a followed link races, nobody races a copy that is whole, and partners are chosen before the
+backlog is in, so that most healed links rest at once. One run gave 70 s rather than 78, and 1.9 times the rows rather than 3.1. But the
+test of a tablet with two depots then failed in 12 runs of 36, against 1 of 24 without them, so they are not in. We suspect the third:
+a link that starts to rest makes the sender open a new round, and send again what was under way. Our first guess, that old connections
+were reviving, was wrong.
+
+That one failure in 24 is a weakness of its own. A receiver knows a second copy for what it is only when its first chunk is whole, and
+by then about three chunks are on their way. Sending the manifest ahead of the first chunk would stop it sooner (not tried).
