@@ -6,19 +6,34 @@
 
 #![allow(unsafe_code, reason = "all of this is an interface with C")]
 
-use libc::{c_int, pthread_cond_t, pthread_condattr_t};
+use std::ptr::null_mut;
+
+use libc::{c_char, c_int, c_void, pthread_cond_t, pthread_condattr_t};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 /// RocksDB allocates through it too, and fragments the system's allocator badly.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 45] = b"max_background_threads:1,dirty_decay_ms:2000\0";
+
 /// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that had just enrolled
 /// then kept 23 MB of private memory for good, and with this it is down to 17 MB within seconds.
-#[unsafe(export_name = "malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 68] = b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000\0";
+///
+/// Call it while there is one thread. Started with jemalloc, the thread raced with libfaketime's setting itself up, and one
+/// process in ten then counted its time from 1970.
+pub fn start_returning_memory() {
+    siding_store::system_clock();
+    let mut enabled = true;
+    // SAFETY: the name is a C string, and this setting takes one `bool`.
+    unsafe {
+        mallctl(c"background_thread".as_ptr(), null_mut(), null_mut(), (&raw mut enabled).cast(), size_of::<bool>())
+    };
+}
 
 unsafe extern "C" {
+    fn mallctl(name: *const c_char, old: *mut c_void, old_len: *mut usize, new: *mut c_void, new_len: usize) -> c_int;
     safe fn __real_clock_gettime(clock: c_int, time: &mut Timespec) -> c_int;
     fn __real_pthread_cond_init(condition: *mut pthread_cond_t, attributes: *const pthread_condattr_t) -> c_int;
 }

@@ -34,6 +34,7 @@ enum Command {
 }
 
 fn main() {
+    allocator::start_returning_memory();
     // Opening a store reads its schema.
     let thread = std::thread::Builder::new().name("node".into()).stack_size(siding_store::STACK_BYTES).spawn(run);
     let outcome = thread
