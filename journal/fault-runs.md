@@ -46,6 +46,9 @@ The node was broken on purpose, one way at a time, in a patch that was never com
 
 The miss was the run's fault: no strict write happened to be refused in it. There is now a fault that sees to that.
 
+The node that does not sync was also run on the virtual machines. There it was caught only by its repeated serial values, presumably because its
+peers gave the lost commits back before it answered again. So those runs say less about fsync than they would with the links cut as well.
+
 ## Bugs that it found
 
 All were in what happens after a disk goes wrong. Kills, power cuts, partitions, clocks, revocations and copied folders found none.
