@@ -245,9 +245,10 @@ impl Outflow {
         self.started > 0 && self.unshown.is_empty() && !self.has_news() && !self.has_lost_track
     }
 
-    /// Whether a new round would lose nothing that is on its way.
+    /// Whether a new round would lose nothing that is on its way. A stopped sender leaves the next round to the peer, or it
+    /// would start the unwanted batch all over again.
     pub fn is_idle(&self) -> bool {
-        self.is_stopped || (self.upload.is_none() && (self.shown_sequence.is_some() || self.is_held_back))
+        !self.is_stopped && self.upload.is_none() && (self.shown_sequence.is_some() || self.is_held_back)
     }
 
     pub fn progress(&self) -> Option<Progress> {
