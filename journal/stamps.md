@@ -46,3 +46,9 @@ clock, and the hang moved to the second call.
 
 Reading the code for those tests also showed that skew was measured only in the greeting, so a clock that was set during a
 connection never showed. A node now tells its peers of a step the next time that the connection has work.
+
+## A clock that said 1979
+
+The test of wrong clocks sometimes reported a skew of -47 years instead of 10. We blamed libfaketime's monotonic clock, and a change to the test
+made no difference. The node's *wall* clock really did count from 1970 in about one process in eight, and in none once jemalloc had no thread of
+its own during start-up. That thread now starts in `main`; the test is unchanged, and passed 102 runs of 102.

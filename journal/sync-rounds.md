@@ -97,3 +97,11 @@ One run each, on a shared and busy machine without pinning, with a 4M-row depot 
 
 In `enrol` the receiver is the limit: one thread decodes a peer's frames and sorts their items, at about 200,000 rows a second, and the merge
 starts only after the last. Decoding frames side by side would be the next step.
+
+## A stopped sender started again
+
+A tablet with two depots sometimes downloaded nearly everything twice, but only on a starved machine. We first blamed frames waiting in QUIC's
+buffer, and then a stop that came too late; the first was real and not the whole of it. Logging each batch as it began showed the rest: the stop
+worked, and then the same depot began the same batch again, up to three times, at about 600 kB each. A sender that had been stopped counted as
+idle, so it opened a new round for reasons of its own. It now leaves that to the receiver. Under the same load the test went from 13 failures in
+48 runs to none in 47.
