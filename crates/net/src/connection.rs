@@ -22,6 +22,7 @@ use crate::calls::say_last;
 use crate::error::Trouble;
 use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
 use crate::node::Node;
+use crate::pace::{Pace, Transfer};
 use crate::peers::Acquaintance;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
 use crate::{local, strict};
@@ -74,6 +75,8 @@ pub(crate) struct Connection {
     ended: watch::Sender<Option<Trouble>>,
     /// The session's status when it last did something, and when it was last in sync before that.
     status: Mutex<(Status, Option<SystemTime>)>,
+    /// Of sending, and of receiving.
+    paces: Mutex<[Pace; 2]>,
     our_neighbours: watch::Sender<Vec<u64>>,
     their_neighbours: Mutex<BTreeSet<u64>>,
     is_resting: AtomicBool,
@@ -106,6 +109,7 @@ impl Connection {
             ending: watch::Sender::new(None),
             ended: watch::Sender::new(None),
             status: Mutex::default(),
+            paces: Mutex::default(),
             our_neighbours: watch::Sender::default(),
             their_neighbours: Mutex::default(),
             is_resting: AtomicBool::new(false),
@@ -153,12 +157,19 @@ impl Connection {
 
     fn refresh_status(&self) -> Status {
         let status = self.session.status();
+        self.transfers(&status);
         let mut known = self.status.lock();
         if known.0.in_sync {
             known.1 = Some(self.last_heard());
         }
         known.0 = status.clone();
         status
+    }
+
+    /// What is being sent, and what is being received.
+    pub fn transfers(&self, status: &Status) -> [Option<Transfer>; 2] {
+        let ([sending, receiving], now) = (&mut *self.paces.lock(), Instant::now());
+        [sending.observe(status.sending, now), receiving.observe(status.receiving, now)]
     }
 
     pub fn last_synced_at(&self) -> Option<SystemTime> {
@@ -384,6 +395,9 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
     // Second, because starting a batch can make a control message due.
     let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
     let (before, after) = (connection.status(), connection.refresh_status());
+    if after.peer_shows != before.peer_shows {
+        node.note_delivery(connection);
+    }
     let stage =
         |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
     if stage(&before) != stage(&after) {
@@ -407,8 +421,9 @@ impl Node {
         refusal.map_or(Ok(()), |refusal| Err(Trouble::Rejecting(Rejection::Membership(refusal))))
     }
 
-    /// Keeps who a configured peer is and when it was last in sync, for `siding.peers` after a restart.
+    /// Keeps which commits were handed on, who a configured peer is and when it was last in sync, for after a restart.
     fn remember(&self, node: NodeId) -> crate::Result<()> {
+        self.store.save_tally()?;
         let peers = self.peers.lock();
         let last_synced_at = peers.met.get(&node).and_then(|peer| peer.last_synced_at);
         let dials = peers.dials.iter().filter(|dial| dial.node == Some(node));

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::node::Node;
 use crate::partners::RESTING_INTERVAL;
-use crate::{Result, local};
+use crate::{Result, local, sightings};
 
 /// The pause after passing a change on, for each connection. One peer hears of a commit at once; a hundred peers hear of
 /// many commits together, rather than costing a hundred exchanges for each.
@@ -27,6 +27,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(review(node.clone()));
     tokio::spawn(visit_resting_links(node.clone()));
     tokio::spawn(scrub(node.clone()));
+    tokio::spawn(sightings::keep_saving(node.clone()));
 }
 
 async fn wake_sessions(node: Arc<Node>) {
@@ -129,6 +130,7 @@ impl Node {
         self.wakers.is_connected.store(peers.connections().next().is_some(), Ordering::SeqCst);
         drop(peers);
         self.wakers.wake_all();
+        self.wakers.sightings.notify_one();
         self.progress.raise();
     }
 

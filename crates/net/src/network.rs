@@ -1,13 +1,14 @@
 //! The blocking surface that the rest of the node uses.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use siding_members::Membership;
-use siding_store::Store;
+use siding_store::{NodeId, Reached, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::calls::{self, Diallers};
@@ -108,6 +109,18 @@ impl Network {
         self.node.reports()
     }
 
+    /// When this node last heard from each node that it has ever met.
+    pub fn last_seen(&self) -> BTreeMap<NodeId, SystemTime> {
+        self.node.sightings()
+    }
+
+    /// The commits of this node's clients that have not come this far, if there are any.
+    pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
+        // A wait for sync can end just before its connection takes note.
+        self.node.connections().iter().for_each(|connection| self.node.note_delivery(connection));
+        self.node.store.unsynced(reached)
+    }
+
     /// Gives up waiting for what the named peer's held-back batches lack. Tells whether there were any.
     pub fn release(&self, name: &str) -> Result<bool> {
         let was_held = self.node.membership.release(name, |peer| self.node.replica.awaited(&peer))?;
@@ -136,6 +149,9 @@ impl Network {
             std::thread::sleep(Duration::from_millis(50));
         }
         runtime.shutdown_timeout(LONGEST_SHUTDOWN);
+        self.node.save_sightings();
+        // If this fails, some commits count as unsynced until the next contact.
+        _ = self.node.store.save_tally();
         self.node.peers.lock().met.clear();
     }
 }

@@ -17,7 +17,7 @@ use crate::error::Trouble;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::strict::Undecided;
-use crate::{Config, Error, Result, Strict, local};
+use crate::{Config, Error, Result, Strict, local, sightings};
 
 /// The reasons for the tasks of `housekeeping` to run.
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(crate) struct Wakers {
     pub publications: Notify,
     /// A connection has come, gone or got further, or the membership may have changed.
     pub review: Notify,
+    /// A connection has come or gone.
+    pub sightings: Notify,
     /// While it is false, commits wake nobody, and so cost a lone node nothing.
     pub is_connected: AtomicBool,
 }
@@ -71,7 +73,7 @@ impl Node {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
         let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
-        let mut peers = Peers::new(store.node());
+        let mut peers = Peers::new(store.node(), sightings::load(&store));
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
                 peers.add_dial(address.clone(), local::read(&store, &local::dial_key(address))?);

@@ -13,6 +13,7 @@ use siding_sync::Status;
 use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::greeting::Rejection;
+use crate::sightings::Sightings;
 
 /// One `--peer`.
 pub(crate) struct Dial {
@@ -78,11 +79,13 @@ pub(crate) struct Peers {
     own: NodeId,
     pub dials: Vec<Dial>,
     pub met: BTreeMap<NodeId, Peer>,
+    /// As of each peer's last ended connection, in this run or an earlier one.
+    pub last_seen: Sightings,
 }
 
 impl Peers {
-    pub fn new(own: NodeId) -> Self {
-        Self { own, dials: Vec::new(), met: BTreeMap::new() }
+    pub fn new(own: NodeId, last_seen: Sightings) -> Self {
+        Self { own, dials: Vec::new(), met: BTreeMap::new(), last_seen }
     }
 
     pub fn add_dial(&mut self, address: String, known: Option<Acquaintance>) {
@@ -133,6 +136,7 @@ impl Peers {
     }
 
     pub fn remove(&mut self, ended: &Arc<Connection>, trouble: Trouble) {
+        self.last_seen.insert(ended.peer, ended.last_heard());
         let peer = self.met.entry(ended.peer).or_default();
         peer.connections.retain(|connection| !Arc::ptr_eq(connection, ended));
         peer.totals.add(ended, &ended.status());

@@ -4,16 +4,17 @@ use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use siding_store::NodeId;
-use siding_sync::Progress;
 
 use crate::error::Trouble;
 use crate::node::Node;
+use crate::pace::Transfer;
 use crate::peers::{Peer, Totals};
 
 /// How sync with one peer stands. Counts are since this node started.
 #[derive(Clone, Debug)]
 pub struct PeerReport {
     /// `None` for a configured peer that has never answered.
+    pub node: Option<NodeId>,
     pub name: Option<String>,
     /// As configured, or where a caller called from.
     pub address: String,
@@ -28,8 +29,8 @@ pub struct PeerReport {
     pub rows_sent: u64,
     pub rows_received: u64,
     pub last_error: Option<String>,
-    pub sending: Option<Progress>,
-    pub receiving: Option<Progress>,
+    pub sending: Option<Transfer>,
+    pub receiving: Option<Transfer>,
     /// Whether a batch of this peer's waits here for the rest of a transaction.
     pub held_back: bool,
     pub round_trip_micros: Option<i64>,
@@ -78,7 +79,9 @@ impl Node {
             (None, absence) => failure.or(absence),
         };
         let waiting = held_back.then_some(HOLDING).or(status.peer_holds_back.then_some(HELD));
+        let [sending, receiving] = live.map(|connection| connection.transfers(&status)).unwrap_or_default();
         PeerReport {
+            node,
             name: node.and_then(|node| self.authority.member(node)).map(|member| member.name.clone()),
             address,
             connected: live.is_some(),
@@ -90,8 +93,8 @@ impl Node {
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
             last_error: waiting.map(str::to_owned).or(trouble.map(|trouble| trouble.to_string())),
-            sending: status.sending,
-            receiving: status.receiving,
+            sending,
+            receiving,
             held_back,
             round_trip_micros: live.map(|connection| connection.line.reading().round_trip.as_micros() as i64),
             clock_skew_micros: live.map(|connection| connection.clock_skew_micros.load(Ordering::Relaxed)),

@@ -93,6 +93,14 @@ impl Activity {
         }
     }
 
+    /// The same, less those that are waiting already.
+    pub fn remind(&self, notifications: &[Notification]) {
+        let inbox = self.inbox.lock();
+        let news = Vec::from_iter(notifications.iter().filter(|sent| !inbox.contains(sent)).cloned());
+        drop(inbox);
+        self.deliver(&news);
+    }
+
     pub fn take_notifications(&self) -> Vec<Notification> {
         std::mem::take(&mut self.inbox.lock())
     }

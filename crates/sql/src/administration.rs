@@ -9,7 +9,7 @@ use std::time::Duration;
 
 pub use relations::{relation, relations, rows};
 use siding_members::{Rights, Scopes, Terms};
-use siding_store::{Place, ScopeId};
+use siding_store::{Place, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{RowId, Table, TableLock, Wait, from_store};
 use siding_values::{Call, Context, Error, Library, Result, Rows, SqlState, Value, bail, error};
@@ -40,6 +40,9 @@ pub fn declare(library: &mut Library) {
     library.scalar("siding.dismiss(row_id uuid) -> bool", dismiss).volatile();
     library.scalar("siding.dismiss(row_id text) -> bool", dismiss).volatile();
     library.scalar("siding.wait_for_sync(timeout interval = 1 minute) -> bool", wait_for_sync).volatile();
+    library.scalar("siding.last_commit() -> int8", last_commit).volatile();
+    library.scalar("siding.reached_depot() -> bool", reached_depot).volatile();
+    library.scalar("siding.reached_depot(commit int8) -> bool", reached_depot).volatile();
     library.scalar("siding.fingerprint() -> text", fingerprint).volatile();
     library.scalar("siding.fingerprint(scope text) -> text", fingerprint).volatile();
     let current_row = |call: &Call| runner(call)?.current_row(call.text(0), call.oid(1));
@@ -165,6 +168,19 @@ fn wait_for_sync(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     let synced = runner.engine().network.wait_for_sync(duration(call.value(0))?, &|| runner.check_interrupt().is_err());
     runner.check_interrupt().map(|()| synced.into())
+}
+
+fn last_commit(call: &Call) -> Result<Value> {
+    Ok(relations::count(runner(call)?.engine().database.store().last_commit()))
+}
+
+/// Whether the commit with this number and all before it have; with no number, all so far.
+fn reached_depot(call: &Call) -> Result<Value> {
+    let engine = runner(call)?.engine();
+    let last = engine.database.store().last_commit();
+    let commit = if call.has(0) { call.value(0).as_int().unwrap_or(0).max(0) as u64 } else { last };
+    let oldest_unsynced = engine.network.unsynced(Reached::Depot).map_or(last + 1, |unsynced| unsynced.oldest_number);
+    Ok((commit < oldest_unsynced).into())
 }
 
 /// Of what is committed now, whatever the caller's snapshot.

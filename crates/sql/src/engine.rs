@@ -69,6 +69,7 @@ impl Engine {
             let engine = weak.upgrade().ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
             engine.default_value(&table.columns[position])
         });
+        crate::merges::announce(&engine);
         Ok(engine)
     }
 

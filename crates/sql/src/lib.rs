@@ -11,6 +11,7 @@ mod activity;
 mod client;
 mod engine;
 mod logins;
+mod merges;
 mod session;
 mod state;
 

@@ -3,7 +3,7 @@
 //! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
 //! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -89,6 +89,8 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
 
     let (mut placer, mut round) = (Placer::new(shared.writers.read().group, now.clone()), Round::new(&now, None));
     let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
+    // The tables that clients wrote to, and those that anybody else did.
+    let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
     for Request { changes, mut terms, .. } in group {
         if let Err(refusal) = terms.check(&lock, now.holdings()) {
             outcomes.push(Err(refusal));
@@ -98,13 +100,15 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
             facts.last_merge = facts.sequence;
         }
         wants_notes |= terms.wants_notes(facts.last_merge);
+        let tables = if terms.is_clients() { &mut by_clients } else { by_others.get_or_insert_default() };
+        tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
         for (key, change) in changes {
             round.admit(key, change, &terms.doubted, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Receipt { reach: placer.end_transaction(&now, now.holdings())?, sequence: facts.sequence }));
-        terms.local.write(&mut writes);
+        terms.write_local(shared, &now, &mut writes);
     }
 
     let mut rewriter = Rewriter::new(writes, now.fleet(), wants_notes.then_some(&shared.note_numbers));
@@ -113,6 +117,10 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
     let (mut writes, totals) = rewriter.finish();
     totals.write(&mut writes);
     totals.apply(&mut facts);
+    if let Some(by_others) = by_others {
+        facts
+            .note_merged(totals.tables.iter().filter(|table| by_others.contains(table) || !by_clients.contains(table)));
+    }
     shared.engine.write(writes)?;
     if let Some(written) = &mut lock.written {
         written.extend(rows);

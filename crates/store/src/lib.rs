@@ -53,6 +53,7 @@ mod row_ids;
 mod run;
 mod sorter;
 mod staged;
+mod tally;
 
 pub use batch::{Batch, Publication};
 pub use check::Disagreement;
@@ -76,3 +77,4 @@ pub use snapshot::{Cursor, Direction, NotePage, Rows, Snapshot};
 pub use stamp::{Place, Position, Time, Version, system_clock};
 pub use store::Store;
 pub use summary::{BUCKET_POSITIONS, Summary};
+pub use tally::{Reached, Unsynced};

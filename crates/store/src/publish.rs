@@ -146,7 +146,7 @@ impl<'a> Publisher<'a> {
         terms.begin(&mut placer);
         let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
         let heads = placer.write(&now, &mut out)?;
-        terms.local.write(&mut out.sink);
+        terms.write_local(shared, &now, &mut out.sink);
         last_word(&now, &mut out)?;
         if self.staged.plan.holdings != *now.holdings() {
             out.sink.put(keys::HOLDINGS, &postcard::to_stdvec(&self.staged.plan.holdings).expect("scopes serialise"));
@@ -163,6 +163,9 @@ impl<'a> Publisher<'a> {
         }
         (facts.schema, facts.holdings) = (self.staged.plan.schema.clone(), self.staged.plan.holdings.clone().into());
         self.staged.totals.apply(&mut facts);
+        if !terms.is_clients() {
+            facts.note_merged(&self.staged.totals.tables);
+        }
         let receipt = Receipt { reach, sequence: facts.sequence };
         shared.install(&lock, facts, heads);
         drop(lock);

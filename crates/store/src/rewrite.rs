@@ -3,7 +3,7 @@
 //! Commits, merges, index builds and the check all come through here, so a row, its items, its summaries and its index
 //! entries cannot be kept by two pieces of code that disagree.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -25,6 +25,8 @@ pub(crate) struct Totals {
     /// Additions to single summaries that were found to be wrong.
     corrections: Vec<([u8; 27], Summary)>,
     pub(crate) has_wanderers: bool,
+    /// The tables in which a visible row has changed.
+    pub(crate) tables: BTreeSet<TableId>,
 }
 
 impl Totals {
@@ -47,6 +49,7 @@ impl Totals {
         other.buckets.into_iter().for_each(|(key, summary)| *self.buckets.entry(key).or_default() += summary);
         other.rows.into_iter().for_each(|(table, count)| *self.rows.entry(table).or_default() += count);
         self.has_wanderers |= other.has_wanderers;
+        self.tables.extend(other.tables);
     }
 
     /// Writes each sum once, at every level.
@@ -139,8 +142,12 @@ impl<'a, S: Sink> Rewriter<'a, S> {
                 }
             }
         }
-        if old.is_visible() != new.is_visible() {
-            let difference = if new.is_visible() { Summary::ONE_ROW } else { -Summary::ONE_ROW };
+        let (was_visible, is_visible) = (old.is_visible(), new.is_visible());
+        if was_visible || is_visible {
+            self.totals.tables.insert(key.table);
+        }
+        if was_visible != is_visible {
+            let difference = if is_visible { Summary::ONE_ROW } else { -Summary::ONE_ROW };
             *self.totals.rows.entry(key.table).or_default() += difference;
         }
     }

@@ -26,6 +26,14 @@ pub(crate) struct Facts {
     pub(crate) row_counts: Arc<BTreeMap<TableId, u64>>,
     /// Until some row has moved, no child can be in another scope than its parent.
     pub(crate) has_wanderers: bool,
+    /// For each table, the sequence of the last change in this run that no client of this node made.
+    pub(crate) merged: Arc<BTreeMap<TableId, u64>>,
+}
+
+impl Facts {
+    pub(crate) fn note_merged<'a>(&mut self, tables: impl IntoIterator<Item = &'a TableId>) {
+        tables.into_iter().for_each(|table| _ = Arc::make_mut(&mut self.merged).insert(*table, self.sequence));
+    }
 }
 
 type EngineSnapshot<'a> = rocksdb::Snapshot<'a>;
@@ -65,6 +73,11 @@ impl Snapshot {
     /// The [sequence](Self::sequence) of the last change that was not one of this node's own transactions.
     pub fn last_merge(&self) -> u64 {
         self.facts().last_merge
+    }
+
+    /// The tables whose rows were changed after the snapshot numbered `sequence`, other than by this node's clients.
+    pub fn merged_since(&self, sequence: u64) -> impl Iterator<Item = TableId> {
+        self.facts().merged.iter().filter(move |(_, merged)| **merged > sequence).map(|(table, _)| *table)
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -126,6 +139,16 @@ impl Snapshot {
     /// The rows of `table` that were deleted or have moved to a scope that is not held.
     pub fn graves(&self, table: TableId) -> Rows {
         Rows(self.scan_prefix(&keys::table(keys::GRAVE, table), 0))
+    }
+
+    /// Every document that is stored, visible or not.
+    pub fn all_documents(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + Send + use<> {
+        [keys::DOCUMENT, keys::GRAVE].map(|space| Rows(self.scan_prefix(&[space], 0)).documents()).into_iter().flatten()
+    }
+
+    /// The exact number of visible rows in all tables, the node's own included.
+    pub fn total_rows(&self) -> u64 {
+        self.facts().row_counts.values().sum()
     }
 
     /// The value of one derived entry.

@@ -21,8 +21,9 @@ pub(crate) struct Loaded {
 
 /// `schema` is that of no documents, and `fleet` is for a store that has none yet.
 pub(crate) fn load(engine: &Arc<Engine>, schema: Arc<dyn Schema>, fleet: FleetId, now_micros: u64) -> Result<Loaded> {
-    let (holdings, row_counts) = (Arc::new(Holdings::Everything), Arc::default());
-    let mut facts = Facts { fleet, sequence: 0, last_merge: 0, schema, holdings, row_counts, has_wanderers: false };
+    let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
+    let mut facts =
+        Facts { fleet, sequence: 0, last_merge: 0, schema, holdings, row_counts, has_wanderers: false, merged };
     let stored = Snapshot::new(engine, facts.clone());
 
     facts.fleet = setting(&stored, keys::FLEET)?.unwrap_or(fleet);

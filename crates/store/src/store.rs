@@ -27,6 +27,7 @@ use crate::salvage;
 use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
+use crate::tally::Tally;
 use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
 use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
 
@@ -50,7 +51,7 @@ pub(crate) struct Terms {
 }
 
 enum Source {
-    Local { checked_at: Option<u64> },
+    Local { checked_at: Option<u64>, is_clients: bool },
     Peer { heads: Heads },
 }
 
@@ -65,9 +66,22 @@ impl Terms {
         matches!(self.source, Source::Peer { .. })
     }
 
+    /// Whether this is the transaction of one of this node's clients, and not a merge or the node's own housekeeping.
+    pub(crate) fn is_clients(&self) -> bool {
+        matches!(self.source, Source::Local { is_clients: true, .. })
+    }
+
+    /// Writes what stays on this node. `now` is the snapshot before the change.
+    pub(crate) fn write_local(&self, shared: &Shared, now: &Snapshot, sink: &mut impl Sink) {
+        self.local.write(sink);
+        if self.is_clients() && !self.scopes.is_empty() {
+            shared.tally.lock().count(&self.scopes, now, (shared.options.clock)(), sink);
+        }
+    }
+
     /// A local commit has checked its constraints itself, so it needs notes only if a merge has landed since.
     pub(crate) fn wants_notes(&self, last_merge: u64) -> bool {
-        !matches!(self.source, Source::Local { checked_at: Some(sequence) } if sequence >= last_merge)
+        !matches!(self.source, Source::Local { checked_at: Some(sequence), .. } if sequence >= last_merge)
     }
 
     pub(crate) fn check(&self, lock: &CommitLock, holdings: &Holdings) -> Result<()> {
@@ -111,6 +125,7 @@ pub(crate) struct Shared {
     /// Taken before the commit lock.
     pub(crate) publish_turn: Mutex<()>,
     pub(crate) note_numbers: AtomicU64,
+    pub(crate) tally: Mutex<Tally>,
     current: RwLock<Snapshot>,
     recent: Mutex<Recent>,
     listeners: RwLock<Vec<Listener>>,
@@ -175,8 +190,10 @@ impl Store {
         let Loaded { facts, recent, epoch, next_note } =
             start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
         let writers = Writers::new(key.id(), random.random());
+        let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
-            current: RwLock::new(Snapshot::new(&engine, facts)),
+            tally: Mutex::new(Tally::load(&snapshot)?),
+            current: RwLock::new(snapshot),
             engine,
             options,
             writers: RwLock::new(writers),
@@ -324,7 +341,8 @@ impl Store {
             .map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs }))
             .transpose()?;
 
-        let terms = Terms { source: Source::Local { checked_at }, scopes, doubted: BTreeSet::new(), local };
+        let source = Source::Local { checked_at, is_clients: is_gated };
+        let terms = Terms { source, scopes, doubted: BTreeSet::new(), local };
         let receipt = if runs.is_empty() {
             self.queue.submit(&self.shared, listed, terms)?
         } else {

@@ -193,6 +193,13 @@ impl Session {
         ticket <= self.state.lock().answered
     }
 
+    /// [`Status::peer_shows`], with the scopes that it is true of.
+    pub fn peer_shows(&self) -> Option<(u64, Holdings)> {
+        let state = self.state.lock();
+        let outflow = state.round.as_ref()?.outflow.as_ref()?;
+        Some((outflow.shown_sequence?, outflow.scopes.clone()))
+    }
+
     pub fn status(&self) -> Status {
         let state = self.state.lock();
         let status = Status { rows_sent: state.rows_sent.load(Ordering::Relaxed), ..state.status.clone() };

@@ -38,6 +38,11 @@ impl Database {
         Arc::new(StoredSchema(Arc::new(Catalog::empty())))
     }
 
+    /// The schema that a snapshot of the store has.
+    pub fn catalog_of(snapshot: &siding_store::Snapshot) -> &Catalog {
+        StoredSchema::catalog_of(&**snapshot.schema())
+    }
+
     /// Starts the thread that looks for conflicts, which runs until this is closed or dropped.
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {

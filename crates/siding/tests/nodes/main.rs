@@ -6,6 +6,7 @@ mod clocks;
 mod contention;
 mod copied_folders;
 mod damage;
+mod delivery;
 mod durability;
 mod faults;
 mod local_fleet;

@@ -1,10 +1,12 @@
 //! The relations of the `siding` schema.
 
 use std::sync::{Arc, LazyLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use siding_members::Scopes;
+use siding_net::Transfer;
 use siding_query::{Relation, VirtualRelation};
+use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
@@ -17,13 +19,14 @@ type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
 
 /// Each relation's name, its columns with their types, and what reads it.
-const RELATIONS: [(&str, &str, Reader); 5] = [
+const RELATIONS: [(&str, &str, Reader); 6] = [
     (
         "peers",
         "name text, address text, connected bool, in_sync bool, last_synced_at timestamptz, bytes_sent int8, \
          bytes_received int8, rows_sent int8, rows_received int8, last_error text, sending_done int8, \
          sending_total int8, receiving_done int8, receiving_total int8, held_back bool, round_trip interval, \
-         clock_skew interval, control_bytes_received int8",
+         clock_skew interval, control_bytes_received int8, sending_time_left interval, \
+         receiving_time_left interval",
         peers,
     ),
     (
@@ -34,11 +37,17 @@ const RELATIONS: [(&str, &str, Reader); 5] = [
     ),
     (
         "nodes",
-        "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text",
+        "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
+         last_seen_at timestamptz",
         nodes,
     ),
     ("scope_rules", "table_name regclass, column_name text, parent_constraint text", scope_rules),
     ("in_doubt", "id text, written_by text, written_at timestamptz, rows int8", in_doubt),
+    (
+        "unsynced",
+        "on_no_peer int8, oldest_on_no_peer timestamptz, on_no_depot int8, oldest_on_no_depot timestamptz",
+        unsynced,
+    ),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -65,7 +74,7 @@ pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
     Some(read(runner, snapshot))
 }
 
-fn count(count: u64) -> Value {
+pub fn count(count: u64) -> Value {
     Value::Int(count.try_into().unwrap_or(i64::MAX))
 }
 
@@ -86,6 +95,8 @@ fn peers(runner: &Runner, _: &Snapshot) -> Rows {
         }
         row.extend([peer.held_back.into(), interval(peer.round_trip_micros), interval(peer.clock_skew_micros)]);
         row.push(count(peer.control_bytes_received));
+        let micros_left = |transfer: Option<Transfer>| transfer?.time_left?.as_micros().try_into().ok();
+        row.extend([peer.sending, peer.receiving].map(micros_left).map(interval));
         row
     };
     Ok(runner.engine().network.peers().into_iter().map(row).collect())
@@ -107,7 +118,7 @@ fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
 }
 
 fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
-    let local = runner.engine().database.store().node();
+    let (local, last_seen) = (runner.engine().database.store().node(), runner.engine().network.last_seen());
     let row = |member: siding_members::Member| {
         let scopes = match &member.scopes {
             Scopes::Everything => Value::Null,
@@ -121,6 +132,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             member.rights.members.into(),
             member.rights.schema.into(),
             member.shut_out.map(|reason| reason.to_string()).into(),
+            last_seen.get(&member.node).copied().map(time).into(),
         ]
     };
     Ok(runner.engine().network.membership().roster().members().map_err(from_members)?.into_iter().map(row).collect())
@@ -147,4 +159,12 @@ fn in_doubt(runner: &Runner, _: &Snapshot) -> Rows {
         vec![found.id.into(), found.writer.into(), time(found.written_at), count(found.rows)]
     };
     Ok(runner.engine().network.in_doubt().map_err(from_network)?.into_iter().map(row).collect())
+}
+
+fn unsynced(runner: &Runner, _: &Snapshot) -> Rows {
+    let columns = [Reached::Peer, Reached::Depot].map(|reached| match runner.engine().network.unsynced(reached) {
+        Some(found) => [count(found.commits), time(SystemTime::UNIX_EPOCH + Duration::from_micros(found.oldest_time))],
+        None => [count(0), Value::Null],
+    });
+    Ok(vec![columns.concat()])
 }
