@@ -390,7 +390,7 @@ struct Turn {
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
     connection.notice_clock_step((node.store.options().clock)());
     let (session, now) = (&connection.session, Instant::now());
-    let jobs =
+    let jobs: Vec<_> =
         std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
     // Second, because starting a batch can make a control message due.
     let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
@@ -406,7 +406,9 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
         node.wakers.review.notify_one();
     }
     node.progress.raise();
-    Ok(Turn { frames, jobs, deadline: session.deadline() })
+    // With no room for another job, it is the sending of one that wakes the connection.
+    let bulk_deadline = session.bulk_deadline().filter(|_| jobs.len() < room_for_jobs);
+    Ok(Turn { frames, jobs, deadline: session.deadline().into_iter().chain(bulk_deadline).min() })
 }
 
 async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {

@@ -12,7 +12,7 @@
 //! have priority, and *bulk*, which carries rows. The caller delimits the frames. Every method takes `&self`, may read
 //! the disk, and may run at the same time as any other, except that one stream's frames are handed over one at a time.
 //!
-//! After any call, any change of the store, any wake and at [`Session::deadline`], ask again for
+//! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
 //! close the connection, show the error and dial again.
 

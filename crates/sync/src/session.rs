@@ -167,12 +167,18 @@ impl Session {
         Ok(job)
     }
 
-    /// When there will be something to send although nothing has happened.
+    /// When [`Session::next_control`] will have something to do although nothing has happened.
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
         let round = state.round.as_ref()?;
         let resumption = round.inflow.resumption(state.patience).map(|(due, _)| due);
-        [round.audit.due, resumption, round.outflow.as_ref().and_then(Outflow::deadline)].into_iter().flatten().min()
+        [round.audit.due, resumption].into_iter().flatten().min()
+    }
+
+    /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
+    /// a job must not wait for it.
+    pub fn bulk_deadline(&self) -> Option<Instant> {
+        self.state.lock().round.as_ref()?.outflow.as_ref()?.deadline()
     }
 
     /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends

@@ -58,6 +58,24 @@ fn a_peer_that_writes_on_while_it_is_held_back_loses_nothing() {
     assert!(fleet.staging_files(2).is_empty());
 }
 
+/// Its driver once woke at once, again and again, for a batch that it had no room to take.
+#[test]
+fn a_sender_whose_window_is_full_of_held_batches_has_a_deadline_only_for_rows() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "all"]);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    let link = fleet.connect(1, 2);
+    for _ in 0..60 {
+        fleet.insert(1, "a", 1);
+        fleet.settle();
+    }
+    fleet.pass(Duration::from_secs(2));
+    let (now, session) = (fleet.now, &fleet.links[&link].ends[0].session);
+    while session.next_control(now).unwrap().is_some() {}
+    assert!(session.deadline().is_none_or(|due| due > now) && session.bulk_deadline().unwrap() <= now);
+    assert!(session.next_bulk(now).unwrap().is_some() && session.bulk_deadline().is_none());
+}
+
 #[test]
 fn a_release_lets_half_a_transaction_through_and_replicates() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "all", "all"]);
