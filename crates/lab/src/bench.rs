@@ -6,13 +6,14 @@
 mod arrival;
 mod enrol;
 mod fleet;
+mod group;
 mod hosts;
 mod idle;
+mod idle_session;
 mod local;
 mod logical_replication;
 mod repair;
 mod report;
-mod shift_end;
 mod site;
 mod steady_writer;
 mod strict;
@@ -23,12 +24,12 @@ use std::time::Duration;
 
 pub use enrol::enrol;
 pub use fleet::{FleetOptions, fleet};
+pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end};
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use local::{LocalOptions, local};
 pub use repair::repair;
 pub use report::Report;
-pub use shift_end::{GroupOptions, shift_end, week_end};
 pub use strict::strict;
 pub use tablet_return::{ReturnOptions, tablet_return};
 

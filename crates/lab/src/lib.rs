@@ -8,5 +8,6 @@ pub mod compare;
 pub mod faults;
 pub mod harrowgate;
 mod parallel;
+pub mod plots;
 mod progress;
 pub mod regress;

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use clap::Parser;
-use siding_lab::bench::{self, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
+use siding_lab::bench::{self, FailoverOptions, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
 use siding_lab::compare;
 use siding_lab::faults;
 use siding_lab::harrowgate::{Dataset, Target};
+use siding_lab::plots;
 use siding_lab::regress;
 
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
@@ -45,8 +46,20 @@ enum Command {
     ShiftEnd(Scenario<GroupOptions>),
     /// A group of tablets brings a week each to one depot.
     WeekEnd(Scenario<GroupOptions>),
+    /// Three depots are split from each other while their tablets bring a shift, and are healed.
+    SplitDepots(Scenario<GroupOptions>),
+    /// Tablets that have two depots bring a shift, and one depot is killed at the peak.
+    Failover(Scenario<FailoverOptions>),
     /// A whole fleet writes, is split, and heals.
     Fleet(Scenario<FleetOptions>),
+    /// Run a scenario at several sizes, record its figures, and draw their plot.
+    Sweep(Scenario<plots::SweepOptions>),
+    /// Draw every plot from its recorded figures.
+    Plot {
+        /// Where the figures and the plots are.
+        #[arg(long, value_name = "DIR", default_value = plots::FOLDER)]
+        folder: std::path::PathBuf,
+    },
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
@@ -102,6 +115,10 @@ fn main() -> Result<()> {
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
         Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),
         Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),
+        Command::SplitDepots(Scenario { options, own }) => print!("{}", bench::split_depots(&options, &own)?),
+        Command::Failover(Scenario { options, own }) => print!("{}", bench::failover(&options, &own)?),
+        Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
+        Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
         Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
     }

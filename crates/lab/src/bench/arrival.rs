@@ -15,7 +15,7 @@ use crate::harrowgate::{Dataset, Digest, Record, Region, UNSCOPED};
 use crate::parallel;
 use crate::progress::Progress;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// With more nodes than this, each is asked less often, so that the questions do not become the load.
 const NODES_AT_FULL_RATE: usize = 100;
 
@@ -31,7 +31,11 @@ impl<'a> Watcher<'a> {
         Ok(Self { node, client: node.connect()?, queries: digest.arrival_queries(&regions), regions })
     }
 
-    fn wait(&mut self, interval: Duration) -> Result<Instant> {
+    pub(super) fn node(&self) -> &'a Node {
+        self.node
+    }
+
+    pub(super) fn wait(&mut self, interval: Duration) -> Result<Instant> {
         for query in &self.queries {
             wait_for_row(&mut self.client, query, interval)?;
         }

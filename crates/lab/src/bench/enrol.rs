@@ -20,7 +20,7 @@ pub fn enrol(options: &Options) -> Result<Report> {
     let depot_before = site.depot.usage()?;
     eprintln!("enrolling ...");
     let start = Instant::now();
-    let tablet = site::pin_tablet(options, site::tablet_settings(&site.fleet, NEWCOMER), true, 0);
+    let tablet = site::pin_tablet(options, site::tablet_settings(&site.fleet, NEWCOMER), 1, 0);
     let tablet = tablet.join(invite).peer(link.address()).start()?;
     let mut client = tablet.connect()?;
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;

@@ -58,19 +58,24 @@ pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     idle.sort();
     report.megabytes("median idle tablet, private", idle[idle.len() / 2]);
 
-    let received_before = hosts.gather(rows_received(&layout)?)?;
+    let at_start = received(&layout)?;
     let rate = options.scaled(TRANSACTIONS_A_SECOND) as f64 / hosts.count as f64;
     let traffic = Traffic::new(&dataset, &layout, rate)?;
     write_while_connected(&hosts, &layout, &traffic, Duration::from_secs(phases.connected), &mut report)?;
     eprintln!("{}\nwriting for {} s while split ...", report.unchecked(), phases.split);
-    let split_at = Instant::now();
+    let (split_at, written_before) = (Instant::now(), traffic.writes());
     layout.links_of_the_split().for_each(Link::cut);
     traffic.run(Duration::from_secs(phases.split))?;
-    let digest: Digest = hosts.gather([dataset.digest(&traffic.finish()?)])?.into_iter().collect();
+    traffic.finish()?;
+    let written = traffic.writes();
+    let written = hosts.gather([[0, 1, 2].map(|side| written[side] - written_before[side])])?;
+    let digest: Digest = hosts.gather([dataset.digest(&traffic.into_record())])?.into_iter().collect();
     report.count("transactions", digest.transactions);
 
     let watch = |(node, regions)| Watcher::new(node, regions, &digest);
     let mut watchers = parallel::map(layout.holdings(&dataset), parallel::connections(), watch)?;
+    hosts.keep_step()?;
+    let at_healing = received(&layout)?;
     hosts.keep_step()?;
     let start = Instant::now();
     report.seconds("split lasted", start - split_at);
@@ -79,9 +84,21 @@ pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     report.seconds("depots identical after", longest(&hosts, &times[..layout.depots.len()])?);
     report.seconds("identical after", longest(&hosts, &times)?);
 
-    let received = hosts.gather(rows_received(&layout)?)?.into_iter().zip(received_before);
-    let most = received.map(|(after, before)| after - before).max().unwrap_or(0);
-    report.add("most rows into a depot / rows written", most as f64 / digest.writes as f64, "x");
+    // Copies that nobody needs may still be on their way.
+    std::thread::sleep(REST);
+    let mut depots = Vec::new();
+    for (index, end) in received(&layout)?.into_iter().enumerate() {
+        let own = layout.plan.depot_side(layout.depots[index].0) as usize;
+        let lacked = written.iter().map(|sides| sides.iter().sum::<u64>() - sides[own]).sum::<u64>() as f64;
+        let ([rows, bytes], in_all) = ([0, 1].map(|it| end[it] - at_healing[index][it]), end[0] - at_start[index][0]);
+        depots.push([lacked, rows / lacked, bytes / lacked, in_all / digest.writes as f64]);
+    }
+    let depots = hosts.gather(depots)?;
+    let most = |figure: usize| depots.iter().map(|depot| depot[figure]).fold(0.0, f64::max);
+    report.add("most rows that a depot lacked", most(0), "");
+    report.add("most rows into it / rows that it lacked", most(1), "x");
+    report.add("most bytes into it / rows that it lacked", most(2), "");
+    report.add("most rows into a depot / rows written", most(3), "x");
     eprintln!("{}", report.unchecked());
     arrival::verify_digest(watchers, &dataset, &digest, true)?;
     hosts.keep_step()?;
@@ -111,8 +128,11 @@ fn longest(hosts: &Hosts, times: &[Duration]) -> Result<Duration> {
     Ok(hosts.gather(times.iter().copied())?.into_iter().max().unwrap_or_default())
 }
 
-/// For each of this host's depots, by its own count.
-fn rows_received(layout: &Layout) -> Result<Vec<i64>> {
-    let query = "SELECT coalesce(sum(rows_received), 0)::bigint FROM siding.peers";
-    parallel::map(&layout.depots, 1, |(_, depot)| Ok(depot.connect()?.query_one(query, &[])?.try_get(0)?))
+/// The rows and the bytes that each of this host's depots has received, by its own count. The bytes are all UDP payload.
+fn received(layout: &Layout) -> Result<Vec<[f64; 2]>> {
+    let query = "SELECT sum(rows_received)::float8, sum(bytes_received)::float8 FROM siding.peers";
+    parallel::map(&layout.depots, 1, |(_, depot)| {
+        let row = depot.connect()?.query_one(query, &[])?;
+        Ok([row.try_get(0)?, row.try_get(1)?])
+    })
 }

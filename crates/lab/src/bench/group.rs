@@ -1,23 +1,31 @@
-//! `shift-end` and `week-end`: a group of tablets comes back to one depot at once. Each is owed its mates' work.
+//! A group of tablets comes back at once, and each is owed its mates' work: `shift-end` and `week-end` at one depot,
+//! and `split-depots` and `failover` at several, which have trouble meanwhile.
+
+mod latecomer;
+mod outcome;
+mod trouble;
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use serde::{Deserialize, Serialize};
-use siding_fleet::{Direction, Node, Profile};
+use anyhow::{Result, ensure};
+use siding_fleet::{Node, Profile};
 
 use super::arrival::{self, Watcher};
 use super::hosts::{HostOptions, Hosts};
-use super::site::{self, CREWS, Share, Tablet};
+use super::site::{self, CREWS, Plan, Share, Tablet};
 use super::{Options, Report, WEEK, steady_writer};
-use crate::harrowgate::{Crew, Digest, Lane, Record, UNSCOPED};
+use crate::harrowgate::{Crew, Dataset, Digest, Lane, Record, UNSCOPED};
 use crate::parallel;
+use outcome::Outcome;
+use trouble::{Arrivals, Trouble};
+
+const SHIFT: u64 = WEEK / 7;
 
 /// Who comes back, and how.
 #[derive(Clone, Debug, clap::Args)]
 pub struct GroupOptions {
     /// How many tablets. They are dealt out over the ten regions.
-    #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..900))]
     pub tablets: u16,
     /// Each tablet's link.
     #[arg(long, value_name = "PROFILE", default_value = "poor")]
@@ -25,105 +33,162 @@ pub struct GroupOptions {
     /// Commit 50 small transactions a second on the depot throughout, and report their latency.
     #[arg(long)]
     pub stall: bool,
-    /// The first host has the depot, and each of the others the tablets of some regions.
+    /// Have one more tablet come back with one new row, again and again, and report how long the row waits.
+    #[arg(long)]
+    pub latecomer: bool,
+    /// The first host has the first depot, the last hosts any others, and each of the rest the tablets of some regions.
     #[command(flatten)]
     pub hosts: HostOptions,
 }
 
+/// The variants of `failover`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct FailoverOptions {
+    #[command(flatten)]
+    pub group: GroupOptions,
+    /// Leave both depots running.
+    #[arg(long)]
+    pub no_kill: bool,
+}
+
 /// Runs `shift-end`: each tablet brings a seventh of a week.
 pub fn shift_end(options: &Options, group: &GroupOptions) -> Result<Report> {
-    run("shift-end", options, group, options.scaled(WEEK / 7))
+    Run::new("shift-end", options, group, SHIFT).go()
 }
 
 /// Runs `week-end`.
 pub fn week_end(options: &Options, group: &GroupOptions) -> Result<Report> {
-    run("week-end", options, group, options.scaled(WEEK))
+    Run::new("week-end", options, group, WEEK).go()
 }
 
-/// How the resync went for one node.
-#[derive(Serialize, Deserialize)]
-struct Outcome {
-    time: Duration,
-    cpu: Duration,
-    peak_resident: u64,
-    /// Up and down its link, if it is a tablet.
-    bytes: [u64; 2],
+/// Runs `split-depots`. Mates are at different depots.
+pub fn split_depots(options: &Options, group: &GroupOptions) -> Result<Report> {
+    let mut run = Run::new("split-depots", options, group, SHIFT);
+    (run.plan.depots, run.trouble) = (3, Trouble::Split);
+    run.go()
 }
 
-fn run(name: &str, options: &Options, group: &GroupOptions, rows_each: u64) -> Result<Report> {
-    let hosts = Hosts::meet(&group.hosts)?;
-    let mut share = Share::start(&hosts, options, group.tablets.into(), group.link)?;
-    site::go_offline(share.depot.as_ref(), &mut share.tablets)?;
-    let Share { dataset, depot, tablets, .. } = &share;
-    let digest: Digest = hosts.gather(work_offline(&share, rows_each)?)?.into_iter().collect();
-
-    let mut report = Report::new(format!("{name} on {}, seed {}", group.link.name, options.seed));
-    report.count("hosts", hosts.count as u64);
-    report.count("depot rows", dataset.size(&dataset.regions()));
-    report.count("tablets", group.tablets.into());
-    report.count("changed rows on each tablet", rows_each);
-
-    let held = depot.iter().map(|depot| (depot, dataset.regions()));
-    let held: Vec<_> = held.chain(tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]))).collect();
-    let nodes: Vec<_> = held.iter().map(|&(node, _)| node).collect();
-    let mut watchers = parallel::map(held, 1, |(node, regions)| Watcher::new(node, regions, &digest))?;
-    // Unscoped rows, because those reach every tablet.
-    let crew = || Crew::new(dataset, u64::from(group.tablets) * CREWS, UNSCOPED, Lane::ONLY);
-    let writers = depot.iter().filter(|_| group.stall).map(|depot| (depot, crew())).collect();
-    let (outcomes, meanwhile) =
-        steady_writer::during(writers, &mut report, || resync(&hosts, &nodes, tablets, &mut watchers))?;
-    report_outcomes(&outcomes, group.link, &mut report);
-    eprintln!("{}", report.unchecked());
-
-    arrival::verify_digest(watchers, dataset, &digest, !group.stall)?;
-    let meanwhile: Digest = hosts.gather([dataset.digest(&meanwhile)])?.into_iter().collect();
-    parallel::map(tablets, tablets.len(), |tablet| tablet.node.wait_for_sync())?;
-    nodes.iter().try_for_each(|node| dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED]))?;
-    hosts.keep_step()?;
-    Ok(report)
+/// Runs `failover`. Every tablet is given both depots, with a link to each.
+pub fn failover(options: &Options, FailoverOptions { group, no_kill }: &FailoverOptions) -> Result<Report> {
+    let mut run = Run::new("failover", options, group, SHIFT);
+    (run.plan.depots, run.plan.has_spare) = (2, true);
+    run.trouble = if *no_kill { Trouble::None } else { Trouble::Kill };
+    run.go()
 }
 
-/// The tablets of a region take turns, so that the record knows whose write to a shared row is the latest.
-fn work_offline(Share { dataset, tablets, .. }: &Share, rows_each: u64) -> Result<Vec<Digest>> {
-    let digests = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
-        let mates = tablets.iter().filter(|tablet| tablet.region == region);
-        let turns = mates.map(|tablet| site::work(dataset, &tablet.node, tablet.number as u64, region, rows_each));
-        Ok(dataset.digest(&turns.collect::<Result<Record>>()?))
-    })?;
-    parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
-    Ok(digests)
+struct Run<'a> {
+    name: &'static str,
+    options: &'a Options,
+    group: &'a GroupOptions,
+    plan: Plan,
+    rows_each: u64,
+    trouble: Trouble,
 }
 
-/// Heals every link at once, and returns the outcomes on all hosts, the depot's first.
-fn resync(hosts: &Hosts, nodes: &[&Node], tablets: &[Tablet], watchers: &mut [Watcher]) -> Result<Vec<Outcome>> {
-    let before = parallel::map(nodes, 1, |node| node.usage())?;
+impl<'a> Run<'a> {
+    fn new(name: &'static str, options: &'a Options, group: &'a GroupOptions, rows_at_full_size: u64) -> Self {
+        let plan = Plan { has_latecomer: group.latecomer, ..Plan::one_depot(group.tablets.into(), group.link) };
+        Self { name, options, group, plan, rows_each: options.scaled(rows_at_full_size), trouble: Trouble::None }
+    }
+
+    fn go(&self) -> Result<Report> {
+        let has_guests = self.group.stall || self.group.latecomer;
+        ensure!(!has_guests || self.plan.depots == 1, "--stall and --latecomer are for scenarios with one depot");
+        let hosts = &Hosts::meet(&self.group.hosts)?;
+        let mut share = Share::start(hosts, self.options, self.plan)?;
+        share.go_offline()?;
+        let (digest, arrivals) = self.work_offline(hosts, &share)?;
+        let mut victim = self.trouble.prepare(&mut share);
+        let Share { dataset, depots, backbone, tablets, latecomer, .. } = &mut share;
+        let (dataset, depots, tablets) = (&*dataset, &*depots, &*tablets);
+        let mut report = self.describe(hosts, dataset);
+
+        let held = depots.iter().map(|(_, depot)| (depot, dataset.regions()));
+        let held = held.chain(tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region])));
+        let mut watchers = parallel::map(held, 1, |(node, regions)| Watcher::new(node, regions, &digest))?;
+        // Unscoped rows, because those reach every tablet.
+        let crew = |number| Crew::new(dataset, self.plan.tablets as u64 * CREWS + number, UNSCOPED, Lane::ONLY);
+        let writers = depots.iter().filter(|_| self.group.stall).map(|(_, depot)| (depot, crew(0))).collect();
+        let visitor = latecomer.as_mut().map(|tablet| (tablet, &depots[0].1, crew(1)));
+        let trouble = || self.trouble.make(hosts, depots, victim.as_mut(), backbone, &arrivals);
+        let (((outcomes, moment), visits), mut meanwhile) = steady_writer::during(writers, &mut report, || {
+            latecomer::during(visitor, || resync(hosts, tablets, &mut watchers, trouble))
+        })?;
+        meanwhile.add(visits.report(&mut report));
+        outcome::report(&outcomes, self.plan.link, &mut report);
+        self.trouble.report(moment, &outcomes, &mut report);
+        eprintln!("{}", report.unchecked());
+
+        let mut nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
+        victim.iter_mut().try_for_each(Node::restart)?;
+        let others = victim.iter().map(|depot| (depot, dataset.regions()));
+        for (node, regions) in others.chain(latecomer.iter().map(|tablet| (&tablet.node, vec![tablet.region]))) {
+            let mut watcher = Watcher::new(node, regions, &digest)?;
+            watcher.wait(arrival::POLL_INTERVAL)?;
+            watchers.push(watcher);
+            nodes.push(node);
+        }
+        arrival::verify_digest(watchers, dataset, &digest, !has_guests)?;
+        let meanwhile: Digest = hosts.gather([dataset.digest(&meanwhile)])?.into_iter().collect();
+        let all_tablets = tablets.iter().chain(&*latecomer);
+        parallel::map(all_tablets, tablets.len() + 1, |tablet| tablet.node.wait_for_sync())?;
+        nodes.iter().try_for_each(|node| dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED]))?;
+        hosts.keep_step()?;
+        Ok(report)
+    }
+
+    fn describe(&self, hosts: &Hosts, dataset: &Dataset) -> Report {
+        let mut report = Report::new(format!("{} on {}, seed {}", self.name, self.plan.link.name, self.options.seed));
+        report.count("hosts", hosts.count as u64);
+        report.count("depots", self.plan.depots as u64);
+        report.count("depot rows", dataset.size(&dataset.regions()));
+        report.count("tablets", self.plan.tablets as u64);
+        report.count("changed rows on each tablet", self.rows_each);
+        report
+    }
+
+    /// The tablets of a region take turns, so that the record knows whose write to a shared row is the latest.
+    fn work_offline(&self, hosts: &Hosts, Share { dataset, tablets, .. }: &Share) -> Result<(Digest, Arrivals)> {
+        let regions = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
+            let (mut all, mut arrivals) = (Record::default(), Vec::new());
+            for tablet in tablets.iter().filter(|tablet| tablet.region == region) {
+                let record = site::work(dataset, &tablet.node, tablet.number as u64, region, self.rows_each)?;
+                arrivals.push((self.plan.depot_of(tablet.number), record.arrival_queries()));
+                all.add(record);
+            }
+            Ok((dataset.digest(&all), arrivals))
+        })?;
+        parallel::map(tablets, tablets.len(), |tablet| site::settle(&tablet.node))?;
+        let (digests, arrivals): (Vec<_>, Vec<_>) = hosts.gather(regions)?.into_iter().unzip();
+        Ok((digests.into_iter().collect(), arrivals.concat()))
+    }
+}
+
+/// Heals every tablet's links at once, and makes trouble meanwhile. Returns the outcomes on all hosts, and when the
+/// trouble was over.
+fn resync(
+    hosts: &Hosts,
+    tablets: &[Tablet],
+    watchers: &mut [Watcher],
+    make_trouble: impl FnOnce() -> Result<()>,
+) -> Result<(Vec<Outcome>, Duration)> {
+    let nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
+    let before = parallel::map(&nodes, 1, |node| node.usage())?;
     hosts.keep_step()?;
     let start = Instant::now();
-    for tablet in tablets {
-        tablet.link.reset_traffic();
-        tablet.link.heal();
+    for link in tablets.iter().flat_map(Tablet::links) {
+        link.reset_traffic();
+        link.heal();
     }
-    let times = arrival::wait_for_all(watchers, start)?;
+    let (times, moment) = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| arrival::wait_for_all(watchers, start));
+        let moment = make_trouble().map(|()| start.elapsed());
+        (waiting.join().expect("watchers do not panic"), moment)
+    });
+    let (times, moment) = (times?, moment?);
     hosts.keep_step()?;
-    let outcomes = parallel::map(nodes.iter().zip(before).zip(times), 1, |((node, before), time)| {
-        let link = tablets.iter().find(|tablet| tablet.node.name() == node.name()).map(|tablet| &tablet.link);
-        let bytes = [Direction::Up, Direction::Down].map(|way| link.map_or(0, |link| link.traffic(way).bytes));
-        let after = node.usage()?;
-        Ok(Outcome { time, cpu: after.cpu - before.cpu, peak_resident: after.peak_resident, bytes })
-    })?;
-    hosts.gather(outcomes)
-}
-
-fn report_outcomes(outcomes: &[Outcome], link: Profile, report: &mut Report) {
-    let (depot, tablets) = (&outcomes[0], || outcomes[1..].iter());
-    report.seconds("depot cpu", depot.cpu);
-    report.megabytes("depot peak resident", depot.peak_resident);
-    report.seconds("most tablet cpu", tablets().map(|tablet| tablet.cpu).max().unwrap_or_default());
-    report.megabytes("largest tablet peak resident", tablets().map(|tablet| tablet.peak_resident).max().unwrap_or(0));
-    report.count("bytes up", tablets().map(|tablet| tablet.bytes[0]).sum());
-    report.count("bytes down", tablets().map(|tablet| tablet.bytes[1]).sum());
-    report.seconds("link floor", link.time_to_send(tablets().flat_map(|tablet| tablet.bytes).max().unwrap_or(0)));
-    report.seconds("depot shows all", depot.time);
-    report.seconds("fastest tablet", tablets().map(|tablet| tablet.time).min().unwrap_or_default());
-    report.seconds("slowest tablet", tablets().map(|tablet| tablet.time).max().unwrap_or_default());
+    let outcomes = nodes.iter().zip(before).zip(times).map(|((node, before), time)| {
+        Outcome::new(node, tablets.iter().find(|tablet| tablet.node.name() == node.name()), before, time)
+    });
+    Ok((hosts.gather(outcomes.collect::<Result<Vec<_>>>()?)?, moment))
 }

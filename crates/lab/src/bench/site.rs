@@ -1,11 +1,8 @@
-//! A loaded depot and its tablets, in sync and ready for a scenario.
-//!
-//! Loading 40 million rows takes many minutes. So the nodes are prepared once and stopped, and each run starts from a
-//! copy of their folders. RocksDB never changes a table file, so those are linked rather than copied.
+//! Loaded depots and their tablets, in sync and ready for a scenario.
 
-use std::fs;
+mod folders;
+
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,7 +10,7 @@ use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
 use super::hosts::Hosts;
 use super::{Options, PATIENCE};
-use crate::harrowgate::{Crew, Dataset, Lane, Record, Region, Target};
+use crate::harrowgate::{Crew, Dataset, Lane, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
 
@@ -21,56 +18,120 @@ const DEPOT_CORES: usize = 8;
 const TABLET_CORES: usize = 2;
 /// The connections over which a node's offline work is applied.
 pub(super) const CREWS: u64 = 8;
+/// The number of the tablet that is no part of the group. It is on the first host, which can so time its commits.
+const LATECOMER: usize = 998;
 
 pub(super) struct Tablet {
     pub(super) number: usize,
     pub(super) node: Node,
     pub(super) link: Link,
+    /// To a second depot.
+    pub(super) spare_link: Option<Link>,
     pub(super) region: Region,
 }
 
-/// One host's part of a site. Among several hosts, the first has the depot and the others have whole regions.
+impl Tablet {
+    pub(super) fn links(&self) -> impl Iterator<Item = &Link> {
+        [&self.link].into_iter().chain(&self.spare_link)
+    }
+
+    /// A connection can outlive a short cut and spare the tablet its handshake, which none would after a week, so the
+    /// tablet is restarted too.
+    pub(super) fn go_offline(&mut self) -> Result<()> {
+        self.links().for_each(Link::cut);
+        self.node.stop()?;
+        self.node.restart()
+    }
+}
+
+/// What a site has.
+#[derive(Clone, Copy)]
+pub(super) struct Plan {
+    pub(super) depots: usize,
+    pub(super) tablets: usize,
+    /// Each tablet's.
+    pub(super) link: Profile,
+    /// Whether each tablet is given the first two depots. If not, the tablets of a region are dealt out over all.
+    pub(super) has_spare: bool,
+    pub(super) has_latecomer: bool,
+}
+
+impl Plan {
+    pub(super) fn one_depot(tablets: usize, link: Profile) -> Self {
+        Self { depots: 1, tablets, link, has_spare: false, has_latecomer: false }
+    }
+
+    /// The number of the depot that a tablet dials, or dials first.
+    pub(super) fn depot_of(self, tablet: usize) -> usize {
+        if self.has_spare { 0 } else { tablet % self.depots }
+    }
+
+    /// The numbers of the depots and of the tablets that are on this host. The first host has the first depot. The last
+    /// hosts have one of the other depots each, if that leaves any host for tablets; the rest have whole regions.
+    fn own(self, hosts: &Hosts, dataset: &Dataset) -> (Vec<usize>, Vec<usize>) {
+        let is_spread = hosts.count > self.depots;
+        let for_tablets = hosts.count - if is_spread { self.depots } else { 1 };
+        let depot_host = |depot| if is_spread && depot > 0 { for_tablets + depot } else { 0 };
+        let tablet_host = |tablet| (region_of(dataset, tablet) as usize - 1).checked_rem(for_tablets).map(|it| it + 1);
+        let tablets = (0..self.tablets).filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
+        let latecomer = (self.has_latecomer && hosts.is_first()).then_some(LATECOMER);
+        ((0..self.depots).filter(|&depot| depot_host(depot) == hosts.own).collect(), tablets.chain(latecomer).collect())
+    }
+}
+
+/// One host's part of a site.
 pub(super) struct Share {
     pub(super) dataset: Dataset,
-    pub(super) depot: Option<Node>,
+    /// In order, each after its number.
+    pub(super) depots: Vec<(usize, Node)>,
+    /// From each of those to all depots before it.
+    pub(super) backbone: Vec<Link>,
     pub(super) tablets: Vec<Tablet>,
+    pub(super) latecomer: Option<Tablet>,
     fleet: Fleet,
 }
 
 impl Share {
-    /// Starts the depot and this many tablets, each behind a link with this profile.
-    pub(super) fn start(hosts: &Hosts, options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
+    pub(super) fn start(hosts: &Hosts, options: &Options, plan: Plan) -> Result<Self> {
         let dataset = options.dataset();
-        let host_of = |region: Region| (region as usize - 1).checked_rem(hosts.count - 1).map_or(0, |host| host + 1);
-        let own: Vec<_> = (0..tablets).filter(|&number| host_of(region_of(&dataset, number)) == hosts.own).collect();
-        let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
-        fs::create_dir_all(&parent)?;
-        let fleet = Fleet::temporary_in(&options.binary, &parent)?;
-        if options.keep.is_some() {
-            let name = format!("seed-{}-rows-{}", options.seed, dataset.size(&dataset.regions()));
-            let kept = Fleet::at(&options.binary, parent.join(name))?;
-            prepare(hosts, &kept, &dataset, &own)?;
-            for name in hosts.is_first().then(|| "depot".into()).into_iter().chain(own.iter().copied().map(tablet_name))
-            {
-                copy_folder(&kept.folder().join(&name), &fleet.folder().join(&name))?;
+        let (own_depots, own_tablets) = plan.own(hosts, &dataset);
+        let fleet = folders::provide(hosts, options, &dataset, &own_depots, &own_tablets)?;
+        let (mut depots, mut backbone, mut addresses) = (Vec::new(), Vec::new(), Vec::new());
+        for number in 0..plan.depots {
+            let mut address = None;
+            if own_depots.contains(&number) {
+                let mut depot = pin_depot(options, hosts.expose(depot_settings(&fleet, number)), depots.len());
+                for &earlier in &addresses {
+                    backbone.push(link(options, earlier, LATECOMER + 1 + backbone.len(), Profile::BACKBONE)?);
+                    depot = depot.peer(backbone[backbone.len() - 1].address());
+                }
+                let depot = depot.start()?;
+                depot.wait_for_sync()?;
+                address = Some(depot.sync_address());
+                depots.push((number, depot));
             }
-        } else {
-            prepare(hosts, &fleet, &dataset, &own)?;
+            addresses.extend(hosts.gather(address)?);
         }
-
-        let depot = pin(options, hosts.expose(depot_settings(&fleet)), DEPOT_CORES + TABLET_CORES, 0..DEPOT_CORES);
-        let depot = hosts.is_first().then(|| depot.start()).transpose()?;
-        let address = hosts.gather(depot.iter().map(Node::sync_address))?[0];
-        let tablets = parallel::map(own.into_iter().enumerate(), parallel::connections(), |(position, number)| {
-            let link = link(options, address, number, Profile::PERFECT)?;
-            let node = pin_tablet(options, tablet_settings(&fleet, number), depot.is_some(), position);
-            let node = node.peer(link.address()).start()?;
+        let start_tablet = |(position, number)| {
+            let link_to = |depot| link(options, addresses[depot], number + (depot << 16), Profile::PERFECT);
+            let (link, spare_link) = (link_to(plan.depot_of(number))?, plan.has_spare.then(|| link_to(1)).transpose()?);
+            let node = pin_tablet(options, tablet_settings(&fleet, number), depots.len(), position);
+            let node =
+                [&link].into_iter().chain(&spare_link).map(Link::address).fold(node, NodeBuilder::peer).start()?;
             node.wait_for_sync()?;
-            link.set_profile(profile);
-            Ok(Tablet { number, node, link, region: region_of(&dataset, number) })
-        })?;
+            let tablet = Tablet { number, node, link, spare_link, region: region_of(&dataset, number) };
+            tablet.links().for_each(|link| link.set_profile(plan.link));
+            Ok(tablet)
+        };
+        let mut tablets = parallel::map(own_tablets.into_iter().enumerate(), parallel::connections(), start_tablet)?;
+        let latecomer = tablets.pop_if(|tablet| plan.has_latecomer && tablet.number == LATECOMER);
         hosts.keep_step()?;
-        Ok(Self { dataset, depot, tablets, fleet })
+        Ok(Self { dataset, depots, backbone, tablets, latecomer, fleet })
+    }
+
+    pub(super) fn go_offline(&mut self) -> Result<()> {
+        let tablets = Vec::from_iter(self.tablets.iter_mut().chain(&mut self.latecomer));
+        go_offline(self.depots.iter().map(|(_, depot)| depot), tablets)
     }
 }
 
@@ -84,12 +145,13 @@ pub(super) struct Site {
 
 impl Site {
     pub(super) fn start(options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
-        let Share { dataset, depot, tablets, fleet } = Share::start(&Hosts::ALONE, options, tablets, profile)?;
-        Ok(Self { dataset, depot: depot.expect("the only host has the depot"), tablets, fleet })
+        let Share { dataset, mut depots, tablets, fleet, .. } =
+            Share::start(&Hosts::ALONE, options, Plan::one_depot(tablets, profile))?;
+        Ok(Self { dataset, depot: depots.remove(0).1, tablets, fleet })
     }
 
     pub(super) fn go_offline(&mut self) -> Result<()> {
-        go_offline(Some(&self.depot), &mut self.tablets)
+        go_offline([&self.depot].into_iter(), self.tablets.iter_mut().collect())
     }
 
     /// Checks every row of every node, and that merging has broken no constraint.
@@ -109,15 +171,14 @@ pub(super) fn link(options: &Options, target: SocketAddr, number: usize, profile
     Ok(Link::start(target, profile, (options.seed << 20) + number as u64)?)
 }
 
-/// Cuts every link. A connection can outlive a short cut and spare the tablet its handshake, which none would after a
-/// week, so the tablets are restarted too.
-pub(super) fn go_offline(depot: Option<&Node>, tablets: &mut [Tablet]) -> Result<()> {
-    tablets.iter().for_each(|tablet| tablet.link.cut());
+fn go_offline<'a>(mut depots: impl Iterator<Item = &'a Node>, tablets: Vec<&mut Tablet>) -> Result<()> {
     let threads = tablets.len();
-    parallel::map(tablets, threads, |tablet| tablet.node.stop().and_then(|()| tablet.node.restart()))?;
-    let Some(mut client) = depot.map(Node::connect).transpose()? else { return Ok(()) };
-    wait_until("the depot notices that its tablets are gone", PATIENCE, || {
-        Ok(client.query("SELECT FROM siding.peers WHERE connected", &[])?.is_empty())
+    parallel::map(tablets, threads, Tablet::go_offline)?;
+    depots.try_for_each(|depot| {
+        let mut client = depot.connect()?;
+        wait_until("the depot notices that its tablets are gone", PATIENCE, || {
+            Ok(client.query("SELECT FROM siding.peers WHERE connected AND name LIKE 'tablet%'", &[])?.is_empty())
+        })
     })
 }
 
@@ -150,51 +211,16 @@ pub(super) fn settle(node: &Node) -> Result<()> {
     })
 }
 
-/// Makes those of this host's nodes that `fleet` lacks. A file beside a node's folder says that it is complete.
-fn prepare(hosts: &Hosts, fleet: &Fleet, dataset: &Dataset, own: &[usize]) -> Result<()> {
-    let marker = |name: &str| fleet.folder().join(format!("{name}.ready"));
-    if hosts.is_first() && !marker("depot").exists() {
-        remove_folder(&fleet.folder().join("depot"))?;
-        let mut depot = depot_settings(fleet).start()?;
-        dataset.load(&depot.url(), Target::Siding, &dataset.regions())?;
-        put_away(&mut depot)?;
-        fs::write(marker("depot"), "")?;
-    }
-    let missing = hosts.gather(own.iter().copied().filter(|&number| !marker(&tablet_name(number)).exists()))?;
-    if missing.is_empty() {
-        return Ok(());
-    }
-    let mut depot = hosts.is_first().then(|| hosts.expose(depot_settings(fleet)).start()).transpose()?;
-    let mut invites = Vec::new();
-    for (depot, &number) in depot.iter().flat_map(|depot| missing.iter().map(move |number| (depot, number))) {
-        invites.push((number, depot.invite(&[&region_of(dataset, number).to_string()])?, depot.sync_address()));
-    }
-    let mut invites = hosts.gather(invites)?;
-    invites.retain(|(number, ..)| own.contains(number));
-    let progress = Progress::start("enrolling tablets", invites.len() as u64);
-    parallel::map(invites, parallel::connections(), |(number, invite, address)| {
-        remove_folder(&fleet.folder().join(tablet_name(number)))?;
-        let mut tablet = tablet_settings(fleet, number).join(invite).peer(address).start()?;
-        tablet.wait_for_sync()?;
-        put_away(&mut tablet)?;
-        progress.advance(1);
-        Ok(fs::write(marker(tablet.name()), "")?)
-    })?;
-    hosts.keep_step()?;
-    depot.iter_mut().try_for_each(put_away)
-}
-
-fn put_away(node: &mut Node) -> Result<()> {
-    settle(node)?;
-    node.stop()
-}
-
-fn depot_settings(fleet: &Fleet) -> NodeBuilder {
-    fleet.node("depot").arguments(["--cache-mb", "8192"]).patience(PATIENCE)
+fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
+    fleet.node(&depot_name(number)).arguments(["--cache-mb", "8192"]).patience(PATIENCE)
 }
 
 pub(super) fn tablet_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
     fleet.node(&tablet_name(number)).dial_only().arguments(["--cache-mb", "256"]).patience(PATIENCE)
+}
+
+fn depot_name(number: usize) -> String {
+    if number == 0 { "depot".into() } else { format!("depot-{}", number + 1) }
 }
 
 fn tablet_name(number: usize) -> String {
@@ -210,37 +236,18 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Gives the tablet at this position on its host two cores that a depot does not have. They share if there are too few.
-pub(super) fn pin_tablet(options: &Options, node: NodeBuilder, beside_depot: bool, position: usize) -> NodeBuilder {
-    let first = if beside_depot { DEPOT_CORES } else { 0 };
+fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -> NodeBuilder {
+    let own = position * DEPOT_CORES..(position + 1) * DEPOT_CORES;
+    pin(options, node, own.end + TABLET_CORES, own)
+}
+
+/// Gives the tablet at this position on its host two cores that its `depots` do not have. They share if there are too few.
+pub(super) fn pin_tablet(options: &Options, node: NodeBuilder, depots: usize, position: usize) -> NodeBuilder {
+    let first = depots * DEPOT_CORES;
     let own = (0..TABLET_CORES).map(|core| first + (position * TABLET_CORES + core) % (cores() - first));
     pin(options, node, first + TABLET_CORES, own)
 }
 
 fn pin(options: &Options, node: NodeBuilder, needed: usize, own: impl IntoIterator<Item = usize>) -> NodeBuilder {
     if options.no_pinning || cores() < needed { node } else { node.cores(own) }
-}
-
-fn remove_folder(folder: &Path) -> Result<()> {
-    if folder.exists() {
-        fs::remove_dir_all(folder)?;
-    }
-    Ok(())
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir(to)?;
-    fs::set_permissions(to, fs::metadata(from)?.permissions())?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let (source, copy) = (entry.path(), to.join(entry.file_name()));
-        if source.is_dir() {
-            copy_folder(&source, &copy)?;
-        } else if source.extension().is_some_and(|extension| extension == "sst") {
-            fs::hard_link(source, copy)?;
-        } else {
-            fs::copy(source, copy)?;
-        }
-    }
-    Ok(())
 }

@@ -6,9 +6,11 @@ use anyhow::{Result, ensure};
 use siding_fleet::{Direction, Node, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
+use super::idle_session::IdleSession;
 use super::site::{self, CREWS, Site};
 use super::{Options, Report, WEEK, logical_replication, steady_writer};
 use crate::harrowgate::{Crew, Lane, Record, clashes};
+use crate::parallel;
 
 /// The variants of `return`.
 #[derive(Clone, Debug, clap::Args)]
@@ -19,6 +21,9 @@ pub struct ReturnOptions {
     /// Commit 50 small transactions a second on both sides throughout, and report their latency.
     #[arg(long)]
     pub stall: bool,
+    /// Leave a session idle in a transaction on both sides throughout, holding a snapshot and rows that are merged.
+    #[arg(long)]
+    pub idle_transaction: bool,
     /// Have both sides insert the same keys, so that one changed row in a hundred ends up in conflict.
     #[arg(long)]
     pub conflicts: bool,
@@ -28,6 +33,13 @@ pub struct ReturnOptions {
     /// Send the same changes by PostgreSQL's logical replication too.
     #[arg(long)]
     pub postgres: bool,
+}
+
+impl ReturnOptions {
+    /// No variant, on this link.
+    pub fn plain(link: Profile) -> Self {
+        Self { link, stall: false, idle_transaction: false, conflicts: false, tenfold: false, postgres: false }
+    }
 }
 
 /// What happened between link-up and the moment that both sides showed everything. Pairs are (tablet, depot).
@@ -89,6 +101,8 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let digest = dataset.digest(&record);
     let mut watchers =
         vec![Watcher::new(nodes[0], vec![region], &digest)?, Watcher::new(depot, vec![region], &digest)?];
+    let idle = [(nodes[0], &owed), (depot, &brought)].into_iter().filter(|_| variant.idle_transaction);
+    let idle = parallel::map(idle, 2, |(node, coming)| IdleSession::begin(node, dataset, coming))?;
     let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
@@ -101,6 +115,7 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     })?;
     resync.report(variant.link, owed_rows + brought_rows + meanwhile.changed_rows(&[region]), &mut report);
 
+    idle.into_iter().try_for_each(IdleSession::end)?;
     if variant.conflicts {
         list_and_repair(nodes, &mut report)?;
     }

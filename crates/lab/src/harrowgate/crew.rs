@@ -105,6 +105,11 @@ impl<'a> Crew<'a> {
         self.record
     }
 
+    /// How many rows it has written so far, counting a row again each time.
+    pub fn writes(&self) -> u64 {
+        self.record.writes
+    }
+
     /// Changes exactly `rows` rows. The last is an insert, by which a query can tell that all has arrived.
     pub(crate) fn work(&mut self, client: &mut Client, rows: u64, progress: &Progress) -> Result<()> {
         let mut left = rows;

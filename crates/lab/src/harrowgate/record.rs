@@ -43,6 +43,11 @@ impl Record {
         (edited + inserted.map(|(_, lines)| lines.len()).sum::<usize>()) as u64
     }
 
+    /// For each crew, a query that counts 1 wherever its last insert has arrived.
+    pub fn arrival_queries(&self) -> Vec<String> {
+        self.last_inserts.iter().map(|(_, table, key)| super::verify::row_query(*table, key)).collect()
+    }
+
     /// A delete beats any update. Otherwise each column keeps its latest write.
     pub(super) fn edit(&mut self, place: Place, later: Edit) {
         match (self.edits.entry(place).or_insert_with(|| Edit::Updated(BTreeMap::new())), later) {

@@ -6,6 +6,7 @@ use std::io::BufRead;
 use anyhow::{Context, Result, bail};
 use postgres::{Client, NoTls};
 
+use super::record::Edit;
 use super::{Dataset, Place, Record, Region, TABLES, hash, parts};
 use crate::parallel;
 use crate::progress::Progress;
@@ -55,6 +56,18 @@ impl Dataset {
             }
         }
         Ok(())
+    }
+
+    /// A query for a few of the rows that `record` has updated. They are of a table that no crew deletes from.
+    pub fn updated_rows_query(&self, record: &Record, count: usize) -> String {
+        let updated =
+            || record.edits.iter().filter(|(_, edit)| matches!(edit, Edit::Updated(_))).map(|(place, _)| place);
+        let parents = (0..TABLES.len()).filter(|&table| !TABLES[table].is_leaf());
+        let table = parents.max_by_key(|&table| updated().filter(|place| place.table == table).count());
+        let table = table.expect("there are tables");
+        let places = updated().filter(|place| place.table == table).take(count);
+        let keys = Vec::from_iter(places.map(|&place| self.key(place)));
+        format!("SELECT * FROM {} WHERE id IN ('{}') ORDER BY id", TABLES[table].name, keys.join("', '"))
     }
 
     fn verify_table(&self, record: &Record, client: &mut Client, table: usize, regions: &[Region]) -> Result<()> {

@@ -1,7 +1,10 @@
 //! Every benchmark, run small. Each checks its own answers; these tests add the counts, and look at no time.
 
 use siding_fleet::{Port, Profile};
-use siding_lab::bench::{self, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report, ReturnOptions};
+use siding_lab::bench::{
+    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report, ReturnOptions,
+};
+use siding_lab::plots::{self, Plot, SweepOptions};
 
 use crate::support::BINARY;
 
@@ -16,7 +19,7 @@ fn assert_at_most(report: &Report, figure: &str, limit: f64) {
 
 #[test]
 fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
-    let variant = ReturnOptions { link: Profile::YARD, stall: false, conflicts: false, tenfold: true, postgres: false };
+    let variant = ReturnOptions { tenfold: true, ..ReturnOptions::plain(Profile::YARD) };
     let report = bench::tablet_return(&options(0.005, 0.002), &variant).unwrap();
     assert_at_most(&report, "tenfold bytes", 1.2);
     assert_at_most(&report, "bytes for each changed row", 100.0);
@@ -25,7 +28,13 @@ fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
 #[test]
 fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
     let variant =
-        ReturnOptions { link: Profile::FLAPPING, stall: true, conflicts: true, tenfold: false, postgres: true };
+        ReturnOptions { stall: true, conflicts: true, postgres: true, ..ReturnOptions::plain(Profile::FLAPPING) };
+    bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
+}
+
+#[test]
+fn a_session_that_is_idle_in_a_transaction_holds_up_no_return_and_keeps_its_snapshot() {
+    let variant = ReturnOptions { stall: true, idle_transaction: true, ..ReturnOptions::plain(Profile::YARD) };
     bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
 }
 
@@ -62,8 +71,25 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
     on_two_hosts(|hosts| {
         bench::shift_end(
             &options(0.005, 0.0002),
-            &GroupOptions { tablets: 12, link: Profile::YARD, stall: true, hosts },
+            &GroupOptions { tablets: 12, link: Profile::YARD, stall: true, latecomer: true, hosts },
         )
+    });
+}
+
+fn small_group(hosts: HostOptions) -> GroupOptions {
+    GroupOptions { tablets: 4, link: Profile::YARD, stall: false, latecomer: false, hosts }
+}
+
+#[test]
+fn depots_that_were_split_while_their_tablets_returned_agree() {
+    on_two_hosts(|hosts| bench::split_depots(&options(0.005, 0.0002), &small_group(hosts)));
+}
+
+#[test]
+fn tablets_whose_depot_is_killed_finish_at_their_second() {
+    on_two_hosts(|hosts| {
+        let failover = FailoverOptions { group: small_group(hosts), no_kill: false };
+        bench::failover(&options(0.005, 0.0002), &failover)
     });
 }
 
@@ -80,4 +106,16 @@ fn the_application_gets_the_answers_that_postgresql_gives() {
 #[test]
 fn strict_commits_survive_their_writer() {
     bench::strict(&options(0.05, 0.0)).unwrap();
+}
+
+#[test]
+fn a_sweep_records_each_run_and_its_plot_can_be_drawn_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (at, note, hosts) = (vec![100], "a test".into(), HostOptions::default());
+    let sweep = SweepOptions { plot: Plot::Difference, at, runs: 1, note, folder: folder.path().into(), hosts };
+    plots::sweep(&options(1.0, 0.0002), &sweep).unwrap();
+    let picture = folder.path().join("difference.svg");
+    std::fs::remove_file(&picture).unwrap();
+    plots::draw_all(folder.path()).unwrap();
+    assert_eq!(std::fs::read_to_string(picture).unwrap().matches("<circle").count(), 2);
 }

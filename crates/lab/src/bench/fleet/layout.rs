@@ -26,6 +26,22 @@ impl Plan {
     pub(super) fn region_of(self, tablet: usize) -> Region {
         (tablet * self.scopes / self.tablets) as Region + 1
     }
+
+    pub(super) fn depot_side(self, depot: usize) -> Side {
+        if depot < self.depots / 2 { Side::First } else { Side::Second }
+    }
+
+    pub(super) fn tablet_side(self, tablet: usize) -> Side {
+        if tablet.is_multiple_of(3) { Side::CutOff } else { self.depot_side(tablet % self.depots) }
+    }
+}
+
+/// Where a node is during the split.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Side {
+    First,
+    Second,
+    CutOff,
 }
 
 /// A depot, after its number.
@@ -59,7 +75,7 @@ impl Layout {
             let link = site::link(options, addresses[&(number % plan.depots)], number, Profile::PERFECT)?;
             let node = site::tablet_settings(&fleet, number).join(invite).peer(link.address()).start()?;
             progress.advance(1);
-            Ok(Tablet { number, node, link, region: plan.region_of(number) })
+            Ok(Tablet { number, node, link, spare_link: None, region: plan.region_of(number) })
         })?;
         drop(progress);
         hosts.keep_step()?;
@@ -75,11 +91,11 @@ impl Layout {
         depots.chain(self.tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]))).collect()
     }
 
-    /// The links between the two halves of the depots, and those of every third tablet.
+    /// The links between the two halves of the depots, and those of the tablets that are cut off.
     pub(super) fn links_of_the_split(&self) -> impl Iterator<Item = &Link> {
-        let half = self.plan.depots / 2;
-        let across = self.backbone.iter().filter(move |(from, to, _)| (*from < half) != (*to < half));
-        let cut_off = self.tablets.iter().filter(|tablet| tablet.number % 3 == 0);
+        let plan = self.plan;
+        let across = self.backbone.iter().filter(move |(from, to, _)| plan.depot_side(*from) != plan.depot_side(*to));
+        let cut_off = self.tablets.iter().filter(move |tablet| plan.tablet_side(tablet.number) == Side::CutOff);
         across.map(|(.., link)| link).chain(cut_off.map(|tablet| &tablet.link))
     }
 

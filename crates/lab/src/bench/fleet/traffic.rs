@@ -84,17 +84,32 @@ impl<'a> Traffic<'a> {
         })
     }
 
+    /// The rows that this host's nodes have written so far, by [`Side`](super::layout::Side).
+    pub(super) fn writes(&self) -> [u64; 3] {
+        let (Layout { plan, depots, tablets, .. }, mut writes) = (self.layout, [0; 3]);
+        let sides = depots.iter().map(|(number, _)| plan.depot_side(*number));
+        let sides = sides.chain(tablets.iter().map(|tablet| plan.tablet_side(tablet.number)));
+        for (side, writer) in sides.zip(self.depots.iter().chain(&self.tablets)) {
+            writes[side as usize] += writer.lock().crews.iter().map(Crew::writes).sum::<u64>();
+        }
+        writes
+    }
+
     /// Each crew ends with an insert, by which a query can tell that all of its work has arrived.
-    pub(super) fn finish(self) -> Result<Record> {
-        let records = parallel::map(self.depots.into_iter().chain(self.tablets), THREADS, |writer| {
-            let Writer { mut client, crews } = writer.into_inner();
-            let finish = |mut crew: Crew| {
+    pub(super) fn finish(&self) -> Result<()> {
+        parallel::map(self.depots.iter().chain(&self.tablets), THREADS, |writer| {
+            let Writer { client, crews } = &mut *writer.lock();
+            crews.iter_mut().try_for_each(|crew| {
                 crew.plan_insert();
-                crew.commit(&mut client).map(|()| crew.into_record())
-            };
-            crews.into_iter().map(finish).collect()
+                crew.commit(client)
+            })
         })?;
-        Ok(records.into_iter().collect())
+        Ok(())
+    }
+
+    pub(super) fn into_record(self) -> Record {
+        let crews = self.depots.into_iter().chain(self.tablets).flat_map(|writer| writer.into_inner().crews);
+        crews.map(Crew::into_record).collect()
     }
 
     fn commit_one(&self) -> Result<()> {

@@ -1,0 +1,85 @@
+//! What happens to the depots while a group comes back. Each moment is set by what queries show, never by a clock.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use siding_fleet::{Link, Node, wait_until};
+
+use super::outcome::{self, Outcome};
+use crate::bench::arrival::{self, POLL_INTERVAL};
+use crate::bench::hosts::Hosts;
+use crate::bench::site::Share;
+use crate::bench::{PATIENCE, Report};
+
+/// For each tablet of the group: the depot that it dials, and the queries that find its work.
+pub(super) type Arrivals = Vec<(usize, Vec<String>)>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Trouble {
+    None,
+    /// The depots cannot reach each other until each shows the work of its own tablets.
+    Split,
+    /// The first depot is killed once it shows the work of a quarter of the tablets. It is then merging more, and sending
+    /// what it has merged.
+    Kill,
+}
+
+impl Trouble {
+    /// Returns the depot that is to be killed, if this host has it.
+    pub(super) fn prepare(self, share: &mut Share) -> Option<Node> {
+        share.backbone.iter().filter(|_| self == Self::Split).for_each(Link::cut);
+        let has_victim = self == Self::Kill && share.depots.first().is_some_and(|(number, _)| *number == 0);
+        has_victim.then(|| share.depots.remove(0).1)
+    }
+
+    /// Returns, on every host, when the depot has been killed or the split is over.
+    pub(super) fn make(
+        self,
+        hosts: &Hosts,
+        depots: &[(usize, Node)],
+        victim: Option<&mut Node>,
+        backbone: &[Link],
+        arrivals: &Arrivals,
+    ) -> Result<()> {
+        if let Some(victim) = victim {
+            wait_for_a_quarter(victim, arrivals)?;
+            victim.kill();
+        }
+        for (number, depot) in depots.iter().filter(|_| self == Self::Split) {
+            let mut client = depot.connect()?;
+            let mut queries = arrivals.iter().filter(|(dialled, _)| dialled == number).flat_map(|(_, queries)| queries);
+            queries.try_for_each(|query| arrival::wait_for_row(&mut client, query, POLL_INTERVAL))?;
+        }
+        hosts.keep_step()?;
+        backbone.iter().for_each(Link::heal);
+        Ok(())
+    }
+
+    /// `moment` is when [`Trouble::make`] returned.
+    pub(super) fn report(self, moment: Duration, outcomes: &[Outcome], report: &mut Report) {
+        let [depots, tablets] = outcome::slowest(outcomes).map(|time| time.saturating_sub(moment));
+        match self {
+            Self::None => {}
+            Self::Split => {
+                report.seconds("healed at", moment);
+                report.seconds("depots identical, after healing", depots);
+                report.seconds("all identical, after healing", depots.max(tablets));
+            }
+            Self::Kill => report.seconds("killed at", moment),
+        }
+    }
+}
+
+fn wait_for_a_quarter(depot: &Node, arrivals: &Arrivals) -> Result<()> {
+    let mut client = depot.connect()?;
+    // A tablet's work is shown all at once, so one row stands for it.
+    let mut awaited = Vec::from_iter(arrivals.iter().filter_map(|(_, queries)| queries.first()));
+    let left = awaited.len() - awaited.len().div_ceil(4);
+    wait_until("the depot shows a quarter of the work", PATIENCE, || {
+        for query in std::mem::take(&mut awaited) {
+            awaited.extend((client.query_one(query, &[])?.try_get::<_, i64>(0)? == 0).then_some(query));
+        }
+        std::thread::sleep(4 * POLL_INTERVAL);
+        Ok(awaited.len() <= left)
+    })
+}
