@@ -43,3 +43,20 @@ fragment claimed the newest location, forward the real row to the thief.
   not exist yet has no links to check, row ids are now made from a secret for each run and scope, so they cannot be foretold.
 
 What remains: a tablet can edit, or fetch back, a row that once lived in its scope. That is exactly what an honest late edit does.
+
+### A second look
+
+Every fragment of a row that has no location here is believed, since believing only one lost an edit. That gives a thief nothing new.
+It can send fragments only in scopes where it may write; a location that leads anywhere else is still taken away; and a row that is
+stored with a location cannot be brought to have none. For a row that is not here at all, its one fragment was believed already.
+
+The review found two other ways through:
+
+- **A release excused everybody.** A batch that `siding.release` lets through lacks the proof of its moves, so it is not checked. But
+  any head can claim to need what was released, and the excuse covered all pieces that were published with it. It now covers only
+  the peer that the release names.
+- **Ids can be foretold after all, and this is not mended.** A row that moves to the thief's scope shows it the series of the run
+  that inserted it. The thief can claim that run's next ids before their rows arrive. We reasoned about marking each id with its scope
+  of birth and refusing a first fragment from any other. That refuses honest rows too: one whose scope changed in the transaction
+  that inserted it, and one that the receiver has lost. Losing a row seemed worse than this attack, which needs a stolen tablet that
+  is not revoked yet.

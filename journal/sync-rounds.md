@@ -72,7 +72,9 @@ After those fixes, seeds 0 to 45,399 were run, and one failed:
 - **An edit was lost** (seed 32,561). A tablet had lost a row that had moved, and with it the links between its fragments. A second tablet handed
   it a scope with an edit of that row. The check against invented moves believed only the first fragment and threw the edit away, and the second
   tablet then dropped the only copy. All fragments of a row that is not placed here are now believed. The long run has not been repeated since.
-  The weakness behind it remains: a scope is dropped when a peer's *heads* cover it, without comparing the items.
+  The weakness behind it was that a scope was dropped when a peer's *heads* covered it. The items are now compared first (`hand_over.rs`).
+  Sending them all would cost as much as a first copy, and repair's descent would show the dropper a scope that it may no longer read, and
+  stop at the same first 30,000 differences each time. Those two were only reasoned about.
 
 Found by reading, since the simulation has one thread and these need two, or a rare order:
 

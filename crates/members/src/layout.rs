@@ -11,7 +11,7 @@
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
-//! RELEASES  scope, writer    release(position)    Need, node    a node with the `members` right
+//! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
 
 use serde::de::DeserializeOwned;

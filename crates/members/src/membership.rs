@@ -180,7 +180,7 @@ impl Membership {
         let mut change = Change::default();
         for node in Self::named(&roster, name)? {
             for need in awaited(node) {
-                change.state(release_row(&need), Kind::Release.column(&need.position), &(need, node));
+                change.state(release_row(&need), Kind::Release.column(&(need.position, node)), &(need, node));
             }
         }
         let is_any = !change.rows.is_empty();

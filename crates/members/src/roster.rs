@@ -101,6 +101,12 @@ impl Roster {
         Ok(releases_in(&self.document(release_row(need))?).any(|release| release.need.position >= need.position))
     }
 
+    /// Whether that was decided for a batch of `peer`'s.
+    pub fn is_released_for(&self, need: &Need, peer: NodeId) -> Result<bool> {
+        let document = self.document(release_row(need))?;
+        Ok(releases_in(&document).any(|release| release.need.position >= need.position && release.peer == peer))
+    }
+
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
         let Some(bytes) = self.snapshot.local(layout::ENROLMENT_KEY)? else { return Ok(None) };
         let damaged = || siding_store::Error::Damaged("this node's enrolment cannot be read".to_owned());

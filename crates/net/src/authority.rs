@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Head, Item, Need, NodeId, ScopeId, Store};
+use siding_store::{Head, Holdings, Item, Need, NodeId, ScopeId, Store};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -13,6 +13,8 @@ pub(crate) struct Authority {
     store: Arc<Store>,
     /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
     credentials: Mutex<HashMap<NodeId, Credential>>,
+    /// Who is known to answer at the configured addresses.
+    dialled: Mutex<Vec<NodeId>>,
     cache: Mutex<Cache>,
 }
 
@@ -25,12 +27,18 @@ struct Cache {
 
 impl Authority {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, credentials: Mutex::default(), cache: Mutex::default() }
+        Self { store, credentials: Mutex::default(), dialled: Mutex::default(), cache: Mutex::default() }
     }
 
     pub fn introduce(&self, node: NodeId, credential: Credential) {
         self.credentials.lock().insert(node, credential);
         self.forget(node);
+    }
+
+    /// Tells whether that is news.
+    pub fn set_dialled(&self, nodes: Vec<NodeId>) -> bool {
+        let mut dialled = self.dialled.lock();
+        std::mem::replace(&mut *dialled, nodes) != *dialled
     }
 
     /// For a change that the roster does not show: a new credential.
@@ -71,6 +79,13 @@ impl siding_sync::Authority for Authority {
         Some(Rights { read: member.holdings.clone(), write: member.ever_held.clone() })
     }
 
+    /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
+    fn may_take_over(&self, peer: &NodeId) -> bool {
+        let is_depot = |node: &NodeId| self.rights(node).is_some_and(|rights| rights.read == Holdings::Everything);
+        let dialled = self.dialled.lock().clone();
+        is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+    }
+
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
         Arc::new(Verdicts(Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), arriving)))
     }
@@ -95,5 +110,9 @@ impl siding_sync::Review for Verdicts {
 
     fn is_released(&self, need: &Need) -> bool {
         self.ask(|review| review.roster().is_released(need)).unwrap_or(false)
+    }
+
+    fn is_released_for(&self, need: &Need, peer: &NodeId) -> bool {
+        self.ask(|review| review.roster().is_released_for(need, *peer)).unwrap_or(false)
     }
 }

@@ -117,6 +117,10 @@ impl Node {
         if let Some(own) = self.authority.member(self.id) {
             self.store.set_writable(own.holdings.clone());
         }
+        let dialled = self.peers.lock().dials.iter().filter_map(|dial| dial.node).collect();
+        if self.authority.set_dialled(dialled) {
+            self.wakers.sessions.notify_one();
+        }
         for connection in &connections {
             self.check_standing(connection.peer).unwrap_or_else(|refusal| connection.end(refusal));
         }

@@ -116,7 +116,7 @@ impl ColumnId {
     }
 
     /// Says that the row has also lived in `scope`; see `smuggling.rs`.
-    pub(crate) fn link(scope: ScopeId) -> Self {
+    pub fn link(scope: ScopeId) -> Self {
         Self(Self::FIRST_LINK.0 | scope.0 as u32)
     }
 

@@ -7,6 +7,9 @@
 //! A real move is made by a node that holds both scopes, and leaves a *link* to the other in each fragment. Links are never
 //! overwritten, and a tablet cannot write one in a scope that it lacks. So a new fragment from such a sender is believed only
 //! if the fragments that are already here link to it.
+//!
+//! That protects every row that this node has. A row that it has not heard of has no links to check, and is protected only
+//! by its id being hard to guess: see docs/security.md.
 
 use std::collections::BTreeSet;
 

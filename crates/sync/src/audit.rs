@@ -35,9 +35,13 @@ impl Audit {
         self.descent.is_some() || self.repairs_shown.min(self.repairs_acknowledged) < self.repairs
     }
 
+    pub fn postpone(&mut self, now: Instant) {
+        self.due = Some(now + PERIOD);
+    }
+
     /// `scopes`, here and below, are those that both nodes read.
     pub fn start(&mut self, snapshot: Snapshot, scopes: Holdings, now: Instant) -> Result<Option<Body>> {
-        self.due = Some(now + PERIOD);
+        self.postpone(now);
         if self.is_repairing() {
             return Ok(None);
         }

@@ -18,6 +18,11 @@ pub trait Authority: Send + Sync {
     /// The present rights of a node, this one included (from its invite, while it joins). Called often.
     fn rights(&self, node: &NodeId) -> Option<Rights>;
 
+    /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's word is worth nothing.
+    fn may_take_over(&self, peer: &NodeId) -> bool {
+        self.rights(peer).is_some_and(|rights| rights.read == Holdings::Everything)
+    }
+
     /// The membership as it will be once these catalog items have been merged: a newcomer may be introduced by the very
     /// batch that holds its writes. Every cell has a good seal. Called for each publish, nearly always with no items.
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;
@@ -33,4 +38,9 @@ pub trait Review: Send + Sync {
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or beyond.
     fn is_released(&self, need: &Need) -> bool;
+
+    /// Whether it did so for a batch of this peer's. Any peer can claim to wait for what was released for another.
+    fn is_released_for(&self, _need: &Need, _peer: &NodeId) -> bool {
+        false
+    }
 }

@@ -28,6 +28,7 @@ mod message;
 // With one peer.
 mod audit;
 mod descent;
+mod hand_over;
 mod inflow;
 mod outflow;
 mod questions;

@@ -6,6 +6,7 @@ use siding_store::{Holdings, Need, ScopeId};
 
 use crate::codec::{seal, unseal};
 use crate::error::{Error, Result};
+use crate::hand_over::Block;
 use crate::manifest::Span;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +53,14 @@ pub(crate) enum Body {
     },
     /// Your repair batch is published here.
     Mended,
+    /// What I have of the scopes that I am to give up.
+    Inventory {
+        blocks: Vec<Block>,
+    },
+    /// Which of those blocks, in order, are not the same here.
+    Differing {
+        indices: Vec<u16>,
+    },
 }
 
 /// What one side wants of a round.

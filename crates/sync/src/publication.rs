@@ -2,46 +2,26 @@
 
 use std::sync::Arc;
 
-use siding_store::{Heads, Holdings, Item, Snapshot};
+use siding_store::{Heads, Holdings, Item, NodeId};
 
 use crate::error::{Error, Result};
+use crate::hand_over::HandOver;
 use crate::inbox::Stage;
-use crate::outflow::Opening;
 use crate::piece::{Contents, Fate, Piece};
 use crate::replica::Replica;
-use crate::sets::is_within;
 use crate::staging::StagingFile;
 
 pub(crate) enum Task {
     Merge(Merge),
-    Drop(HandOver),
+    Drop(Box<HandOver>),
 }
 
 pub(crate) struct Merge {
     pub pieces: Vec<Arc<Piece>>,
     pub gained: Option<Holdings>,
     pub is_small: bool,
-    /// Whether the pieces are let through by a release.
-    pub is_incomplete: bool,
-}
-
-/// The scopes to keep, and a snapshot whose other scopes a peer shows.
-pub(crate) struct HandOver {
-    keep: Holdings,
-    delivered: Snapshot,
-}
-
-impl HandOver {
-    /// What a node that is to hold only `reads` can drop once the peer shows the first batch of `opening`.
-    pub fn plan(opening: &Opening, reads: &Holdings) -> Result<Option<Self>> {
-        let snapshot = &opening.compared;
-        if is_within(snapshot.holdings(), reads) {
-            return Ok(None);
-        }
-        let undelivered = snapshot.scopes()?.into_iter().filter(|scope| !opening.scopes.contains(*scope));
-        let keep = reads.union(&Holdings::only(undelivered));
-        Ok((!is_within(snapshot.holdings(), &keep)).then(|| Self { keep, delivered: snapshot.clone() }))
-    }
+    /// The peers whose pieces are let through by a release that was made for them.
+    pub excused: Vec<NodeId>,
 }
 
 impl Task {
@@ -112,10 +92,9 @@ impl Publication {
         publication.gained = merge.gained.clone();
         for (piece, contents) in &mut *taken {
             let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
-            // Only a node that may write everywhere is believed about moves, unless their proof is what was given up
-            // on.
+            // Only a node that may write everywhere is believed about moves, unless their proof was given up on.
             let is_believed = authority.rights(&piece.peer).is_some_and(|rights| rights.write == Holdings::Everything);
-            if !is_believed && !merge.is_incomplete {
+            if !is_believed && !merge.excused.contains(&piece.peer) {
                 batch.doubt();
             }
             publication.batches.push(batch);
@@ -131,7 +110,7 @@ impl Publication {
     }
 
     /// Every piece and every round leaves out what this node had, so all of them go before it has less.
-    fn drop_scopes(&self, HandOver { keep, delivered }: &HandOver) -> Result<()> {
+    fn drop_scopes(&self, HandOver { keep, delivered, .. }: &HandOver) -> Result<()> {
         let replica = &self.replica;
         let mut inbox = replica.inbox.lock();
         inbox.is_dropping = true;

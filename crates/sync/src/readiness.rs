@@ -35,8 +35,8 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Group<'a> {
     pub entries: Vec<&'a Entry>,
     pub holdings: Holdings,
-    /// Whether it is let through by a release.
-    pub is_incomplete: bool,
+    /// The peers whose pieces are let through by a release that was made for them.
+    pub excused: Vec<NodeId>,
 }
 
 impl Group<'_> {
@@ -94,7 +94,7 @@ impl<'a> Judge<'a> {
         let (mut waiting, mut others): (Vec<_>, Vec<_>) =
             whole.entries.iter().partition(|entry| entry.piece.peer == peer);
         let holdings = holdings_with(held, &waiting);
-        let mut group = Group { entries: Vec::new(), holdings, is_incomplete: true };
+        let mut group = Group { entries: Vec::new(), holdings, excused: Vec::new() };
         let mut awaited = Vec::new();
         while !waiting.is_empty() {
             group.entries.append(&mut waiting);
@@ -117,7 +117,7 @@ impl<'a> Judge<'a> {
     fn whittle(&mut self, mut entries: Vec<&'a Entry>, holdings: impl Fn(&[&Entry]) -> Holdings) -> Result<Group<'a>> {
         loop {
             let (holdings, mut reaches, mut review) = (holdings(&entries), HashMap::new(), None);
-            let mut kept: Vec<&Entry> = Vec::new();
+            let (mut kept, mut excused) = (Vec::<&Entry>::new(), Vec::new());
             for entry in &entries {
                 let piece = &entry.piece;
                 let is_waiting = |earlier: u64| kept.binary_search_by_key(&earlier, |kept| kept.piece.number).is_err();
@@ -131,13 +131,17 @@ impl<'a> Judge<'a> {
                 let needs = if self.heeds_needs { &entry.needs[..] } else { &[] };
                 let mut needs = needs.iter().copied().filter(|need| holdings.contains(need.scope));
                 let mut unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
-                while unmet.is_some_and(|need| review.get_or_insert_with(|| self.review(&entries)).is_released(&need)) {
+                while let Some(need) = unmet
+                    && let review = review.get_or_insert_with(|| self.review(&entries))
+                    && review.is_released(&need)
+                {
+                    excused.extend(review.is_released_for(&need, &piece.peer).then_some(piece.peer));
                     unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
                 }
                 kept.extend(unmet.is_none().then_some(entry));
             }
             if kept.len() == entries.len() {
-                return Ok(Group { entries, holdings, is_incomplete: review.is_some() });
+                return Ok(Group { entries, holdings, excused });
             }
             entries = kept;
         }

@@ -15,10 +15,11 @@ use crate::cache::ChunkCache;
 use crate::chunk::MAX_ITEMS;
 use crate::error::Result;
 use crate::frame::Frame;
+use crate::hand_over::{Bookmark, HandOver};
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Manifest;
 use crate::piece::{Contents, Fate, Piece};
-use crate::publication::{HandOver, Merge, Publication, Task};
+use crate::publication::{Merge, Publication, Task};
 use crate::readiness::{Group, Judge};
 use crate::staging::StagingFile;
 
@@ -69,7 +70,9 @@ pub struct Replica {
 pub(crate) struct Schedule {
     pub is_small_running: bool,
     pub is_large_running: bool,
-    pub hand_over: Option<HandOver>,
+    /// One that is complete, and how far the latest has come.
+    pub hand_over: Option<Box<HandOver>>,
+    pub bookmark: Option<Bookmark>,
     backlog: Backlog,
     judged_sequence: u64,
 }
@@ -158,12 +161,12 @@ impl Replica {
         }
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
         let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
-        let is_incomplete = group.is_incomplete;
+        let excused = group.excused;
         let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
         for piece in &pieces {
             inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
         }
-        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, is_incomplete })))
+        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, excused })))
     }
 
     fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {

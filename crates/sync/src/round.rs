@@ -13,16 +13,18 @@ use siding_store::{Holdings, NodeId};
 use crate::audit::Audit;
 use crate::descent::{Descent, Point, Turn};
 use crate::error::{Error, Result};
+use crate::hand_over::{self, HandOver};
 use crate::inflow::Inflow;
 use crate::message::{Body, Terms};
 use crate::outflow::{Opening, Outflow};
-use crate::publication::HandOver;
 use crate::questions::{Questions, Ticket};
 use crate::replica::Replica;
-use crate::sets::{HeadSet, Shown, head_point};
+use crate::sets::{HeadSet, Shown, head_point, is_within};
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
+
+const OUT_OF_TURN: Error = Error::Malformed("it comes out of turn");
 
 /// What this node believes that the two may say to each other.
 #[derive(Clone, PartialEq)]
@@ -31,6 +33,8 @@ pub(crate) struct View {
     pub scopes: Holdings,
     reads: Holdings,
     peer_reads: Holdings,
+    /// Whether this node holds more than it is to, and may give it to this peer.
+    may_hand_over: bool,
 }
 
 impl View {
@@ -41,7 +45,8 @@ impl View {
         let (ours, theirs) = (rights(&replica.store.node(), "this node")?, rights(peer, "it")?);
         let involved = replica.store.snapshot().holdings().union(&ours.read);
         let scopes = involved.intersection(&ours.write).intersection(&theirs.write);
-        Ok(Self { scopes, reads: ours.read, peer_reads: theirs.read })
+        let may_hand_over = !is_within(&involved, &ours.read) && replica.authority.may_take_over(peer);
+        Ok(Self { scopes, reads: ours.read, peer_reads: theirs.read, may_hand_over })
     }
 }
 
@@ -117,25 +122,36 @@ impl Round {
     /// Returns the reply, if there is one.
     pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
+        let is_handing_over = self.is_handing_over();
         match (body, &mut self.outflow) {
             (Body::Compare { terms, turn }, None) => return self.compare(terms, Turn::decode(&turn)?),
-            (Body::Audit { scopes, whole, each }, Some(_)) => {
+            (Body::Audit { scopes, whole, each }, Some(_)) if !is_handing_over => {
                 return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
             }
-            // The heads differ, or the comparison would be over.
-            (Body::Audit { .. }, None) => {}
+            // The heads differ, or the comparison would be over; or the repairs are a hand-over's.
+            (Body::Audit { .. }, _) => {}
             (Body::Repair { subject, turn }, Some(outflow)) => {
                 let is_still = subject.map_or(Ok(true), |subject| self.audit.join(snapshot, &mutual, subject))?;
                 let turn = if is_still { Turn::decode(&turn)? } else { Turn::default() };
                 let reply = self.audit.take_turn(turn, outflow)?.or_else(|| (!is_still).then(Turn::default));
                 return Ok(reply.map(|turn| Body::Repair { subject: None, turn: turn.encode() }));
             }
-            (Body::Mended, Some(_)) => self.audit.repairs_acknowledged += 1,
+            (Body::Mended, Some(_)) => match &mut self.hand_over {
+                Some(hand_over) => hand_over.receive_mended()?,
+                None => self.audit.repairs_acknowledged += 1,
+            },
+            (Body::Inventory { blocks }, _) => {
+                let scopes = self.scopes.intersection(&self.setting.view.reads);
+                return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
+            }
+            (Body::Differing { indices }, Some(outflow)) => {
+                self.hand_over.as_mut().ok_or(OUT_OF_TURN)?.receive_differing(&indices, outflow)?;
+            }
             (Body::Shown { batches, holds_back }, Some(outflow)) => outflow.acknowledge(batches, holds_back)?,
             (Body::Stop, Some(outflow)) => outflow.stop(),
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
-            _ => return Err(Error::Malformed("it comes out of turn")),
+            _ => return Err(OUT_OF_TURN),
         }
         Ok(None)
     }
@@ -158,7 +174,11 @@ impl Round {
                 owed: owed.into_iter().map(|(point, theirs)| ((point.scope, point.place.writer), theirs)).collect(),
                 staged,
             };
-            self.hand_over = HandOver::plan(&opening, &self.setting.view.reads)?;
+            let Setting { replica, peer, view, .. } = &self.setting;
+            if view.may_hand_over {
+                let bookmark = replica.schedule.lock().bookmark;
+                self.hand_over = HandOver::plan(&opening, &view.reads, *peer, bookmark)?;
+            }
             self.outflow = Some(Outflow::new(&self.setting, self.number, opening));
         }
         Ok(reply.map(|turn| Body::Compare { terms: self.our_terms.take(), turn: turn.encode() }))
@@ -175,6 +195,11 @@ impl Round {
         if self.audit.due.is_none_or(|due| now < due && !has_just_settled) {
             return Ok(None);
         }
+        // Its repair could not be told from a hand-over's. The round that follows the hand-over has one.
+        if self.is_handing_over() || (self.setting.view.may_hand_over && self.comparison.is_some()) {
+            self.audit.postpone(now);
+            return Ok(None);
+        }
         self.audit.start(self.setting.replica.store.snapshot(), self.mutual_scopes(), now)
     }
 
@@ -188,15 +213,24 @@ impl Round {
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown { batches, holds_back })
     }
 
-    /// Has the replica give up the scopes that this node is no longer to hold, once this peer shows all of them. Says
-    /// whether there are any, which stays so until dropping them ends the round.
-    pub fn hand_over(&mut self) -> bool {
-        let is_delivered = self.outflow.as_ref().is_some_and(|outflow| outflow.shown_sequence.is_some());
-        if let Some(hand_over) = self.hand_over.take_if(|_| is_delivered) {
-            self.setting.replica.schedule.lock().hand_over = Some(hand_over);
-            (self.setting.replica.wake)();
-            self.has_handed_over = true;
+    /// Goes on with handing over the scopes that this node is no longer to hold, and has the replica give them up once
+    /// this peer has all of them.
+    pub fn hand_over(&mut self) -> Result<Option<Body>> {
+        let is_shown = self.outflow.as_ref().is_some_and(|outflow| outflow.shown_sequence.is_some());
+        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_shown) else { return Ok(None) };
+        let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
+        replica.schedule.lock().bookmark = (!is_complete).then_some(hand_over.bookmark);
+        if !is_complete {
+            return hand_over.next_inventory();
         }
+        replica.schedule.lock().hand_over = self.hand_over.take().map(Box::new);
+        (replica.wake)();
+        self.has_handed_over = true;
+        Ok(None)
+    }
+
+    /// It stays so until dropping the scopes ends the round.
+    pub fn is_handing_over(&self) -> bool {
         self.hand_over.is_some() || self.has_handed_over
     }
 
@@ -211,7 +245,7 @@ impl Round {
     }
 
     pub fn is_settled(&self) -> bool {
-        let is_busy = self.audit.is_repairing() || self.hand_over.is_some() || self.has_handed_over;
+        let is_busy = self.audit.is_repairing() || self.is_handing_over();
         self.inflow.is_settled() && self.outflow.as_ref().is_some_and(Outflow::is_settled) && !is_busy
     }
 }

@@ -305,7 +305,8 @@ impl State {
         bodies.extend(round.next_audit(now)?);
         self.status.caught_up |= round.inflow.has_caught_up();
         round.questions.note(&round.inflow, self.replica.store.snapshot().sequence());
-        let (is_busy, is_live) = (round.hand_over() || round.audit.is_repairing(), round.is_live());
+        bodies.extend(round.hand_over()?);
+        let (is_busy, is_live) = (round.is_handing_over() || round.audit.is_repairing(), round.is_live());
         if let Some(outflow) = round.outflow.as_ref().filter(|_| !is_busy) {
             let (ticket, sequence) = if is_live { self.asked } else { (round.setting.ticket, 0) };
             bodies.extend(round.questions.ask(ticket, sequence, outflow).filter(|_| ticket > self.answered));

@@ -15,8 +15,8 @@ use siding_net::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION
 use siding_net::strict::Message;
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
-    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Place, Publication, RowId,
-    RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
+    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Origin, Place, Publication,
+    RowId, RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
 };
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
 use tokio::time::timeout;
@@ -247,8 +247,27 @@ const INVENTED_MOVES: [(u32, &str); 4] = [(1, "4"), (3, "4"), (2, "4"), (2, "3")
 
 #[test]
 fn it_cannot_reach_another_scope_by_inventing_a_move() {
+    invent_moves(|_| {});
+}
+
+/// A released batch lacks the proof of its moves, and any head can claim to need what was released.
+#[test]
+fn it_cannot_pass_an_invented_move_off_as_released() {
+    invent_moves(|scene| {
+        let need = Need { scope: scope("5"), writer: WriterId(7), position: 1 };
+        assert!(scene.depot.network.membership().release("honest", |_| vec![need]).unwrap());
+        let origin = Origin { node: scene.stolen.node(), nonce: 1 };
+        let mut head = Head { position: 1, needs: vec![need], horizon: 0, origin, signature: None };
+        head.sign(scene.stolen.fleet(), scope("3"), scene.stolen.key());
+        let heads = Heads::from([((scope("3"), origin.writer()), head)]);
+        scene.stolen.publish(Publication::new(Vec::new(), heads)).unwrap();
+    });
+}
+
+fn invent_moves(prepare: impl Fn(&Scene)) {
     for (number, to) in INVENTED_MOVES {
         let scene = Scene::new();
+        prepare(&scene);
         let (key, change) = invented_move(number, to);
         // A head of its own first, behind which it can put any cells that it likes.
         write(&scene.stolen, &[(number, "3", "cover")]).unwrap();

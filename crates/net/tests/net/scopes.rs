@@ -26,6 +26,27 @@ fn a_tablet_that_is_moved_to_another_region_first_delivers_its_last_writes() {
 }
 
 #[test]
+fn a_tablet_gives_a_scope_up_to_a_regional_depot_only_if_it_calls_no_other_depot() {
+    let founder = Node::founder();
+    let regional = founder.tablet("regional", &["3", "4"]).listening().ready();
+    let link = founder.link();
+    let [near, far] = [("near", &[regional.address(), link.address()][..]), ("far", &[regional.address()])]
+        .map(|(name, peers)| founder.tablet(name, &["3"]).peers(peers).ready());
+    near.put(1, "3", "text");
+    near.sync();
+    far.sync();
+    link.cut();
+    for name in ["near", "far"] {
+        founder.network.membership().set_scopes(name, &Scopes::only(["4"])).unwrap();
+    }
+    founder.put(2, "4", "text");
+    eventually("both have the new region, and one has only that", || near.has(2) && far.has(2) && !far.has(1));
+    assert!(near.has(1));
+    link.heal();
+    eventually("the other has given the old one to the depot", || !near.has(1));
+}
+
+#[test]
 fn a_tablet_that_is_given_everything_can_invite() {
     let founder = Node::founder();
     founder.put(1, "4", "text");

@@ -163,3 +163,31 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         assert_eq!(depot.rows()[&impostor].0, A);
     }
 }
+
+/// Every fragment of a row that is not placed here is believed, so this tries to get somewhere by leaving one unplaced.
+#[test]
+fn a_row_without_a_location_is_no_way_into_another_scope() {
+    for small_rows in [0, 512] {
+        let (depot, tablet) = (Node::new(Holdings::Everything, small_rows), Node::new(Holdings::only([A]), 512));
+        let theirs = depot.insert(Location::of(B), 1)[0];
+        let invented = tablet.insert(Location::of(A), 1)[0];
+        let all_of_b = || depot.store.snapshot().summary(B, Place::MIN..=Place::MAX).unwrap();
+        let (before, writer) = (all_of_b(), tablet.store.writers()[0]);
+        let steps: [(ColumnId, CellValue); 3] = [
+            (ColumnId::link(B), B.0.to_be_bytes().as_slice().into()),
+            (LEFT, 9u64.to_be_bytes().as_slice().into()),
+            (ColumnId::LOCATION, Location::of(B).encode()),
+        ];
+        let forged = steps.into_iter().flat_map(|step| [(theirs, step.clone()), (invented, step)]);
+        for (position, (key, (column, value))) in (2..).zip(forged) {
+            let (version, place) =
+                (Version { time: Time { era: 9, micros: 9 }, author: writer }, Place::new(writer, position));
+            let mut batch = depot.store.batch();
+            batch.doubt();
+            let cell = Cell { scope: A, column, version, place, erased: false, value, seal: None };
+            batch.add(Item { key, scope: A, place, cells: vec![cell] }).unwrap();
+            depot.store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+            assert_eq!((all_of_b(), depot.rows()), (before, [(theirs, (B, 0, 0))].into()));
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, Tuning, holdings};
+use crate::fleet::{Fleet, Tuning, VALUE, holdings};
 use crate::membership::release;
 
 #[test]
@@ -120,6 +120,55 @@ fn a_scope_is_dropped_only_once_another_node_shows_its_last_writes() {
     fleet.flights_until(|fleet| fleet.links[&link].ends[1].session.is_answered(ticket));
     assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 1));
     assert_eq!(fleet.status(link, 0).rows_received, 0);
+}
+
+#[test]
+fn a_scope_is_not_dropped_while_the_peer_lacks_rows_behind_its_heads() {
+    for dialler in [0, 1] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+        let keys = fleet.insert(1, "b", 2000);
+        fleet.sync(1, 0);
+        fleet.store(0).lose_rows([keys[0], keys[700], keys[1999]].into()).unwrap();
+        fleet.update(0, &keys[300..301], b"newer");
+        fleet.set_scopes(1, "a");
+        (0..2).for_each(|node| fleet.inform(node));
+        let link = fleet.sync(dialler, 1 - dialler);
+        assert_eq!((fleet.rows(0), fleet.rows(1)), (2000, 0));
+        assert_eq!(fleet.store(0).snapshot().document(keys[300]).unwrap().value(VALUE).unwrap(), b"newer");
+        let tablet = link.ends[1 - dialler].session.status();
+        assert!(tablet.in_sync && tablet.rows_received == 0 && tablet.rows_sent <= 4 * 256);
+    }
+}
+
+#[test]
+fn a_hand_over_goes_on_from_where_its_link_broke() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+    let keys = fleet.insert(1, "b", 40_000);
+    fleet.sync(1, 0);
+    // The depot's copy of most blocks then differs for good, so a hand-over that began again would never end.
+    fleet.update(0, &Vec::from_iter(keys.iter().copied().step_by(200)), b"newer");
+    fleet.store(0).lose_rows([keys[39_999]].into()).unwrap();
+    fleet.set_scopes(1, "a");
+    (0..2).for_each(|node| fleet.inform(node));
+    let link = fleet.connect(1, 0);
+    fleet.flights_until(|fleet| fleet.status(link, 1).rows_received > 30_000);
+    (0..2).for_each(|_| _ = fleet.flight().unwrap());
+    fleet.links.clear();
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (39_999, 40_000));
+    assert!(fleet.sync(1, 0).ends[0].session.status().rows_sent < 10_000);
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (40_000, 0));
+}
+
+#[test]
+fn a_scope_is_not_dropped_on_the_word_of_a_tablet() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "b"]);
+    fleet.insert(1, "b", 1);
+    fleet.set_scopes(1, "a");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.sync(1, 2);
+    assert_eq!((fleet.rows(1), fleet.rows(2)), (1, 1));
+    fleet.sync(1, 0);
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
 }
 
 #[test]

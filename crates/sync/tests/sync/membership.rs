@@ -54,6 +54,11 @@ impl Review for View {
         let covers = |other: &Need| (other.scope, other.writer) == (need.scope, need.writer) && other >= need;
         self.released.iter().any(covers)
     }
+
+    /// The simulation releases all peers at once.
+    fn is_released_for(&self, need: &Need, _: &NodeId) -> bool {
+        self.is_released(need)
+    }
 }
 
 pub fn release(store: &Store, needs: &[Need]) {
