@@ -22,7 +22,7 @@ None of the alternatives here was built; they were ruled out by reading.
 | numeric | 64-bit mantissa, then `num-bigint` | `rust_decimal` stops at 28 digits. None has PostgreSQL's result scales. |
 | dates | our calendar, `jiff`'s zones | Years go to 294,276, and the input grammar is PostgreSQL's alone. |
 | JSON | our parser | Numbers must stay exact, and `json` operators return slices of the original text. |
-| regular expressions | `fancy-regex`, `regex-automata` | A translator, and a second search for POSIX's longest match. |
+| regular expressions | `regex-automata` | A parser, and an automaton of our own that ends and divides a match by PostgreSQL's rules. `fancy-regex` divided as Perl does. |
 | floats | `ryu`, `libm` | `libm` gives every node the same last digit, which the system's library need not. |
 
 ## Cells

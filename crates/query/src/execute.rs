@@ -7,6 +7,7 @@ mod aggregate;
 mod buffer;
 mod common;
 mod effects;
+mod expand;
 mod join;
 mod lock;
 mod measure;
@@ -117,7 +118,7 @@ impl<'p> Shared<'p> {
             Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
             Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
             Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
-            Step::Expand(expand) => Box::new(simple::ExpandSets::new(input(0), expand)),
+            Step::Expand(expand) => Box::new(expand::ExpandSets::new(input(0), expand, memory)),
             Step::Limit(limit) => Box::new(simple::LimitRows::new(input(0), limit)),
             Step::Join(join) => match &join.hash {
                 Some(hash) => Box::new(join::HashJoin::new([input(0), input(1)], join, hash, memory)),

@@ -192,6 +192,8 @@ pub struct SetCall {
     pub slots: Vec<Slot>,
     /// Whether each result is a record whose fields go to the slots, rather than a value for the only slot.
     pub spread: bool,
+    /// Whether it is called only once, however often its results are read: a volatile function in FROM that reads no slot.
+    pub is_kept: bool,
 }
 
 /// Which rows a join yields.

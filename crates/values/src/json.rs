@@ -13,7 +13,7 @@ pub(crate) use convert::write_json;
 pub(crate) use edit::Edit;
 pub(crate) use node::{Node, Shape};
 pub(crate) use parse::validate;
-pub(crate) use path::Path;
+pub(crate) use path::{Input, Path};
 
 use crate::value::{check_depth, check_length};
 use crate::{Numeric, Result, Text, Value};

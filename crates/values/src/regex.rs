@@ -1,19 +1,23 @@
 //! Compiled regular expressions, which match as PostgreSQL's do.
 //!
 //! Rust's engines, like Perl's, take the first alternative that matches. PostgreSQL takes the longest match, or the
-//! shortest if the pattern's first quantifier is lazy. Where the two can differ, an automaton finds the right end, and
-//! the groups are then found within exactly that text.
+//! shortest if the pattern's first quantifier is lazy, and then divides it among the pattern's parts by the same rule.
+//! All agree on whether there is a match and where it starts, so Rust's engine is asked that where it can be. The rest is
+//! done by `automaton` and `divide`.
 
-mod translate;
+mod automaton;
+mod divide;
+mod parse;
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use regex_automata::{Anchored, Input, MatchKind, meta};
+use regex_automata::{Input, meta};
 
-use crate::Result;
-use translate::{Translation, invalid, translate};
+use crate::{Context, Result};
+use automaton::{Automaton, Walker};
+use divide::Piece;
 
 const CACHE_SIZE: usize = 32;
 
@@ -23,15 +27,20 @@ thread_local! {
 }
 
 pub(crate) struct Regex {
-    search: fancy_regex::Regex,
-    extent: Option<Extent>,
+    /// Finds where a match starts, unless the pattern has back references or look-around.
+    finder: Option<meta::Regex>,
+    automaton: Automaton,
+    whole: Piece,
+    groups: usize,
+    ignores_case: bool,
 }
 
-struct Extent {
-    ends: meta::Regex,
-    shortest: bool,
-    /// The pattern, anchored at both ends.
-    exact: fancy_regex::Regex,
+/// The matches of one pattern in one text.
+pub(crate) struct Search<'a> {
+    regex: &'a Regex,
+    text: &'a str,
+    walker: Walker<'a>,
+    groups: Vec<Option<Range<usize>>>,
 }
 
 /// Where a match and its groups are, in bytes.
@@ -41,11 +50,6 @@ pub(crate) struct Match {
 }
 
 impl Match {
-    fn new(captures: &fancy_regex::Captures, offset: usize) -> Option<Self> {
-        let mut parts = captures.iter().map(|part| part.map(|part| part.start() + offset..part.end() + offset));
-        Some(Self { whole: parts.next()??, groups: parts.collect() })
-    }
-
     /// The group with this number, counted from 1.
     pub fn group(&self, number: usize) -> Option<Range<usize>> {
         self.groups.get(number - 1)?.clone()
@@ -73,34 +77,41 @@ impl Regex {
     }
 
     fn compile(pattern: &str, flags: &str) -> Result<Self> {
-        let Translation { source, shortest, has_choices } = translate(pattern, flags)?;
-        let search = fancy_regex::Regex::new(&source).map_err(invalid)?;
-        // An automaton cannot do back references or look-around. Patterns with those keep Perl's preferences.
-        let extent = || {
-            let ends =
-                meta::Regex::builder().configure(meta::Config::new().match_kind(MatchKind::All)).build(&source).ok()?;
-            Some(Extent { ends, shortest, exact: fancy_regex::Regex::new(&format!(r"\A(?:{source})\z")).ok()? })
-        };
-        Ok(Self { search, extent: if has_choices { extent() } else { None } })
+        let parsed = parse::parse(pattern, flags)?;
+        let mut automaton = Automaton::default();
+        let whole = Piece::new(&parsed.tree, &mut automaton)?;
+        let finder = parsed.tree.to_hir().and_then(|hir| meta::Regex::builder().build_from_hir(&hir).ok());
+        Ok(Self { finder, automaton, whole, groups: parsed.groups, ignores_case: parsed.ignores_case })
     }
 
-    pub fn is_match(&self, text: &str) -> Result<bool> {
-        self.search.is_match(text).map_err(invalid)
+    pub fn is_match(&self, text: &str, context: &dyn Context) -> Result<bool> {
+        match &self.finder {
+            Some(finder) => Ok(finder.is_match(text)),
+            None => Ok(self.search(text, context).find(0)?.is_some()),
+        }
     }
 
-    pub fn find(&self, text: &str, from: usize) -> Result<Option<Match>> {
-        let captures = self.search.captures_from_pos(text, from).map_err(invalid)?;
-        let found = captures.and_then(|captures| Match::new(&captures, 0));
-        Ok(found.map(|found| self.extent.as_ref().and_then(|extent| extent.correct(text, &found)).unwrap_or(found)))
+    pub fn search<'a>(&'a self, text: &'a str, context: &'a dyn Context) -> Search<'a> {
+        Search { regex: self, text, walker: Walker::new(&self.automaton, text, context), groups: Vec::new() }
     }
 }
 
-impl Extent {
-    /// The match that PostgreSQL would find at the same start, if it is another.
-    fn correct(&self, text: &str, found: &Match) -> Option<Match> {
-        let start = found.whole.start;
-        let input = Input::new(text).range(start..).anchored(Anchored::Yes).earliest(self.shortest);
-        let end = Some(self.ends.search_half(&input)?.offset()).filter(|&end| end != found.whole.end)?;
-        Match::new(&self.exact.captures(text.get(start..end)?).ok()??, start)
+impl Search<'_> {
+    /// The first match that starts at or after a byte.
+    pub fn find(&mut self, mut from: usize) -> Result<Option<Match>> {
+        let regex = self.regex;
+        if let Some(finder) = &regex.finder {
+            let Some(found) = finder.search(&Input::new(self.text).range(from..)) else { return Ok(None) };
+            from = found.start();
+        }
+        self.groups = vec![None; regex.groups];
+        for start in (from..=self.text.len()).filter(|start| self.text.is_char_boundary(*start)) {
+            for end in self.ends(&regex.whole, start..self.text.len())? {
+                if self.divide(&regex.whole, start..end)? {
+                    return Ok(Some(Match { whole: start..end, groups: std::mem::take(&mut self.groups) }));
+                }
+            }
+        }
+        Ok(None)
     }
 }

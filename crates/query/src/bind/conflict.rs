@@ -35,7 +35,7 @@ impl Binder<'_> {
         }
         let excluded = self.table_slots(table, "excluded").0.first;
         let ConflictAction::Update { assignments, filter } = &clause.action else {
-            return Ok(OnConflict { indexes, excluded, update: None });
+            return Ok(OnConflict { indexes, excluded, update: None, visible: Vec::new() });
         };
         let mut columns = target.item.columns.clone();
         let row = target.first..target.first + table.columns.len();
@@ -46,7 +46,8 @@ impl Binder<'_> {
         let action = self.assignments(target, assignments)?;
         let condition = filter.as_ref().map(|filter| self.condition(Place::plain("WHERE"), filter)).transpose()?;
         self.level().items.pop();
-        Ok(OnConflict { indexes, excluded, update: Some(Clause { matched: true, condition, action }) })
+        let visible = target.view_conditions.iter().map(|(view, shown, _)| (view.clone(), shown.clone())).collect();
+        Ok(OnConflict { indexes, excluded, update: Some(Clause { matched: true, condition, action }), visible })
     }
 
     fn watched_indexes(&mut self, table: &Table, first: Slot, named: &ConflictTarget) -> Result<Vec<Oid>> {

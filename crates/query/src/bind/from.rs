@@ -7,8 +7,8 @@ use super::expression::is_set_call;
 use super::query::slots_of;
 use super::scope::{Column, Item, Place, WholeRow};
 use super::with::rename;
-use super::{Binder, Output, at, check_height, column_name};
-use crate::plan::{Expand, JoinKind, Node, SetCall, Step};
+use super::{Binder, Output, at, check_height, column_name, is_volatile};
+use crate::plan::{Expand, JoinKind, Node, SetCall, Step, reads_any};
 
 impl Binder<'_> {
     /// The product of `first`, if there is one, and a FROM list.
@@ -92,7 +92,8 @@ impl Binder<'_> {
             let fields = call.ty.fields().map_or_else(scalar, <[Field]>::to_vec);
             let own: Vec<Column> =
                 fields.into_iter().map(|field| self.new_column(&name, &field.name, field.ty)).collect();
-            calls.push(SetCall { slots: slots_of(&own), spread: call.ty.fields().is_some(), call });
+            let is_kept = is_volatile(&call, &self.subqueries) && !reads_any(&call, |_| true);
+            calls.push(SetCall { slots: slots_of(&own), spread: call.ty.fields().is_some(), is_kept, call });
             columns.extend(own);
         }
         let is_scalar = is_alone && !ordinality && !calls[0].spread;

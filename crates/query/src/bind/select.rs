@@ -122,7 +122,7 @@ impl Binder<'_> {
         }
         let slot = calls.iter().find(|known| known.call == *expr).map(|known| known.slots[0]).unwrap_or_else(|| {
             let slot = self.new_slot("", "", expr.ty.clone());
-            calls.push(SetCall { call: expr.clone(), slots: vec![slot], spread: false });
+            calls.push(SetCall { call: expr.clone(), slots: vec![slot], spread: false, is_kept: false });
             slot
         });
         *expr = self.read(slot);

@@ -1,9 +1,9 @@
 //! Operators that keep no rows.
 
-use siding_values::{Context, Expr, Result, Rows, Value, bail, error};
+use siding_values::{Context, Expr, Result, Value, error};
 
 use super::{Input, Operator, Run, all_hold, evaluate_into};
-use crate::plan::{Expand, Limit, SetCall, Slot, Values};
+use crate::plan::{Limit, Slot, Values};
 
 #[derive(Default)]
 pub struct Unit {
@@ -127,67 +127,6 @@ impl<'p> Operator<'p> for Project<'p> {
     fn limit_to(&mut self, rows: usize) {
         self.input.limit_to(rows);
     }
-}
-
-pub struct ExpandSets<'p> {
-    input: Input<'p>,
-    expand: &'p Expand,
-    /// The results of each call for the input's current row.
-    sets: Vec<std::iter::Fuse<Rows>>,
-    ordinal: i64,
-}
-
-impl<'p> ExpandSets<'p> {
-    pub fn new(input: Input<'p>, expand: &'p Expand) -> Self {
-        Self { input, expand, sets: Vec::new(), ordinal: 0 }
-    }
-}
-
-impl<'p> Operator<'p> for ExpandSets<'p> {
-    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        self.sets.clear();
-        self.input.open(run, frame)
-    }
-
-    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        loop {
-            run.check_interrupt()?;
-            let mut found = false;
-            for (set, call) in self.sets.iter_mut().zip(&self.expand.calls) {
-                let value = set.next().transpose()?;
-                found |= value.is_some();
-                place(call, value.unwrap_or_default(), frame)?;
-            }
-            if found {
-                self.ordinal += 1;
-                self.expand.ordinality.iter().for_each(|slot| frame[*slot] = Value::Int(self.ordinal));
-                return Ok(true);
-            }
-            if !self.input.next(run, frame)? {
-                return Ok(false);
-            }
-            let start = |call: &SetCall| call.call.eval_set(frame, run).map(Iterator::fuse);
-            (self.sets, self.ordinal) = (self.expand.calls.iter().map(start).collect::<Result<_>>()?, 0);
-        }
-    }
-}
-
-fn place(call: &SetCall, value: Value, frame: &mut [Value]) -> Result<()> {
-    if !call.spread {
-        frame[call.slots[0]] = value;
-        return Ok(());
-    }
-    let Some(record) = value.as_record() else {
-        call.slots.iter().for_each(|slot| frame[*slot] = Value::Null);
-        return Ok(());
-    };
-    // A column definition list is only a claim about what the function returns.
-    let expected = call.call.ty.fields().unwrap_or_default().iter().map(|field| field.ty.base().oid());
-    if !record.fields().iter().map(|field| field.ty.base().oid()).eq(expected) {
-        bail!(DATATYPE_MISMATCH, "function return row and query-specified return row do not match");
-    }
-    super::buffer::restore(frame, &call.slots, &record.values);
-    Ok(())
 }
 
 pub struct LimitRows<'p> {

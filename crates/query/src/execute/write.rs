@@ -175,6 +175,11 @@ impl<'p> WriteRows<'p> {
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
+            for (view, condition) in &on_conflict.visible {
+                if !condition.test(frame, run)? {
+                    bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "conflicting row is not visible through view \"{view}\"");
+                }
+            }
             let is_wanted = update.condition.as_ref().map_or(Ok(true), |condition| condition.test(frame, run))?;
             return Ok(Some(is_wanted && self.act(&update.action, Some(Old::Stored(existing)), run, frame)?));
         }

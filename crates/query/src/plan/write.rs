@@ -59,6 +59,8 @@ pub struct OnConflict {
     pub excluded: Slot,
     /// `DO UPDATE`.
     pub update: Option<Clause>,
+    /// The conditions of the views that the row to update must be visible through, each with its view's name.
+    pub visible: Vec<(Text, Expr)>,
 }
 
 /// In READ COMMITTED, a row that changed while its lock was awaited is put into its slots, and all that led to its
@@ -130,7 +132,8 @@ impl Write {
             }
         }
         self.recheck.iter().for_each(|step| visit(step.expression()));
-        self.view_checks.iter().for_each(|(_, expr)| visit(expr));
+        let visible = self.on_conflict.iter().flat_map(|on_conflict| &on_conflict.visible);
+        self.view_checks.iter().chain(visible).for_each(|(_, expr)| visit(expr));
         self.returning.iter().for_each(|(_, expr)| visit(expr));
     }
 }

@@ -260,7 +260,8 @@ impl Search<'_> {
 
         let mut ways = Vec::new();
         let stops_early = matches!(member.kind, JoinKind::Semi | JoinKind::Anti);
-        if member.lateral != 0 || member.node.height <= 2 || !self.planner.is_exhausted() {
+        // What is volatile must give the same rows for each row so far, unless it reads them.
+        if member.lateral != 0 || (member.is_repeatable && (member.node.height <= 2 || !self.planner.is_exhausted())) {
             let goal = Goal { order: Vec::new(), rows: stops_early.then_some(1.0) };
             let right = match self.planner.is_exhausted() && member.node.height > 2 {
                 true => Rc::new(self.planner.filter((*alone).clone(), self.expressions(&due.joining))),

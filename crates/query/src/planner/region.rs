@@ -21,6 +21,7 @@ pub struct Member<'a> {
     pub node: &'a Node,
     pub kind: JoinKind,
     pub writes: Slots,
+    pub is_repeatable: bool,
     /// The other members whose slots its node reads.
     pub lateral: Members,
     /// The other members that must come before it.
@@ -63,7 +64,7 @@ impl<'a> Region<'a> {
                 let general = self.conditions.iter().filter(|it| it.owner.is_none()).map(|it| &it.expr);
                 let before = self.members.len();
                 match reduced(join.kind, &node.inputs, general) {
-                    (JoinKind::Full, ..) => self.add_member(node, JoinKind::Inner),
+                    (JoinKind::Full, ..) => self.add_member(planner, node, JoinKind::Inner),
                     (JoinKind::Inner, left, right) => {
                         self.add_conditions(&join.conditions, None);
                         self.gather(planner, left, room - 1);
@@ -72,16 +73,17 @@ impl<'a> Region<'a> {
                     (kind, left, right) => {
                         self.gather(planner, left, room - 1);
                         self.add_conditions(&join.conditions, Some(self.members.len()));
-                        self.add_member(right, kind);
+                        self.add_member(planner, right, kind);
                     }
                 }
             }
-            _ => self.add_member(node, JoinKind::Inner),
+            _ => self.add_member(planner, node, JoinKind::Inner),
         }
     }
 
-    fn add_member(&mut self, node: &'a Node, kind: JoinKind) {
-        self.members.push(Member { node, kind, writes: node.writes(), lateral: 0, requires: 0 });
+    fn add_member(&mut self, planner: &Planner, node: &'a Node, kind: JoinKind) {
+        let is_repeatable = planner.is_repeatable(node);
+        self.members.push(Member { node, kind, writes: node.writes(), is_repeatable, lateral: 0, requires: 0 });
     }
 
     fn add_conditions(&mut self, conditions: &[Expr], owner: Option<usize>) {

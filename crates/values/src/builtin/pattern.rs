@@ -75,7 +75,7 @@ fn compile(call: &Call, flags: &str) -> Result<Rc<Regex>> {
 }
 
 fn is_match(call: &Call, flags: &str) -> Result<bool> {
-    compile(call, flags)?.is_match(call.text(0))
+    compile(call, flags)?.is_match(call.text(0), call.context)
 }
 
 /// The flags of a function that has no use for `g`.
@@ -102,8 +102,9 @@ fn start(call: &Call, index: usize) -> Result<usize> {
 /// Up to `limit` matches that do not overlap.
 fn search(call: &Call, flags: &str, mut from: usize, limit: usize) -> Result<Vec<Match>> {
     let (regex, text, mut matches) = (compile(call, flags)?, call.text(0), Vec::new());
+    let mut search = regex.search(text, call.context);
     while matches.len() < limit && from <= text.len() {
-        let Some(found) = regex.find(text, from)? else { break };
+        let Some(found) = search.find(from)? else { break };
         let skipped =
             if found.whole.is_empty() { text[found.whole.end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
         from = found.whole.end + skipped;
@@ -120,7 +121,7 @@ fn groups(text: &str, found: &Match) -> Value {
 }
 
 fn extract(call: &Call, pattern: &str) -> Result<Value> {
-    let found = Regex::cached(pattern, "")?.find(call.text(0), 0)?;
+    let found = Regex::cached(pattern, "")?.search(call.text(0), call.context).find(0)?;
     Ok(found.and_then(|found| found.part(1)).map(|part| &call.text(0)[part]).into())
 }
 

@@ -9,6 +9,7 @@ mod parse;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Json, write_string};
+pub(crate) use evaluate::Input;
 
 /// The deepest level of `.**`, written `last`.
 const LAST_LEVEL: u32 = u32::MAX;

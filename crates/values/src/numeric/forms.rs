@@ -115,6 +115,14 @@ impl Numeric {
         out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
     }
 
+    /// The bytes that PostgreSQL stores for this number: a header, which is longer for extreme ones, and the digits.
+    pub(crate) fn size_in_postgres(&self) -> usize {
+        let mut sent = Vec::new();
+        self.write_binary(&mut sent);
+        let is_short = self.scale() < 64 && (-64..64).contains(&i16::from_be_bytes([sent[2], sent[3]]));
+        sent.len() - if is_short { 2 } else { 0 }
+    }
+
     pub(crate) fn read_binary(reader: &mut Reader) -> Result<Self> {
         let [count, weight, sign, scale] = [reader.u16()?, reader.u16()?, reader.u16()?, reader.u16()?];
         let mut mantissa = BigInt::ZERO;

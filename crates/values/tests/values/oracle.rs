@@ -426,3 +426,66 @@ fn binary_forms_agree() {
     }
     oracle.finish();
 }
+
+impl Oracle {
+    /// Compares a call whose arguments are all literals of unknown type.
+    fn compare_call(&mut self, function: &str, arguments: &[&str]) {
+        let quoted: Vec<String> = arguments.iter().map(|argument| quote_literal(argument)).collect();
+        let call = Expr::call(function, arguments.iter().map(|it| Expr::string(it)).collect(), &self.settings);
+        let outcome = call.clone().and_then(|call| call.eval_set(&[], &self.settings).map(drop));
+        if !outcome.is_err_and(|error| error.message.contains("must match several times")) {
+            self.compare(function, &format!("{function}({})", quoted.join(", ")), call);
+        }
+    }
+}
+
+fn one_of<'a>(random: &mut StdRng, choices: &'a str) -> &'a str {
+    choices.split(' ').collect::<Vec<_>>().choose(random).unwrap()
+}
+
+fn random_pattern(random: &mut StdRng, depth: usize) -> String {
+    let mut part = || match one_of(random, if depth == 0 { "x x x x x x c" } else { "x x x ( ( ( (?: c around |" }) {
+        "x" => {
+            [one_of(random, r"a a b b . [ab] [^a] \w é \1"), one_of(random, "   * + ? *? +? ?? {2} {1,2}?")].concat()
+        }
+        "c" => one_of(random, r"^ $ \y \Y \m \M").to_owned(),
+        "|" => "|".to_owned(),
+        "around" => format!("{}{})", one_of(random, "(?= (?! (?<= (?<!"), random_pattern(random, 0)),
+        open => {
+            let quantifier = one_of(random, "     * + ? *? +? ?? {2} {0,2} {1,1}? {2,}");
+            format!("{open}{}){quantifier}", random_pattern(random, depth - 1))
+        }
+    };
+    [part(), part(), part()][..*[1, 2, 3, 3].choose(random).unwrap()].concat()
+}
+
+/// Where a pattern can match in several ways, the choice must be PostgreSQL's.
+#[test]
+fn regular_expressions_divide_text_alike() {
+    let (mut oracle, mut random) = (Oracle::start(), StdRng::seed_from_u64(0));
+    for _ in 0..6000 {
+        let pattern = random_pattern(&mut random, 2);
+        let text: String = (0..7).map(|_| one_of(&mut random, "a a a b b A é - ")).collect();
+        oracle.compare_call("regexp_matches", &[&text, &pattern, one_of(&mut random, "g g gi")]);
+        oracle.compare_call("regexp_substr", &[&text, &pattern]);
+    }
+    oracle.finish();
+}
+
+#[test]
+fn json_paths_agree_on_order_errors_and_ids() {
+    let (mut oracle, mut random) = (Oracle::start(), StdRng::seed_from_u64(0));
+    let document = r#"[{"a": {"b": 1.5, "cc": "x"}, "d": [1, {"a": 1e300}]}, 3, {"a": [true, 12345, {"b": -2}]}, "7"]"#;
+    let steps = ".a .a .b .value .* [*] [*] [0] [2,0,9] [last] .** .keyvalue() .keyvalue() .abs() .double() .size() \
+                 ?(@>1) ?(exists(@.*.abs())) ?(@.keyvalue().id>60)";
+    for _ in 0..2000 {
+        let steps: String =
+            (0..*[1, 2, 3, 4].choose(&mut random).unwrap()).map(|_| one_of(&mut random, steps)).collect();
+        let path =
+            format!("{} {}{steps}", one_of(&mut random, "lax lax strict"), one_of(&mut random, "$ $ $[*] -$ $v"));
+        for function in ["jsonb_path_query_array", "jsonb_path_exists", "jsonb_path_match"] {
+            oracle.compare_call(function, &[document, &path, r#"{"v": {"a": {"b": 1}}}"#, one_of(&mut random, "t f")]);
+        }
+    }
+    oracle.finish();
+}

@@ -1,8 +1,6 @@
 //! The functions and operators that take a `jsonpath`.
 
-use std::borrow::Cow;
-
-use crate::json::Path;
+use crate::json::{Input, Path};
 use crate::{Call, Json, Library, Result, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
@@ -17,13 +15,9 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("@@(jsonb, jsonpath) -> bool", matches);
     library.scalar(&signature("exists", "bool"), exists);
     library.scalar(&signature("match", "bool"), matches);
-    library.set(&signature("query", "jsonb"), |call| call.rows(query(call, usize::MAX)?.unwrap_or_default()));
-    library.scalar(&signature("query_array", "jsonb"), |call| {
-        Json::Array(query(call, usize::MAX)?.unwrap_or_default()).checked()
-    });
-    library.scalar(&signature("query_first", "jsonb"), |call| {
-        Ok(query(call, 1)?.and_then(|mut items| items.pop()).into())
-    });
+    library.set(&signature("query", "jsonb"), |call| call.rows(query(call)?));
+    library.scalar(&signature("query_array", "jsonb"), |call| Json::Array(query(call)?).checked());
+    library.scalar(&signature("query_first", "jsonb"), |call| Ok(query(call)?.into_iter().next().into()));
 }
 
 /// The operators are silent.
@@ -31,31 +25,34 @@ fn is_silent(call: &Call) -> bool {
     !call.has(3) || call.bool(3)
 }
 
-/// Up to `limit` items, or `None` after an error that is kept silent.
-fn query(call: &Call, limit: usize) -> Result<Option<Vec<Json>>> {
+/// What `run` makes of the path and its input, or `None` after an error that is kept silent.
+fn evaluate<T>(call: &Call, run: impl FnOnce(Path, Input) -> Result<T>) -> Result<Option<T>> {
     let variables = call.has(2).then(|| call.jsonb(2));
     if variables.is_some_and(|variables| !matches!(variables, Json::Object(_))) {
         bail!(INVALID_PARAMETER_VALUE, "\"vars\" argument is not an object");
     }
-    let path: Path = call.text(1).parse()?;
-    match path.evaluate(call.jsonb(0), variables, call.context) {
-        Ok(items) => {
-            crate::value::check_length(items.iter().take(limit).map(|item| item.memory_size()).sum())?;
-            Ok(Some(items.into_iter().take(limit).map(Cow::into_owned).collect()))
-        }
+    let input = Input { root: call.jsonb(0), variables, is_silent: is_silent(call), context: call.context };
+    match run(call.text(1).parse()?, input) {
         Err(error) if is_silent(call) && Path::can_suppress(&error) => Ok(None),
-        Err(error) => Err(error),
+        outcome => outcome.map(Some),
     }
 }
 
+/// All items, or those before an error that is kept silent.
+fn query(call: &Call) -> Result<Vec<Json>> {
+    let mut found = Vec::new();
+    evaluate(call, |path, input| path.query(input, &mut found))?;
+    Ok(found)
+}
+
 fn exists(call: &Call) -> Result<Value> {
-    Ok(query(call, 1)?.map(|items| !items.is_empty()).into())
+    Ok(evaluate(call, |path, input| path.exists(input))?.into())
 }
 
 fn matches(call: &Call) -> Result<Value> {
-    match query(call, 2)?.as_deref() {
-        Some([Json::Bool(truth)]) => Ok((*truth).into()),
-        Some([Json::Null]) => Ok(Value::Null),
+    match query(call)?.as_slice() {
+        [Json::Bool(truth)] => Ok((*truth).into()),
+        [Json::Null] => Ok(Value::Null),
         _ if is_silent(call) => Ok(Value::Null),
         _ => bail!(SINGLETON_SQL_JSON_ITEM_REQUIRED, "single boolean result is expected"),
     }

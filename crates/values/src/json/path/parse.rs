@@ -10,6 +10,7 @@ const METHODS: [&str; 7] = ["type", "size", "abs", "floor", "ceiling", "double",
 
 /// Each level of brackets takes a dozen frames to parse.
 const MAX_DEPTH: usize = 200;
+const MAX_STEPS: usize = 1000;
 
 impl FromStr for Path {
     type Err = Error;
@@ -18,7 +19,7 @@ impl FromStr for Path {
         if text.trim_ascii().is_empty() {
             return Err(invalid_syntax("jsonpath", text));
         }
-        let mut parser = Parser { rest: text, depth: 0, in_filter: false, in_subscript: false };
+        let mut parser = Parser { rest: text, depth: 0, steps: 0, in_filter: false, in_subscript: false };
         let strict = !parser.keyword("lax") && parser.keyword("strict");
         let term = parser.binary(0)?;
         if parser.peek().is_some() { Err(parser.unexpected()) } else { Ok(Self { strict, term }) }
@@ -29,6 +30,7 @@ struct Parser<'a> {
     rest: &'a str,
     /// How deep the tree is at this point.
     depth: usize,
+    steps: usize,
     in_filter: bool,
     in_subscript: bool,
 }
@@ -119,7 +121,7 @@ impl<'a> Parser<'a> {
             bail!(SYNTAX_ERROR, "unrecognized flag character \"{flag}\" in LIKE_REGEX predicate");
         }
         let flags: String = "ismxq".chars().filter(|flag| given.contains(*flag)).collect();
-        super::evaluate::matches_regex("", &pattern, &flags)?;
+        super::evaluate::matches_regex("", &pattern, &flags, &crate::NoSession)?;
         Ok(Term::LikeRegex { text, pattern, flags })
     }
 
@@ -146,6 +148,11 @@ impl<'a> Parser<'a> {
         };
         while let Some(step) = self.step()? {
             steps.push(step);
+            // Each step takes stack when the path is run.
+            self.steps += 1;
+            if self.steps > MAX_STEPS {
+                bail!(STATEMENT_TOO_COMPLEX, "a JSON path has more than {MAX_STEPS} steps");
+            }
         }
         Ok(if steps.is_empty() { head } else { Term::Chain(Box::new(head), steps) })
     }
