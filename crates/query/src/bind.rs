@@ -5,6 +5,7 @@
 //! refused here, with the same SQLSTATE.
 
 mod call;
+mod collation;
 mod conflict;
 mod expression;
 mod from;
@@ -31,6 +32,7 @@ use siding_tables::catalog::View;
 use siding_tables::{Catalog, Oid, TableLock};
 use siding_values::{Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, Volatility, bail, error};
 
+pub use collation::check_collation;
 pub use naming::column_name;
 pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
@@ -80,6 +82,8 @@ pub struct Binder<'a> {
     common_tables: Vec<Option<CommonTable>>,
     /// The views whose definitions are being bound, outermost first.
     views: Vec<Arc<View>>,
+    /// [`Parameters::used`], except within a column's default.
+    used: Option<&'a [Oid]>,
     uses: Uses,
 }
 
@@ -111,6 +115,7 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             common_tables: Vec::new(),
             views: Vec::new(),
+            used: parameters.used.as_deref(),
             uses: Uses::default(),
         }
     }
@@ -235,6 +240,11 @@ impl<'a> Binder<'a> {
             Some(ty) => Ok(Expr::parameter(number - 1, ty.clone())),
             None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
         }
+    }
+
+    /// What the view or function body that is being bound depended on when it was stored.
+    fn used_when_stored(&self) -> Option<&[Oid]> {
+        self.views.last().map(|view| view.query.depends_on.as_slice()).or(self.used)
     }
 
     /// Notes that the statement itself, rather than a view that it reads, names an object.

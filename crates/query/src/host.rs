@@ -124,6 +124,14 @@ macro_rules! forward_to_host {
             self.host.check_interrupt()
         }
 
+        fn note_literal(&self, text: &str, ty: &siding_values::Type) {
+            self.host.note_literal(text, ty)
+        }
+
+        fn check_label(&self, label: &siding_values::EnumLabel, ty: &siding_values::Type) -> Result<()> {
+            self.host.check_label(label, ty)
+        }
+
         fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {
             self.host.call_host(call)
         }

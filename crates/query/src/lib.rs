@@ -16,7 +16,7 @@ mod plan;
 mod planner;
 mod statement;
 
-pub use bind::{column_name, row_type};
+pub use bind::{check_collation, column_name, row_type};
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;

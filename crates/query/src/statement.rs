@@ -26,6 +26,8 @@ pub struct Parameters {
     /// Names for parameters. Of two with one name, the later hides the earlier.
     pub variables: Vec<Variable>,
     pub on_ambiguity: OnAmbiguity,
+    /// For a statement that is kept in the schema: what it depended on when it was stored. Its names mean those.
+    pub used: Option<Vec<Oid>>,
 }
 
 /// What a name means if it is both a column's and a variable's.

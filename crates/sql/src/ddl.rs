@@ -5,28 +5,31 @@
 //! which mistakes get which errors.
 
 mod alter;
+mod bound_body;
 mod column;
 mod constraint;
 mod dependency;
 mod expression;
 mod index;
 mod inline;
+mod literals;
 mod materialized;
-mod moments;
 mod naming;
 mod object;
 mod rename;
 mod routine;
 mod sequence;
+mod storage;
 mod table;
 mod types;
 mod view;
 
 use std::borrow::Cow;
 
+pub use bound_body::statements;
 pub use dependency::contents_of_schema;
 pub use routine::with_arguments;
-use siding_syntax::ast::{self, Definition as Written, NamedOption, OptionValue};
+use siding_syntax::ast::{self, Definition as Written};
 use siding_tables::catalog::{Definition, ObjectKind, Schema};
 use siding_values::{Error, Result, bail};
 
@@ -72,8 +75,12 @@ impl Runner {
                 }
                 self.drop_objects(objects, *if_exists, *cascade)
             }
-            Written::Rename { object, new_name, if_exists } => self.rename(object, new_name, *if_exists),
-            Written::SetSchema { object, schema, if_exists } => self.set_schema(object, schema, *if_exists),
+            Written::Rename { object, new_name, if_exists } => {
+                self.keeping_bound_bodies(|| self.rename(object, new_name, *if_exists))
+            }
+            Written::SetSchema { object, schema, if_exists } => {
+                self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists))
+            }
             // Roles belong to one node and objects to all, so no object has an owner.
             Written::SetOwner { object: ast::Object::Database(_), .. } => Ok(()),
             Written::SetOwner { object, .. } => self.object(object).map(drop),
@@ -128,12 +135,6 @@ impl Runner {
         let oid = self.transaction.new_oid(ObjectKind::Schema, 0, name)?;
         self.store(Definition::Schema(Schema { oid, name: name.to_owned() }))
     }
-}
-
-/// Storage parameters, as they are kept to be shown.
-fn storage_options(options: &[NamedOption]) -> Vec<(String, String)> {
-    let text = |value: &OptionValue| if let OptionValue::Text(text) = value { text.clone() } else { "true".to_owned() };
-    options.iter().map(|option| (option.name.clone(), text(&option.value))).collect()
 }
 
 fn tag(statement: &Written) -> Cow<'static, str> {

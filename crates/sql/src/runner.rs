@@ -15,7 +15,7 @@ use siding_query::{Firing, Host, Prepared, Relation};
 use siding_syntax::ast::{self, OnCommit, TransactionModes};
 use siding_tables::catalog::TEMPORARY_SCHEMA;
 use siding_tables::{Catalog, Oid, Snapshot, Transaction};
-use siding_values::{Call, Context, Error, Function, Result, Settings, Type, Value, bail, error};
+use siding_values::{Call, Context, EnumLabel, Error, Function, Result, Settings, Type, Value, bail, error};
 
 use crate::logins::RoleChange;
 use crate::procedural::{Postponed, TriggerState};
@@ -49,6 +49,10 @@ pub struct Runner {
     pub triggers: TriggerState,
     /// The writes that are running, the innermost last.
     pub writing: RefCell<Vec<Rc<Prepared>>>,
+    /// While it is set, each string that binding reads is listed here with its type.
+    pub literals: RefCell<Option<Vec<(String, Type)>>>,
+    /// The labels that this transaction has added to enums.
+    pub new_labels: RefCell<Vec<Oid>>,
     started_at: Cell<i64>,
     stack_base: usize,
     id: Cell<Option<i64>>,
@@ -111,6 +115,8 @@ impl Runner {
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             writing: RefCell::default(),
+            literals: RefCell::default(),
+            new_labels: RefCell::default(),
             started_at: Cell::new(now),
             stack_base: stack_position(),
             id: Cell::new(None),
@@ -359,6 +365,7 @@ impl Runner {
         self.put_in_force(values);
         self.current_snapshot.take();
         self.id.take();
+        self.new_labels.take();
         self.started_at.set(siding_values::timestamp_now());
         self.first_portal.set(self.session.portals_opened.get());
         Ok(())
@@ -387,8 +394,12 @@ impl Runner {
     fn clear_temporary_tables(&self) -> Result<()> {
         let mut tables = self.session.on_commit.borrow_mut();
         tables.retain(|table, _| self.catalog().table(*table).is_some());
+        let keeps_rows = |table| tables.get(&table) != Some(&OnCommit::DeleteRows);
         tables.iter().try_for_each(|(&table, action)| match action {
             OnCommit::PreserveRows => Ok(()),
+            OnCommit::DeleteRows if self.catalog().references_to(table).iter().any(|key| keeps_rows(key.table)) => {
+                bail!(FEATURE_NOT_SUPPORTED, "unsupported ON COMMIT and foreign key combination")
+            }
             OnCommit::DeleteRows => self.transaction.truncate(table),
             OnCommit::Drop => self.drop_quietly(vec![table]),
         })
@@ -433,6 +444,19 @@ impl Context for Runner {
 
     fn check_interrupt(&self) -> Result<()> {
         self.session.connection.interrupt().check()
+    }
+
+    fn note_literal(&self, text: &str, ty: &Type) {
+        self.literals.borrow_mut().iter_mut().for_each(|literals| literals.push((text.to_owned(), ty.clone())));
+    }
+
+    fn check_label(&self, label: &EnumLabel, ty: &Type) -> Result<()> {
+        if self.new_labels.borrow().contains(&label.oid) {
+            let error =
+                error!(UNSAFE_NEW_ENUM_VALUE_USAGE, "unsafe use of new value \"{}\" of enum type {ty}", label.text);
+            return Err(error.with_hint("New enum values must be committed before they can be used."));
+        }
+        Ok(())
     }
 
     fn call_host(&self, call: &Call) -> Result<Value> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::Table;
+use siding_tables::{Oid, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
 use crate::runner::Runner;
@@ -46,16 +46,24 @@ pub struct Inputs<'a> {
     /// The names of a function's variables.
     pub variables: &'a [siding_query::Variable],
     pub on_ambiguity: OnAmbiguity,
+    /// See [`Parameters::used`].
+    pub used: Option<&'a [Oid]>,
 }
 
 impl<'a> Inputs<'a> {
     pub fn new(cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Self {
-        Self { cache, types, values, variables: &[], on_ambiguity: OnAmbiguity::UseColumn }
+        Self { cache, types, values, variables: &[], on_ambiguity: OnAmbiguity::UseColumn, used: None }
     }
 
     fn parameters(&self) -> Parameters {
         let (types, variables) = (self.types.to_vec(), self.variables.to_vec());
-        Parameters { types, variables, extensible: false, on_ambiguity: self.on_ambiguity }
+        Parameters {
+            types,
+            variables,
+            extensible: false,
+            on_ambiguity: self.on_ambiguity,
+            used: self.used.map(<[_]>::to_vec),
+        }
     }
 }
 

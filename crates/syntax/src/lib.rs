@@ -6,6 +6,7 @@
 pub mod ast;
 mod convert;
 mod grammar;
+mod numbers;
 mod print;
 pub mod visit;
 
@@ -33,6 +34,7 @@ pub struct Parsed {
 /// Parses statements separated by semicolons. A syntax error anywhere fails them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let tree = grammar::parse(text)?;
+    numbers::check(text).map_err(|error| count_characters(error, text))?;
     let statements = tree.iter().map(|raw| {
         let start = usize::try_from(raw.stmt_location).unwrap_or(0);
         let end = if raw.stmt_len > 0 { start + raw.stmt_len as usize } else { text.len() };

@@ -1,4 +1,4 @@
-//! Walks a query or an expression, with the right to change it.
+//! Walks a statement or an expression, with the right to change it.
 //!
 //! A [`Visitor`] overrides the methods for the nodes that it cares about, and calls the matching `walk_` function to
 //! go on into their children.
@@ -9,6 +9,10 @@ use crate::ast::*;
 pub trait Visitor: Sized {
     fn expression(&mut self, expr: &mut Expr) {
         walk_expression(self, expr);
+    }
+
+    fn statement(&mut self, statement: &mut DataStatement) {
+        walk_statement(self, statement);
     }
 
     fn query(&mut self, query: &mut Query) {
@@ -23,6 +27,9 @@ pub trait Visitor: Sized {
         walk_source(self, source);
     }
 
+    /// The relation that a statement writes.
+    fn written_table(&mut self, _name: &mut Name) {}
+
     fn type_name(&mut self, _name: &mut TypeName) {}
 }
 
@@ -32,6 +39,10 @@ fn all<'a>(visitor: &mut impl Visitor, list: impl IntoIterator<Item = &'a mut Ex
 
 fn ordering(visitor: &mut impl Visitor, entries: &mut [OrderBy]) {
     all(visitor, entries.iter_mut().map(|entry| &mut entry.expr));
+}
+
+fn targets(visitor: &mut impl Visitor, targets: &mut [Target]) {
+    all(visitor, targets.iter_mut().map(|target| &mut target.expr));
 }
 
 /// Visits the children of an expression.
@@ -98,13 +109,73 @@ fn walk_window(visitor: &mut impl Visitor, window: &mut Window) {
     }
 }
 
-/// Visits the children of a query. Writes in its WITH clause are passed over: nothing in a schema may hold one.
-pub fn walk_query(visitor: &mut impl Visitor, query: &mut Query) {
-    for table in query.with.iter_mut().flat_map(|with| &mut with.tables) {
-        if let DataStatement::Query(query) = &mut table.statement {
-            visitor.query(query);
+/// Visits the children of a statement.
+pub fn walk_statement(visitor: &mut impl Visitor, statement: &mut DataStatement) {
+    match statement {
+        DataStatement::Query(query) => visitor.query(query),
+        DataStatement::Insert(insert) => {
+            walk_head(visitor, &mut insert.with, &mut insert.table);
+            insert.source.iter_mut().for_each(|query| visitor.query(query));
+            if let Some(OnConflict { action: ConflictAction::Update { assignments, filter }, .. }) =
+                &mut insert.on_conflict
+            {
+                walk_assignments(visitor, assignments);
+                all(visitor, filter);
+            }
+            targets(visitor, &mut insert.returning);
+        }
+        DataStatement::Update(update) => {
+            walk_head(visitor, &mut update.with, &mut update.table);
+            update.from.iter_mut().for_each(|source| visitor.source(source));
+            walk_assignments(visitor, &mut update.assignments);
+            all(visitor, &mut update.filter);
+            targets(visitor, &mut update.returning);
+        }
+        DataStatement::Delete(delete) => {
+            walk_head(visitor, &mut delete.with, &mut delete.table);
+            delete.using.iter_mut().for_each(|source| visitor.source(source));
+            all(visitor, &mut delete.filter);
+            targets(visitor, &mut delete.returning);
+        }
+        DataStatement::Merge(merge) => walk_merge(visitor, merge),
+    }
+}
+
+fn walk_with(visitor: &mut impl Visitor, with: &mut Option<With>) {
+    with.iter_mut().flat_map(|with| &mut with.tables).for_each(|table| visitor.statement(&mut table.statement));
+}
+
+fn walk_head(visitor: &mut impl Visitor, with: &mut Option<With>, table: &mut TargetTable) {
+    walk_with(visitor, with);
+    visitor.written_table(&mut table.name);
+}
+
+fn walk_assignments(visitor: &mut impl Visitor, assignments: &mut [Assignment]) {
+    for assignment in assignments {
+        match assignment {
+            Assignment::Column(_, value) => visitor.expression(value),
+            Assignment::Subquery(_, query) => visitor.query(query),
         }
     }
+}
+
+fn walk_merge(visitor: &mut impl Visitor, merge: &mut Merge) {
+    walk_head(visitor, &mut merge.with, &mut merge.table);
+    visitor.source(&mut merge.source);
+    visitor.expression(&mut merge.condition);
+    for clause in &mut merge.clauses {
+        all(visitor, &mut clause.condition);
+        match &mut clause.action {
+            MergeAction::Nothing | MergeAction::Delete => {}
+            MergeAction::Update(assignments) => walk_assignments(visitor, assignments),
+            MergeAction::Insert { values, .. } => all(visitor, values),
+        }
+    }
+}
+
+/// Visits the children of a query.
+pub fn walk_query(visitor: &mut impl Visitor, query: &mut Query) {
+    walk_with(visitor, &mut query.with);
     match &mut query.body {
         QueryBody::Select(select) => visitor.select(select),
         QueryBody::Values(rows) => all(visitor, rows.iter_mut().flatten()),
@@ -120,7 +191,7 @@ pub fn walk_select(visitor: &mut impl Visitor, select: &mut Select) {
     if let Distinct::On(keys) = &mut select.distinct {
         all(visitor, keys);
     }
-    all(visitor, select.targets.iter_mut().map(|target| &mut target.expr));
+    targets(visitor, &mut select.targets);
     all(visitor, &mut select.filter);
     select.group_by.iter_mut().for_each(|entry| walk_group_by(visitor, entry));
     all(visitor, &mut select.having);

@@ -7,7 +7,7 @@ use std::any::Any;
 
 pub use jiff::tz::TimeZone;
 
-use crate::{Call, Error, Result, Type, Value, timestamp_now};
+use crate::{Call, EnumLabel, Error, Result, Type, Value, timestamp_now};
 
 /// The settings that change how values are read and written.
 #[derive(Clone, Debug)]
@@ -89,6 +89,14 @@ pub trait Context {
 
     /// Told while binding, when a parameter of type `unknown` is coerced to `ty`.
     fn infer_parameter(&self, _index: usize, _ty: &Type) -> Result<()> {
+        Ok(())
+    }
+
+    /// Told while binding, when a string is about to be read as a value of `ty`.
+    fn note_literal(&self, _text: &str, _ty: &Type) {}
+
+    /// Fails for an enum's label that this transaction added.
+    fn check_label(&self, _label: &EnumLabel, _ty: &Type) -> Result<()> {
         Ok(())
     }
 

@@ -89,7 +89,11 @@ impl Binder<'_> {
     /// Picks a function. Failing that, `name(x)` is a cast if `name` is a type.
     pub(super) fn resolve_call(&mut self, name: &ast::Name, arguments: Arguments) -> Result<Expr> {
         let only = (arguments.values.len() == 1 && arguments.names.is_empty()).then(|| arguments.values[0].clone());
-        let bound = match resolve(&name.name, &self.host.functions(name)?, arguments, self) {
+        let mut candidates = self.host.functions(name)?;
+        if let Some(used) = self.used_when_stored() {
+            candidates.retain(|function| used.contains(&function.oid) || self.catalog.function(function.oid).is_none());
+        }
+        let bound = match resolve(&name.name, &candidates, arguments, self) {
             Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => {
                 let ty =
                     self.host.data_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false });

@@ -9,9 +9,6 @@ use super::{Binder, at, column_name, conjuncts};
 /// How large an expression may be that is about to be copied. Nested copies would otherwise grow exponentially.
 const COPY_LIMIT: usize = 10_000;
 
-/// The collations that order text by its bytes, which is the only order that there is.
-const COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.utf8"];
-
 impl Binder<'_> {
     /// Binds something as part of the given clause.
     pub(super) fn placed<T>(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -57,6 +54,7 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as Ast;
         crate::check_stack()?;
+        super::collation::check_agreement(expr)?;
         match expr {
             Ast::Literal(literal, position) => self.literal(literal).map_err(at(*position)),
             Ast::Parameter(number, position) => self.parameter(*number).map_err(at(*position)),
@@ -228,18 +226,7 @@ impl Binder<'_> {
         if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", operand.ty);
         }
-        let is_known = COLLATIONS.contains(&collation.name.as_str());
-        // The names of locales, such as `en_US` and `de-x-icu`.
-        if !is_known && (collation.name.ends_with("-x-icu") || collation.name.find('_') == Some(2)) {
-            bail!(
-                FEATURE_NOT_SUPPORTED,
-                "the collation \"{}\" is not supported: text is ordered by its bytes",
-                collation.name
-            );
-        } else if !is_known {
-            bail!(UNDEFINED_OBJECT, "collation \"{}\" for encoding \"UTF8\" does not exist", collation.name);
-        }
-        Ok(operand)
+        super::check_collation(&collation.name).map(|()| operand)
     }
 
     fn current(&mut self, current: Current, precision: Option<i32>) -> Result<Expr> {

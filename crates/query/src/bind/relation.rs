@@ -17,8 +17,8 @@ use crate::plan::{Access, Node, Scan, Step, TableSlots, VirtualScan};
 
 impl Binder<'_> {
     pub(super) fn relation(&mut self, name: &ast::Name) -> Result<Relation> {
-        let used_by_view = self.views.last().into_iter().flat_map(|view| &view.query.depends_on);
-        let mut named = used_by_view.filter_map(|oid| self.catalog.relation(*oid)).filter(|it| it.name() == name.name);
+        let used = self.used_when_stored().unwrap_or_default().iter();
+        let mut named = used.filter_map(|oid| self.catalog.relation(*oid)).filter(|it| it.name() == name.name);
         let relation = match (named.next(), named.next()) {
             (Some(catalog::Relation::Table(table)), None) if name.schema.is_none() => Relation::Table(table.clone()),
             (Some(catalog::Relation::View(view)), None) if name.schema.is_none() => Relation::View(view.clone()),
@@ -74,9 +74,7 @@ impl Binder<'_> {
 
     fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {
         let (slots, mut columns) = self.table_slots(table, alias);
-        if let Some(used) =
-            self.views.last().map(|view| &view.query.depends_on).filter(|used| used.contains(&table.oid))
-        {
+        if let Some(used) = self.used_when_stored().filter(|used| used.contains(&table.oid)) {
             // An alias may rename columns by position, so only those after the last one used are left out.
             let last_used = table.columns.iter().rposition(|column| used.contains(&column.oid));
             columns.truncate(last_used.map_or(0, |last| last + 1));

@@ -294,11 +294,18 @@ impl Binder<'_> {
 
     fn whole_row(&mut self, (level, item): (usize, usize)) -> Result<Expr> {
         self.levels[level].references += 1;
-        let item = self.levels[level].items[item].clone();
-        item.columns.iter().for_each(|column| self.depend_on_column(column));
+        let mut item = self.levels[level].items[item].clone();
+        match &item.table {
+            // Even in a view, this is the row as the table has it now, whatever columns have come or gone.
+            Some(slots) => {
+                let columns = (slots.first..).zip(&slots.table.columns);
+                item.columns = columns.map(|(slot, column)| Column::new(&column.name, self.read(slot))).collect();
+            }
+            None => item.columns.iter().for_each(|column| self.depend_on_column(column)),
+        }
         let named = match item.whole_row {
             WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
-            WholeRow::Relation(oid) => super::row_type(&self.catalog, oid),
+            WholeRow::Relation(oid) => super::row_type(&self.catalog, oid).inspect(|ty| self.depend_on(ty.oid())),
             WholeRow::Record => None,
         };
         let field = |column: &Column| Field::new(column.name.as_str(), column.expr.ty.clone());

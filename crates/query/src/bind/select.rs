@@ -57,8 +57,9 @@ impl Binder<'_> {
         }
         node = apply_windows(node.filter(having.map(conjuncts).unwrap_or_default()), windows);
         // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
+        let is_unordered = clauses.order.is_empty() && !clauses.distinct_on.is_empty();
         let mut keys = clauses.order.iter().map(|key| &key.expr).chain(&clauses.distinct_on);
-        if select.distinct == ast::Distinct::Rows || keys.any(|key| key.any(&mut is_set_call)) {
+        if select.distinct == ast::Distinct::Rows || keys.any(|key| key.any(&mut is_set_call)) || is_unordered {
             node = self.expand_sets(node, &mut clauses.expressions().collect::<Vec<_>>());
         }
         node = match &select.distinct {

@@ -192,7 +192,7 @@ impl Binder<'_> {
     pub fn default_of(&mut self, table: &Table, position: usize) -> Result<Expr> {
         let column = &table.columns[position];
         let ty = &column.data_type;
-        let levels = std::mem::replace(&mut self.levels, vec![Level::default()]);
+        let (levels, used) = (std::mem::replace(&mut self.levels, vec![Level::default()]), self.used.take());
         let value = match (&column.default, column.identity) {
             _ if column.generated.is_some() => Ok(None),
             (_, Some(identity)) => {
@@ -205,7 +205,7 @@ impl Binder<'_> {
                 Ok(ty.as_domain().map(|domain| domain.default.clone().unwrap_or(Expr::null(Type::UNKNOWN))))
             }
         };
-        self.levels = levels;
+        (self.levels, self.used) = (levels, used);
         match value.map_err(without_position)? {
             Some(value) => value.assign_to(&column.name, ty, self),
             None => Ok(Expr::null(ty.clone())),
@@ -246,6 +246,7 @@ impl Binder<'_> {
     ) -> Result<Vec<Option<Expr>>> {
         let mut row = vec![None; target.relation.width()];
         for (column, value) in columns.iter().zip(values) {
+            target.stored(column.position).inspect(|stored| self.depend_on(stored.oid));
             let (Some(value), position) = (value, column.position) else { continue };
             let (name, ty) = target.column(position);
             match target.stored(position).map(|stored| (stored.generated.is_some(), stored.identity, overriding)) {
@@ -337,6 +338,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let position = target.position(column)?;
         let name = target.column(position).0;
+        target.stored(position).inspect(|stored| self.depend_on(stored.oid));
         let before = match set.iter().position(|(known, _)| *known == position) {
             Some(_) if part_of(column) == WHOLE => {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")

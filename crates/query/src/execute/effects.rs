@@ -27,8 +27,8 @@ pub struct Effects {
     /// The writer of each of those rows, in the order in which they were written.
     sequence: Vec<usize>,
     actions: VecDeque<Orphans>,
-    /// The rows that were updated or deleted after their BEFORE triggers, by the statement itself.
-    intercepted: BTreeSet<RowId>,
+    /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
+    changed: (Vec<RowId>, BTreeSet<RowId>),
     reservation: Reservation,
 }
 
@@ -111,7 +111,7 @@ impl Effects {
             written: Vec::new(),
             sequence: Vec::new(),
             actions: VecDeque::new(),
-            intercepted: BTreeSet::new(),
+            changed: Default::default(),
             reservation: memory.reserve(),
         }
     }
@@ -179,33 +179,27 @@ impl Effects {
         old: &LockedRow,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        if writer.firings(Timing::Before, true).next().is_none() {
-            return Ok(true);
+        if writer.firings(Timing::Before, true).next().is_some() {
+            let (transaction, before) = (host.transaction(), host.transaction().snapshot());
+            if !writer.before(host, Some(&old.values), new)? {
+                return Ok(false);
+            }
+            if let Locked::WrittenHere =
+                transaction.lock_row(&before, writer.table()?, old.id, RowLock::KeyShare, Wait::Block)?
+            {
+                return Err(written_by_trigger());
+            }
         }
-        let (transaction, before) = (host.transaction(), host.transaction().snapshot());
-        if !writer.before(host, Some(&old.values), new)? {
-            return Ok(false);
-        }
-        if let Locked::WrittenHere =
-            transaction.lock_row(&before, writer.table()?, old.id, RowLock::KeyShare, Wait::Block)?
-        {
-            return Err(written_by_trigger());
-        }
-        self.intercepted.insert(old.id);
+        self.changed.0.push(old.id);
         self.reservation.grow(2 * size_of::<RowId>()).map(|()| true)
     }
 
     /// For a row that this transaction has written since the statement began. If the statement did that itself, the row
-    /// is passed over. If the trigger of an earlier row did, passing over it would lose a write.
-    pub fn check_written_here(&self, table: &Table, row: RowId) -> Result<()> {
-        let mut writers =
-            self.writers.iter().filter(|writer| writer.target.oid() == table.oid && writer.event != Event::Insert);
-        if writers.all(|writer| writer.firings(Timing::Before, true).next().is_some())
-            && !self.intercepted.contains(&row)
-        {
-            return Err(written_by_trigger());
-        }
-        Ok(())
+    /// is passed over. If a trigger or a function did, passing over it would lose a write.
+    pub fn check_written_here(&mut self, row: RowId) -> Result<()> {
+        let (recent, earlier) = &mut self.changed;
+        earlier.extend(recent.drain(..));
+        if earlier.contains(&row) { Ok(()) } else { Err(written_by_trigger()) }
     }
 
     fn note(&mut self, writer: &Writer, old: &[Value], new: &[Value]) -> Result<()> {

@@ -87,7 +87,7 @@ impl<'p> WriteRows<'p> {
                     let error = error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time");
                     return Err(error.with_hint("Ensure that not more than one source row matches any one target row."));
                 }
-                Locked::WrittenHere => effects(run).check_written_here(table, id).map(|()| (None, false))?,
+                Locked::WrittenHere => effects(run).check_written_here(id).map(|()| (None, false))?,
                 Locked::Deleted | Locked::Skipped => (None, false),
             };
         match self.clause(still_matches, run, frame)? {

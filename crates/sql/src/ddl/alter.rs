@@ -10,7 +10,7 @@ use siding_tables::catalog::{Constraint, ConstraintKind, Definition, Index, Rela
 use siding_tables::{Table, TableLock};
 use siding_values::{Error, Result, bail};
 
-use super::{constraint, naming, storage_options};
+use super::{constraint, naming, storage};
 use crate::names::{column_position, undefined_relation};
 use crate::runner::Runner;
 
@@ -69,13 +69,15 @@ fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
 }
 
 /// Storage parameters after SET or RESET.
-fn changed_options(options: &[(String, String)], action: &TableAction) -> Vec<(String, String)> {
+fn changed_options(method: &str, options: &[(String, String)], action: &TableAction) -> Result<Vec<(String, String)>> {
     let (added, removed) = match action {
-        TableAction::SetStorage(given) => (storage_options(given), given.iter().map(|option| &option.name).collect()),
+        TableAction::SetStorage(given) => {
+            (storage::parameters(method, given)?, given.iter().map(|option| &option.name).collect())
+        }
         TableAction::ResetStorage(names) => (Vec::new(), names.iter().collect()),
         _ => (Vec::new(), Vec::<&String>::new()),
     };
-    options.iter().filter(|(name, _)| !removed.contains(&name)).cloned().chain(added).collect()
+    Ok(options.iter().filter(|(name, _)| !removed.contains(&name)).cloned().chain(added).collect())
 }
 
 impl Runner {
@@ -99,7 +101,7 @@ impl Runner {
                     self.apply(&self.table(table.oid)?, action)?;
                 }
                 (Relation::Index(index), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
-                    let options = changed_options(&index.options, action);
+                    let options = changed_options(&index.method, &index.options, action)?;
                     self.store(Definition::Index(Index { options, ..Index::clone(index) }))?;
                 }
                 (Relation::View(_), TableAction::AlterColumn { action: ColumnAction::SetDefault(_), .. }) => {
@@ -156,7 +158,7 @@ impl Runner {
             TableAction::EnableTriggers { triggers, enabled } => self.enable_triggers(table, triggers, *enabled),
             TableAction::SetStorage(_) | TableAction::ResetStorage(_) => {
                 let mut definition = table.definition.clone();
-                definition.options = changed_options(&table.options, action);
+                definition.options = changed_options("heap", &table.options, action)?;
                 self.store(Definition::Table(definition))
             }
             TableAction::Owner(_) | TableAction::SetLogged(_) => Ok(()),

@@ -289,6 +289,8 @@ impl Runner {
         if let Some(view) = user.and_then(|(view, _)| catalog.relation(view)) {
             return Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
                 .with_detail(format!("rule _RETURN on view {} depends on column \"{}\"", view.name(), column.name)));
+        } else if catalog.functions().any(|function| function.routine.depends_on().contains(&column.oid)) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a function or procedure");
         } else if generated.any(|expression| expression.bound.columns().contains(&position)) {
             return Err(Error::unsupported("altering the type of a column used by a generated column"));
         } else if column.identity.is_some() && !new.is_integer() {

@@ -180,6 +180,7 @@ impl Runner {
         let mut found = Dependents::default();
         let Target::Object(oid) = target else { return found };
         found.add_others(catalog.queries().filter(|(_, query)| query.depends_on.contains(&oid)).map(|(view, _)| view));
+        found.add_others(catalog.functions().filter(|it| it.routine.depends_on().contains(&oid)).map(|it| it.oid));
         found.add_parts(catalog.triggers(oid).iter().map(|trigger| trigger.oid));
         if let Some(table) = catalog.table(oid) {
             found.add_parts(table.columns.iter().map(|column| column.oid));
@@ -298,10 +299,9 @@ fn check_not_required(catalog: &Catalog, oid: Oid) -> Result<()> {
         Some(Relation::Index(index)) => {
             catalog.table(index.table).and_then(|table| Some(table.constraint_of(oid)?.oid))
         }
-        Some(Relation::Sequence(sequence)) => sequence.owner.filter(|&owner| {
-            let is_identity = |column: Column| column.identity.is_some_and(|identity| identity.sequence == oid);
-            matches!(catalog.definition(owner), Some(Definition::Column(column)) if is_identity(column.clone()))
-        }),
+        Some(Relation::Sequence(sequence)) => {
+            sequence.owner.filter(|_| super::sequence::is_identity(catalog, sequence))
+        }
         _ => None,
     };
     if let Some(owner) = owner {

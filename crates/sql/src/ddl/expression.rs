@@ -9,12 +9,13 @@ use siding_tables::catalog::{Column, Expression};
 use siding_tables::{Oid, Table};
 use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail};
 
+use super::literals::Tree;
 use crate::extensions::is_extension_type;
 use crate::names::parse_name;
 use crate::runner::Runner;
 
 /// Pins the names that it visits. One that means nothing is left for the binder to report.
-pub struct Pin<'a>(pub &'a Runner);
+struct Pin<'a>(pub &'a Runner);
 
 impl Pin<'_> {
     fn relation(&self, expr: &mut ast::Expr) {
@@ -61,7 +62,7 @@ impl Visitor for Pin<'_> {
 }
 
 /// A name for a type, without its modifier.
-fn type_name(ty: &Type) -> TypeName {
+pub fn type_name(ty: &Type) -> TypeName {
     match (ty.element().filter(|_| ty.is_array()), ty.user_name()) {
         (Some(element), _) => TypeName { array: true, ..type_name(&element) },
         (_, Some(name)) => {
@@ -102,16 +103,17 @@ pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
     match name.as_str() {
         _ if !ty.is_collatable() => bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"),
         "default" => Ok(None),
-        "C" | "POSIX" | "ucs_basic" | "C.utf8" => Ok(Some(name.clone())),
-        _ => Err(Error::unsupported(format_args!("the collation \"{name}\""))),
+        _ => siding_query::check_collation(name).map(|()| Some(name.clone())),
     }
 }
 
 impl Runner {
-    pub(super) fn pinned(&self, expr: &ast::Expr) -> ast::Expr {
-        let mut expr = expr.clone();
-        Pin(self).expression(&mut expr);
-        expr
+    /// A tree that `bind` accepts, as it is to be kept.
+    pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
+        let mut tree = tree.clone();
+        self.pin_literals(&mut tree, bind);
+        tree.accept(&mut Pin(self));
+        tree
     }
 
     /// Binds an expression over a relation's columns. `convert` gives it its final type.
@@ -120,10 +122,10 @@ impl Runner {
         expr: &ast::Expr,
         (relation, columns): (&str, &[Field]),
         place: &'static str,
-        convert: impl FnOnce(Expr) -> Result<Expr>,
+        convert: impl Fn(Expr) -> Result<Expr>,
     ) -> Result<Expression> {
-        let bound = convert(siding_query::bind_expression(self, expr, relation, columns, place)?)?;
-        let mut expr = self.pinned(expr);
+        let bind = |expr: &ast::Expr| convert(siding_query::bind_expression(self, expr, relation, columns, place)?);
+        let (bound, mut expr) = (bind(expr)?, self.pinned(expr, bind));
         Unqualify(relation).expression(&mut expr);
         Ok(Expression { sql: expr.to_string(), bound })
     }
@@ -176,11 +178,7 @@ impl Runner {
                 let text = Value::from_text(text, &base, self)?.to_text(&base, &siding_values::NoSession);
                 Some(ast::Expr::literal(Literal::String(text)).cast(type_name(&base)).to_string())
             }
-            _ => {
-                let mut expr = self.pinned(expr);
-                self.pin_moments_in_default(&mut expr, ty);
-                Some(expr.to_string())
-            }
+            _ => Some(self.pinned(expr, |expr| self.bind_default(expr, column, ty)).to_string()),
         })
     }
 }

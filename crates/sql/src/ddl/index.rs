@@ -7,7 +7,7 @@ use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
 
 use super::expression::{check_immutable, collation, fields};
-use super::storage_options;
+use super::storage;
 use crate::runner::Runner;
 
 const MOST_KEYS: usize = 32;
@@ -122,16 +122,16 @@ impl Runner {
             table: table.oid,
             name,
             method: written.method.clone(),
-            keys: written.keys.iter().map(|key| self.bind_key(table, key)).collect::<Result<_>>()?,
+            keys: written.keys.iter().map(|key| self.bind_key(table, &written.method, key)).collect::<Result<_>>()?,
             include: written.include.iter().map(|name| key_column(table, name)).collect::<Result<_>>()?,
             predicate,
             unique: written.unique,
             nulls_not_distinct: written.nulls_not_distinct,
-            options: storage_options(&written.storage),
+            options: storage::parameters(&written.method, &written.storage)?,
         })
     }
 
-    fn bind_key(&self, table: &Table, key: &ast::IndexKey) -> Result<IndexKey> {
+    fn bind_key(&self, table: &Table, method: &str, key: &ast::IndexKey) -> Result<IndexKey> {
         let (expr, written_collation) = match &key.expr {
             ast::Expr::Collate { operand, collation } => (&**operand, key.collation.as_ref().or(Some(collation))),
             expr => (expr, key.collation.as_ref()),
@@ -142,15 +142,13 @@ impl Runner {
         self.inline(&mut expression.bound);
         check_immutable(&expression, "functions in index expression must be marked IMMUTABLE")?;
         let ty = expression.bound.ty.clone();
-        if !ty.is_comparable() {
-            bail!(UNDEFINED_OBJECT, "data type {ty} has no default operator class for access method \"btree\"");
-        }
+        let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
+        storage::check_operator_class(method, operator_class.as_deref(), &ty)?;
         let collation = collation(written_collation, &ty)?;
         let source = match expression.bound.kind {
             siding_values::ExprKind::Column(position) => KeySource::Column(position),
             _ => KeySource::Expression(expression, ty),
         };
-        let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
         let (descending, nulls_first) = (key.descending, key.nulls_first.unwrap_or(key.descending));
         Ok(IndexKey { source, descending, nulls_first, operator_class, collation })
     }

@@ -10,7 +10,7 @@ use siding_syntax::visit::{Visitor, walk_expression, walk_query, walk_source};
 use siding_syntax::{parse_expression, parse_statement};
 use siding_tables::catalog::{
     Constraint, ConstraintKind, Definition, Enum, Index, KeySource, Relation, Sequence, TEMPORARY_SCHEMA,
-    TableDefinition, Trigger, UserType, View, ViewQuery,
+    TableDefinition, Trigger, UserType, View, ViewQuery, row_type_oid,
 };
 use siding_tables::{Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, bail};
@@ -322,12 +322,12 @@ impl Runner {
     pub(super) fn hide_new_columns(&self, widened: &View) -> Result<()> {
         let relation = Name::qualified(self.schema_name(widened.schema).unwrap_or_default(), &widened.name);
         let used = widened.query.columns.iter().map(|(name, _)| name.as_str()).collect();
-        let renaming = ColumnRenaming { relation: &relation, used, old: "", new: "" };
+        let renaming = ColumnRenaming { oid: widened.oid, relation: &relation, used, old: "", new: "" };
         for (view, stored) in self.catalog().queries().filter(|(_, query)| query.depends_on.contains(&widened.oid)) {
             let (mut query, mut has_star) = (query_of(stored)?, false);
             Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..)))).query(&mut query);
             if has_star {
-                renaming.restore_names(&mut query);
+                renaming.restore_names(&mut query, stored)?;
                 self.store_query(view, &query)?;
             }
         }
@@ -374,8 +374,8 @@ impl Runner {
         let relation = Name::qualified(self.schema_name(schema).unwrap_or_default(), &relation.name);
         for (view, stored) in catalog.queries().filter(|(_, query)| query.depends_on.contains(&oid)) {
             let used = used.iter().filter(|(oid, _)| stored.depends_on.contains(oid)).map(|(_, name)| name.as_str());
-            let renaming = ColumnRenaming { relation: &relation, used: used.collect(), old, new };
-            self.store_query(view, &renaming.apply(query_of(stored)?))?;
+            let renaming = ColumnRenaming { oid, relation: &relation, used: used.collect(), old, new };
+            self.store_query(view, &renaming.apply(stored)?)?;
         }
         Ok(())
     }
@@ -414,6 +414,7 @@ fn means(name: &Name, relation: &Name, shadows: &[String]) -> bool {
 
 /// What the renaming of a column does to one view.
 struct ColumnRenaming<'a> {
+    oid: Oid,
     relation: &'a Name,
     /// The relation's columns that the view uses, by their old names.
     used: Vec<&'a str>,
@@ -422,13 +423,14 @@ struct ColumnRenaming<'a> {
 }
 
 impl ColumnRenaming<'_> {
-    fn apply(&self, mut query: ast::Query) -> ast::Query {
+    fn apply(&self, view: &ViewQuery) -> Result<ast::Query> {
+        let mut query = query_of(view)?;
         match self.alias_if_plain(&mut query) {
             _ if !self.used.contains(&self.old) && !mentions_in_query(&mut query, self.new) => {}
             Some(alias) => self.rename_references(&mut query, &alias),
-            None => self.restore_names(&mut query),
+            None => self.restore_names(&mut query, view)?,
         }
-        query
+        Ok(query)
     }
 
     /// What the relation is called in a query where it is plain to see which references are to the column: it is read
@@ -491,8 +493,13 @@ impl ColumnRenaming<'_> {
         .query(query);
     }
 
-    /// Right for any query: it reads the relation through a subquery that gives the columns their old names.
-    fn restore_names(&self, query: &mut ast::Query) {
+    /// Reads the relation through a subquery that gives the columns their old names. That is right for any query but
+    /// one that uses whole rows.
+    fn restore_names(&self, query: &mut ast::Query, view: &ViewQuery) -> Result<()> {
+        if view.depends_on.contains(&row_type_oid(self.oid)) {
+            let feature = format!("this change while a view uses whole rows of \"{}\"", self.relation.name);
+            return Err(Error::unsupported(feature).with_hint("Drop the view first, and create it again afterwards."));
+        }
         let shadows = common_table_names(query);
         let target = |&name: &&str| match name == self.old {
             true => ast::Target { expr: ast::Expr::column(self.new), alias: Some(name.to_owned()) },
@@ -517,6 +524,7 @@ impl ColumnRenaming<'_> {
             }
         })
         .query(query);
+        Ok(())
     }
 }
 

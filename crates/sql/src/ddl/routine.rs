@@ -28,22 +28,11 @@ pub fn trigger_named(catalog: &Catalog, table: Oid, name: &str) -> Result<Arc<Tr
     found.ok_or_else(|| error!(UNDEFINED_OBJECT, "trigger \"{name}\" for table \"{table_name}\" does not exist"))
 }
 
-fn body_text(body: &FunctionBody) -> Result<String> {
-    let statement = |statement: &ast::Statement| match statement {
-        ast::Statement::Data(statement) => Ok(format!("{statement};\n")),
-        _ => Err(Error::unsupported("a utility statement in an unquoted SQL function body")),
-    };
-    match body {
-        FunctionBody::Text(text) => Ok(text.clone()),
-        FunctionBody::Return(expr) => Ok(format!("SELECT {expr}")),
-        FunctionBody::Atomic(statements) => statements.iter().map(statement).collect(),
-    }
-}
-
 impl Runner {
     pub(super) fn create_function(&self, create: &ast::CreateFunction) -> Result<()> {
         let (schema, name) = (self.creation_schema(&create.name, false)?, create.name.name.clone());
-        let routine = self.routine(create)?;
+        let mut routine = self.routine(create)?;
+        self.bind_body(&name, &mut routine, &create.body)?;
         let catalog = self.catalog();
         let same = |other: &&Arc<Function>| input_types(&other.routine) == input_types(&routine);
         let oid = match catalog.functions_named(schema, &name).iter().find(same) {
@@ -91,7 +80,8 @@ impl Runner {
             returns,
             returns_set: create.returns_set,
             language,
-            body: body_text(&create.body)?,
+            body: String::new(),
+            bound_body: None,
             volatility: Volatility::Volatile,
             strict: false,
             security_definer: false,
@@ -103,10 +93,7 @@ impl Runner {
                 "input parameters after one with a default value must also have defaults"
             );
         }
-        let is_open = |parameter: &Parameter| parameter.data_type.is_polymorphic();
-        if (routine.returns.is_polymorphic() || routine.parameters.iter().any(is_open))
-            && !routine.inputs().any(is_open)
-        {
+        if !has_decidable_types(&routine) {
             bail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
         }
         self.apply_function_options(&mut routine, &create.options)?;
@@ -129,10 +116,9 @@ impl Runner {
             ast::ParameterMode::Variadic => ParameterMode::Variadic,
             ast::ParameterMode::Table => ParameterMode::Table,
         };
-        if let Some(expr) = &written.default {
-            self.bind_default(expr, written.name.as_deref().unwrap_or_default(), &data_type)?;
-        }
-        let default = written.default.as_ref().map(|expr| self.pinned(expr).to_string());
+        let bind = |expr: &_| self.bind_default(expr, written.name.as_deref().unwrap_or_default(), &data_type);
+        let default = written.default.as_ref().map(|expr| bind(expr).map(|_| self.pinned(expr, bind).to_string()));
+        let default = default.transpose()?;
         Ok(Parameter { name: written.name.clone(), data_type, mode, default })
     }
 
@@ -263,8 +249,15 @@ impl Runner {
                 );
             }
         }
-        Ok(self.pinned(condition).to_string())
+        Ok(self.pinned(condition, |condition| self.rows_in_condition(condition, &row_type)).to_string())
     }
+}
+
+/// Whether the arguments of a call will decide each polymorphic type. A range cannot be told from its elements' type.
+fn has_decidable_types(routine: &Routine) -> bool {
+    let decides = |input: &Type, ty: &Type| input.is_polymorphic() && (!ty.is(&Type::ANYRANGE) || input.is(ty));
+    let mut types = routine.parameters.iter().map(|parameter| &parameter.data_type).chain([&routine.returns]);
+    types.all(|ty| !ty.is_polymorphic() || routine.inputs().any(|input| decides(&input.data_type, ty)))
 }
 
 /// Callers that are kept in the schema rely on a function's result, and on its parameters' names and defaults.

@@ -2,7 +2,7 @@
 
 use siding_syntax::ast::{Name, Persistence, SequenceOptions};
 use siding_tables::catalog::{Column, Definition, ObjectKind, Relation, Sequence};
-use siding_tables::{Oid, TableLock, Wait};
+use siding_tables::{Catalog, Oid, TableLock, Wait};
 use siding_values::{Result, Type, bail, error};
 
 use crate::names::{column_position, undefined_relation};
@@ -14,6 +14,14 @@ fn range_of(ty: &Type) -> (i64, i64) {
         4 => (i32::MIN.into(), i32::MAX.into()),
         _ => (i64::MIN, i64::MAX),
     }
+}
+
+/// Whether it is the sequence of an identity column.
+pub fn is_identity(catalog: &Catalog, sequence: &Sequence) -> bool {
+    let Some(Definition::Column(owner)) = sequence.owner.and_then(|owner| catalog.definition(owner)) else {
+        return false;
+    };
+    owner.identity.is_some_and(|identity| identity.sequence == sequence.oid)
 }
 
 fn check(sequence: &Sequence) -> Result<()> {
@@ -115,6 +123,11 @@ impl Runner {
 
     pub(super) fn alter_sequence(&self, name: &Name, if_exists: bool, options: &SequenceOptions) -> Result<()> {
         match self.lock_relation(name, TableLock::ShareRowExclusive, Wait::Block)? {
+            Some(Relation::Sequence(sequence))
+                if options.owned_by.is_some() && is_identity(&self.catalog(), &sequence) =>
+            {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence")
+            }
             Some(Relation::Sequence(sequence)) => self.change_sequence(sequence.oid, options),
             Some(_) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", name.name),
             None => self.fail_or_skip(undefined_relation(name), if_exists),

@@ -12,7 +12,7 @@ use siding_tables::catalog::{
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Result, bail, error};
 
-use super::{column, constraint, naming, storage_options};
+use super::{column, constraint, naming, storage};
 use crate::runner::Runner;
 use crate::statement::Inputs;
 
@@ -36,7 +36,7 @@ impl Runner {
         } else if on_commit.is_some() {
             bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
         }
-        let (name, options) = (name.name.clone(), storage_options(storage));
+        let (name, options) = (name.name.clone(), storage::parameters("heap", storage)?);
         self.store(Definition::Table(TableDefinition {
             oid,
             schema,

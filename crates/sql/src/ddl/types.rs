@@ -88,12 +88,13 @@ impl Runner {
                     None => found.labels.len(),
                 };
                 self.insert_label(&mut definition, position, label)?;
+                self.new_labels.borrow_mut().push(definition.labels[position].oid);
                 self.store(Definition::Enum(definition))
             }
             EnumAction::Rename { from, to } => {
                 definition.labels[label_position(&found.labels, from)?].name.clone_from(to);
                 check_label(&found.labels, to)?;
-                self.store(Definition::Enum(definition))?;
+                self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))?;
                 self.follow_label(&found, from, to)
             }
         }

@@ -2,13 +2,11 @@
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement};
-use siding_syntax::visit::Visitor;
 use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery};
 use siding_tables::{TableLock, Wait};
 use siding_values::{Result, bail, error};
 
 use super::column::{check_storable, named_outputs};
-use super::expression::Pin;
 use super::naming;
 use crate::runner::Runner;
 
@@ -56,10 +54,8 @@ impl Runner {
         let columns = named_outputs(plan.columns().unwrap_or_default(), names)?;
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
         columns.iter().try_for_each(|(name, ty)| check_storable(name, ty))?;
-        let mut query = written.clone();
-        self.pin_moments_in_query(&mut query);
-        Pin(self).query(&mut query);
-        Ok(ViewQuery { sql: query.to_string(), columns, depends_on: plan.dependencies() })
+        let pinned = self.pinned(&statement, |statement| Prepared::new(self, statement, &Parameters::default()));
+        Ok(ViewQuery { sql: pinned.to_string(), columns, depends_on: plan.dependencies() })
     }
 }
 

@@ -27,6 +27,7 @@ impl Frame<'_> {
         // Slots are handed out in the order of the text, so later ones cannot matter, and must not spoil the plan.
         let visible = sql.names.iter().map(|variable| variable.index + 1).max().unwrap_or(0);
         Inputs {
+            used: None,
             cache: &sql.plan,
             types: &self.types[..visible],
             values: &self.values[..visible],

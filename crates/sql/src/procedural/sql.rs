@@ -1,8 +1,9 @@
 //! Functions written in SQL: a list of statements, of which the last gives the result.
 
-use siding_query::{OutputColumn, Variable};
+use siding_query::{OutputColumn, Parameters, Variable};
 use siding_syntax::ast;
-use siding_tables::catalog::Function;
+use siding_tables::Oid;
+use siding_tables::catalog::{Function, Parameter, Routine};
 use siding_values::{Coercion, Result, Type, Value, can_coerce, error};
 
 use super::{Wanted, is_passed, row_as};
@@ -14,6 +15,28 @@ pub struct Script {
     name: String,
     statements: Vec<(ast::Statement, PlanCache)>,
     variables: Vec<Variable>,
+    used: Option<Vec<Oid>>,
+}
+
+fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
+    let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).enumerate();
+    let variable = |(index, input): (usize, &Parameter)| {
+        Some(Variable { label: Some(name.to_owned()), name: input.name.clone()?, index })
+    };
+    inputs.filter_map(variable).collect()
+}
+
+fn used(routine: &Routine) -> Option<Vec<Oid>> {
+    routine.bound_body.as_ref().map(|body| body.depends_on.clone())
+}
+
+impl Runner {
+    /// What the statements of a function in SQL are bound with, unless it is polymorphic.
+    pub fn body_parameters(&self, name: &str, routine: &Routine) -> Parameters {
+        let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter));
+        let types = inputs.map(|input| self.current(&input.data_type)).collect();
+        Parameters { types, variables: variables(name, routine), used: used(routine), ..Parameters::default() }
+    }
 }
 
 impl Script {
@@ -24,15 +47,16 @@ impl Script {
         }
         let parsed = siding_syntax::parse(&routine.body)?.into_iter();
         let statements = parsed.map(|parsed| Ok((parsed.statement?, PlanCache::default()))).collect::<Result<_>>()?;
-        let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).enumerate();
-        let label = Some(function.name.clone());
-        let variables = inputs
-            .filter_map(|(index, input)| Some(Variable { label: label.clone(), name: input.name.clone()?, index }));
-        Ok(Self { name: function.name.clone(), statements, variables: variables.collect() })
+        Ok(Self {
+            name: function.name.clone(),
+            statements,
+            variables: variables(&function.name, routine),
+            used: used(routine),
+        })
     }
 
     fn inputs<'a>(&'a self, cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Inputs<'a> {
-        Inputs { variables: &self.variables, ..Inputs::new(cache, types, values) }
+        Inputs { variables: &self.variables, used: self.used.as_deref(), ..Inputs::new(cache, types, values) }
     }
 
     /// Binds the statements, unless that depends on the types of a call or on DDL among them.

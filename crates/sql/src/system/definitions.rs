@@ -283,7 +283,7 @@ impl Reader<'_> {
         while routine.body.contains(&tag) {
             tag.push('x');
         }
-        text.add(format!("AS {tag}${}{tag}$\n", routine.body));
+        text.add(self.bound_body(routine).unwrap_or_else(|| format!("AS {tag}${}{tag}$", routine.body))).add("\n");
         text.0
     }
 }

@@ -167,6 +167,10 @@ fn definitions(library: &mut Library) {
         });
         Ok(definition.into())
     });
+    stable(library, &["pg_get_function_sqlbody(oid) -> text"], |call| {
+        let reader = reader(call)?;
+        Ok(reader.routine(call.oid(0)).and_then(|found| reader.bound_body(&found.routine)).into())
+    });
     stable(library, &["pg_get_functiondef(oid) -> text"], |call| {
         let reader = reader(call)?;
         match reader.routine(call.oid(0)) {
@@ -278,7 +282,6 @@ fn describe_object(reader: &Reader, class: Oid, object: Oid, part: i64) -> Resul
 /// What tools ask about things that Siding does not have. Each answer is the true one for a database without them.
 fn absent_features(library: &mut Library) {
     let texts = [
-        "pg_get_function_sqlbody(oid) -> text",
         "pg_get_partition_constraintdef(oid) -> text",
         "pg_get_partkeydef(oid) -> text",
         "pg_get_statisticsobjdef(oid) -> text",

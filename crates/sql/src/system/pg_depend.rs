@@ -186,7 +186,8 @@ impl Dependencies<'_> {
     fn of_routines(&mut self) {
         for function in self.reader.catalog.functions() {
             let parameters = function.routine.parameters.iter().map(|parameter| parameter.data_type.oid());
-            for needed in parameters.chain([function.routine.returns.oid(), function.schema]) {
+            let used = function.routine.depends_on().iter().copied();
+            for needed in parameters.chain([function.routine.returns.oid(), function.schema]).chain(used) {
                 self.add((class::PROC, function.oid, 0), needed, NORMAL);
             }
         }

@@ -22,7 +22,9 @@ impl Reader<'_> {
             let variadic = variadic.map(|last| last.data_type.element().unwrap_or_else(|| last.data_type.clone()));
             row!(rows,
                 oid: function.oid, proname: function.name, pronamespace: function.schema, prokind: function.kind,
-                prolang: language_oid(&routine.language), prosrc: &routine.body, proconfig: options(&routine.settings),
+                prolang: language_oid(&routine.language), proconfig: options(&routine.settings),
+                prosrc: if routine.bound_body.is_some() { "" } else { &routine.body },
+                prosqlbody: routine.bound_body.as_ref().map(|_| node_tree("BODY", function.oid)),
                 prorows: if routine.returns_set { 1000.0f32 } else { 0.0 },
                 provariadic: variadic.map_or(0, |element| element.oid()), prosecdef: routine.security_definer,
                 proisstrict: routine.strict, proretset: routine.returns_set, prorettype: routine.returns.oid(),

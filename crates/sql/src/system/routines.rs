@@ -81,6 +81,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         returns_set: function.returns_set,
         language: "internal".into(),
         body: function.name.clone(),
+        bound_body: None,
         volatility: function.volatility,
         strict: function.strict,
         security_definer: false,

@@ -8,7 +8,7 @@ use siding_syntax::ast::*;
 use siding_syntax::visit::{self, Visitor};
 use siding_syntax::{Brackets, parse_statement};
 use siding_tables::Oid;
-use siding_tables::catalog::{Relation, ViewQuery};
+use siding_tables::catalog::{Relation, Routine, ViewQuery};
 
 use super::Reader;
 use super::relations::{Attribute, Listed, Origin};
@@ -20,7 +20,7 @@ pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
     let reader = &Reader::new(runner);
     let view = reader.catalog.query(oid)?;
     let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else { return None };
-    Qualifier { reader, view, common_tables: Vec::new(), scope: None, has_star: false }.query(&mut query);
+    Qualifier::new(reader, &view.depends_on).query(&mut query);
     name_results(&mut query, view, reader.relation(oid)?.name);
     Some(query)
 }
@@ -28,6 +28,18 @@ pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
 impl Reader<'_> {
     pub(super) fn view_definition(&self, view: Oid, brackets: Brackets) -> Option<String> {
         Some(view_query(self.runner, view)?.to_sql(brackets) + ";")
+    }
+
+    /// A `RETURN` or `BEGIN ATOMIC` body.
+    pub(super) fn bound_body(&self, routine: &Routine) -> Option<String> {
+        let (body, mut statements) = (routine.bound_body.as_ref()?, crate::ddl::statements(routine).ok()?);
+        statements.iter_mut().for_each(|statement| Qualifier::new(self, &body.depends_on).statement(statement));
+        Some(match &mut statements[..] {
+            [DataStatement::Query(query)] if body.is_return => {
+                format!("RETURN {}", first_select(query)?.targets.first()?.expr)
+            }
+            _ => format!("BEGIN ATOMIC\n{}END", String::from_iter(statements.iter().map(|it| format!("{it};\n")))),
+        })
     }
 
     /// Whether a relation can be written, or one column of it. For a view, only the binder knows.
@@ -55,7 +67,7 @@ type Scope = Vec<(String, Vec<String>)>;
 
 struct Qualifier<'a> {
     reader: &'a Reader<'a>,
-    view: &'a ViewQuery,
+    depends_on: &'a [Oid],
     /// The names that WITH clauses have defined around the present place.
     common_tables: Vec<String>,
     /// That of the SELECT being visited. `None` unless it reads only tables and views, and merges no columns.
@@ -65,6 +77,25 @@ struct Qualifier<'a> {
 }
 
 impl<'a> Qualifier<'a> {
+    fn new(reader: &'a Reader<'a>, depends_on: &'a [Oid]) -> Self {
+        Self { reader, depends_on, common_tables: Vec::new(), scope: None, has_star: false }
+    }
+
+    /// Visits a WITH clause, and then by `rest` the statement that it was taken from.
+    fn within(&mut self, with: &mut Option<With>, rest: impl FnOnce(&mut Self)) {
+        let (outer_tables, outer_scope) = (self.common_tables.len(), self.scope.take());
+        if let Some(with) = with {
+            self.common_tables.extend(with.tables.iter().filter(|_| with.recursive).map(|table| table.name.clone()));
+            for table in &mut with.tables {
+                self.statement(&mut table.statement);
+                self.common_tables.push(table.name.clone());
+            }
+        }
+        rest(self);
+        self.common_tables.truncate(outer_tables);
+        self.scope = outer_scope;
+    }
+
     fn is_name_of(&self, written: &Name, schema: Oid, name: &str) -> bool {
         written.name == name && written.schema.as_deref().is_none_or(|own| Some(own) == self.reader.schema_name(schema))
     }
@@ -74,13 +105,13 @@ impl<'a> Qualifier<'a> {
             return None;
         }
         let is_meant = |found: &Listed| self.is_name_of(name, found.schema, found.name);
-        self.view.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
+        self.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
     }
 
     /// The columns of a relation that the view sees: those up to the last that it uses.
     fn columns(&self, relation: &Listed) -> Vec<String> {
         let mut columns = self.reader.attributes(relation);
-        let is_used = |found: &Attribute| found.column.is_none_or(|column| self.view.depends_on.contains(&column.oid));
+        let is_used = |found: &Attribute| found.column.is_none_or(|column| self.depends_on.contains(&column.oid));
         columns.truncate(columns.iter().rposition(is_used).map_or(0, |last| last + 1));
         columns.into_iter().map(|attribute| attribute.name).collect()
     }
@@ -121,22 +152,22 @@ impl<'a> Qualifier<'a> {
 }
 
 impl Visitor for Qualifier<'_> {
+    fn statement(&mut self, statement: &mut DataStatement) {
+        let mut with = statement.with_mut().take();
+        self.within(&mut with, |visitor| visit::walk_statement(visitor, statement));
+        *statement.with_mut() = with;
+    }
+
     fn query(&mut self, query: &mut Query) {
-        let (outer_tables, outer_scope) = (self.common_tables.len(), self.scope.take());
         let mut with = query.with.take();
-        if let Some(with) = &mut with {
-            self.common_tables.extend(with.tables.iter().filter(|_| with.recursive).map(|table| table.name.clone()));
-            for table in &mut with.tables {
-                if let DataStatement::Query(query) = &mut table.statement {
-                    self.query(query);
-                }
-                self.common_tables.push(table.name.clone());
-            }
-        }
-        visit::walk_query(self, query);
+        self.within(&mut with, |visitor| visit::walk_query(visitor, query));
         query.with = with;
-        self.common_tables.truncate(outer_tables);
-        self.scope = outer_scope;
+    }
+
+    fn written_table(&mut self, name: &mut Name) {
+        if let Some(shown) = self.relation(name).and_then(|relation| self.reader.relation_name(relation.oid)) {
+            *name = shown;
+        }
     }
 
     fn select(&mut self, select: &mut Select) {
@@ -185,7 +216,7 @@ impl Visitor for Qualifier<'_> {
                 {
                     self.name_relation(sequence);
                 }
-                let mut used = self.view.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
+                let mut used = self.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
                 let function = used.find(|function| self.is_name_of(&call.name, function.schema, &function.name));
                 if let Some(routine) = function.and_then(|function| self.reader.routine(function.oid)) {
                     call.name = self.reader.routine_name(&routine);

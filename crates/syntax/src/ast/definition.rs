@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, Expr, Name, Persistence, Query, RelationKind,
-    SequenceOptions, SetValue, Statement, TypeName,
+    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, DataStatement, Expr, Name, Persistence, Query,
+    RelationKind, SequenceOptions, SetValue, TypeName,
 };
 
 /// A statement that changes the schema, a role or a privilege.
@@ -233,7 +233,7 @@ pub enum FunctionBody {
     /// `RETURN expression`.
     Return(Box<Expr>),
     /// `BEGIN ATOMIC .. END`, in which `RETURN x` arrives as `SELECT x`.
-    Atomic(Vec<Statement>),
+    Atomic(Vec<DataStatement>),
 }
 
 /// A parameter of a function, or a column of its `RETURNS TABLE`.

@@ -148,6 +148,19 @@ pub enum DataStatement {
     Merge(Box<Merge>),
 }
 
+impl DataStatement {
+    /// Its WITH clause.
+    pub fn with_mut(&mut self) -> &mut Option<With> {
+        match self {
+            Self::Query(query) => &mut query.with,
+            Self::Insert(insert) => &mut insert.with,
+            Self::Update(update) => &mut update.with,
+            Self::Delete(delete) => &mut delete.with,
+            Self::Merge(merge) => &mut merge.with,
+        }
+    }
+}
+
 /// `AS name (columns)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alias {

@@ -6,8 +6,8 @@ use pg_raw_parse::{ConstValue, Node, nodes, raw};
 use siding_values::{Error, Result, bail, error};
 
 use super::{
-    Depth, each, expect_node, is_present, list, located, name, name_from_parts, optional_text, position, refuse_if,
-    required, text, type_name, unexpected, word, words,
+    Depth, each, expect_node, is_present, list, located, name, name_from_parts, optional_text, position, required,
+    text, type_name, unexpected, word, words,
 };
 use crate::ast::*;
 
@@ -276,9 +276,8 @@ fn literal(constant: &nodes::A_Const) -> Result<Literal> {
         None => Literal::Null,
         Some(ConstValue::Integer(integer)) => Literal::Integer(integer),
         Some(ConstValue::Float(number)) => {
-            refuse_if(number.contains(['x', 'X', 'o', 'O', 'b', 'B']), "a large number that is not decimal")?;
             // -2147483648 is too large until its sign is applied.
-            number.parse().map_or_else(|_| Literal::Number(number.replace('_', "")), Literal::Integer)
+            number.parse().map_or_else(|_| Literal::Number(number.to_owned()), Literal::Integer)
         }
         Some(ConstValue::Boolean(boolean)) => Literal::Boolean(boolean),
         Some(ConstValue::String(string)) => Literal::String(string.to_owned()),

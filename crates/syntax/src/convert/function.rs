@@ -65,11 +65,11 @@ fn body(source: Option<Vec<String>>, inline: Node) -> Result<FunctionBody> {
     }
 }
 
-fn atomic_statement(node: Node) -> Result<Statement> {
-    let Node::ReturnStmt(result) = node else { return Depth::TOP.data_statement(node).map(Statement::Data) };
+fn atomic_statement(node: Node) -> Result<DataStatement> {
+    let Node::ReturnStmt(result) = node else { return Depth::TOP.data_statement(node) };
     let targets = vec![Target { expr: expression(result.returnval())?, alias: None }];
     let query = Query::from(QueryBody::Select(Box::new(Select { targets, ..Select::default() })));
-    Ok(Statement::Data(DataStatement::Query(Box::new(query))))
+    Ok(DataStatement::Query(Box::new(query)))
 }
 
 fn parameter(parameter: &nodes::FunctionParameter) -> Result<FunctionParameter> {

@@ -4,7 +4,7 @@ use pg_raw_parse::list::{CastNodeList, NodeList};
 use pg_raw_parse::nodes::{CTEMaterialize, GroupingSetKind, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::raw::{JoinType, LimitOption, LockClauseStrength, LockWaitPolicy};
 use pg_raw_parse::{Node, nodes};
-use siding_values::{Error, Result, bail};
+use siding_values::{Error, Result, bail, error};
 
 use super::{
     Depth, each, expect_node, is_present, list, optional_text, position, refuse_if, relation, relations, required,
@@ -35,13 +35,17 @@ impl Depth {
         } else {
             QueryBody::Values(each(select.values_lists(), |row| inner.expressions(list(row)?))?)
         };
+        let with_ties = select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES;
+        if with_ties && matches!(select.limit_count(), Node::A_Const(count) if count.val().is_none()) {
+            bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+        }
         Ok(Box::new(Query {
             with: inner.with(select.with_clause())?,
             body,
             order_by: inner.order_by(select.sort_clause())?,
             limit: inner.optional(select.limit_count())?,
             offset: inner.optional(select.limit_offset())?,
-            with_ties: select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES,
+            with_ties,
             locking: each(select.locking_clause(), locking)?,
         }))
     }
@@ -140,6 +144,10 @@ impl Depth {
     pub(super) fn source(self, node: Node) -> Result<FromItem> {
         Ok(match node {
             Node::RangeVar(table) => FromItem::Table { name: relation(Some(table))?, alias: alias(table.alias())? },
+            Node::RangeSubselect(subquery) if subquery.alias().is_none() => {
+                let error = error!(SYNTAX_ERROR, "subquery in FROM must have an alias");
+                return Err(error.with_hint("For example, FROM (SELECT ...) [AS] foo."));
+            }
             Node::RangeSubselect(subquery) => FromItem::Subquery {
                 query: self.query_node(subquery.subquery())?,
                 lateral: subquery.lateral,

@@ -115,4 +115,22 @@ fn parsing_outlasts_thousands_of_threads() {
     for _ in 0..3000 {
         std::thread::spawn(|| parse_statement("SELECT 1").unwrap()).join().unwrap();
     }
+    let mut key = 0;
+    #[expect(unsafe_code, reason = "only C can ask for a key")]
+    // SAFETY: the pointer is to a key, and there is no destructor.
+    let failure = unsafe { libc::pthread_key_create(&mut key, None) };
+    assert_eq!(failure, 0, "no key is left for other libraries");
+}
+
+#[test]
+fn numbers_of_later_versions_are_refused_only_where_they_are_numbers() {
+    for number in ["1_000", "0x1F", "0o17", "0b1", "1.0_1", "1e1_0", "1::numeric(1_0)", "$1a", "'a' /* */, 1_0"] {
+        let error = parse_statement(&format!("SELECT {number}")).unwrap_err();
+        assert_eq!(error.state, siding_values::SqlState::SYNTAX_ERROR, "{number}");
+    }
+    let others = ["1e5", "1.e-5", "a1_0", "é1_0", "a$1_0", "'1_0''0x1'", "\"1_0\"", "$$1_0$$", "$a$ $$ 1_0 $a$"];
+    let escaped = [r"E'\' 1_0'", "E'a'\n'\\' 1_0'", "1 -- 1_0", "/* /* */ 1_0 */ 1", "1 / 2 - 3"];
+    for text in others.into_iter().chain(escaped) {
+        parse_statement(&format!("SELECT {text}")).unwrap();
+    }
 }

@@ -433,6 +433,8 @@ pub struct Routine {
     pub returns_set: bool,
     pub language: String,
     pub body: String,
+    /// Set for a `RETURN` or `BEGIN ATOMIC` body, whose names were given their meanings when it was created.
+    pub bound_body: Option<BoundBody>,
     pub volatility: Volatility,
     pub strict: bool,
     pub security_definer: bool,
@@ -440,7 +442,20 @@ pub struct Routine {
     pub settings: Vec<(String, String)>,
 }
 
+/// What is kept of a body that is bound as a view is, besides its statements.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BoundBody {
+    /// Whether it was `RETURN x`, which is kept as `SELECT x`.
+    pub is_return: bool,
+    pub depends_on: Vec<Oid>,
+}
+
 impl Routine {
+    /// The objects that its body keeps from being dropped.
+    pub fn depends_on(&self) -> &[Oid] {
+        self.bound_body.as_ref().map_or(&[], |body| &body.depends_on)
+    }
+
     /// The parameters that a caller passes, whose types tell functions of one name apart.
     pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|parameter| !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table))

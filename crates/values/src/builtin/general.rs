@@ -37,9 +37,15 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("num_nonnulls(variadic any) -> int4", |call| count_nulls(call, false)).accepts_null();
     library.scalar("pg_typeof(any) -> regtype", |call| Ok(call.ty(0).oid().into())).stable().accepts_null();
 
-    library.scalar("enum_first(anyenum) -> anyenum", |call| Ok(labels(call).next().into())).stable().accepts_null();
-    library.scalar("enum_last(anyenum) -> anyenum", |call| Ok(labels(call).last().into())).stable().accepts_null();
-    library.scalar("enum_range(anyenum) -> anyarray", |call| Ok(Value::array(labels(call)))).stable().accepts_null();
+    library
+        .scalar("enum_first(anyenum) -> anyenum", |call| usable(call, labels(call).next().into()))
+        .stable()
+        .accepts_null();
+    library
+        .scalar("enum_last(anyenum) -> anyenum", |call| usable(call, labels(call).last().into()))
+        .stable()
+        .accepts_null();
+    library.scalar("enum_range(anyenum) -> anyarray", label_range).stable().accepts_null();
     library.scalar("enum_range(anyenum, anyenum) -> anyarray", label_range).stable().accepts_null();
 
     library.scalar("pg_size_pretty(int8) -> text", |call| pretty_size(call.int(0).into()));
@@ -109,9 +115,21 @@ fn labels<'a>(call: &Call<'a>) -> impl Iterator<Item = Value> + 'a {
     call.ty(0).as_enum().into_iter().flat_map(|definition| &definition.labels).cloned().map(Value::Enum)
 }
 
-/// A NULL bound is no bound. NULL sorts last, so that needs saying only for the lower one.
+fn usable(call: &Call, value: Value) -> Result<Value> {
+    if let Value::Enum(label) = &value {
+        call.context.check_label(label, call.ty(0))?;
+    }
+    Ok(value)
+}
+
+/// A NULL bound is no bound, and with one argument there are none.
 fn label_range(call: &Call) -> Result<Value> {
-    Ok(Value::array(labels(call).filter(|label| (!call.has(0) || call.value(0) <= label) && label <= call.value(1))))
+    let is_within = |label: &Value| match call.values {
+        [low, high] => (low.is_null() || low <= label) && label <= high,
+        _ => true,
+    };
+    let within = labels(call).filter(is_within).map(|label| usable(call, label));
+    Ok(Value::array(within.collect::<Result<Vec<_>>>()?))
 }
 
 /// Uses the smallest unit in which the size is below ten of the next.

@@ -18,7 +18,8 @@ impl Expr {
             ExprKind::Constant(literal) if self.ty.is_unknown() => {
                 // The modifier is left to a cast, which knows whether it may cut. Only an interval needs it now.
                 let base = ty.base();
-                let value = literal.0.as_str().map(|text| Value::parse(text, base, context)).transpose()?;
+                let text = literal.0.as_str().inspect(|text| context.note_literal(text, base));
+                let value = text.map(|text| Value::parse(text, base, context)).transpose()?;
                 Ok(Self::constant(value, base.without_typmod()).convert_to(ty, explicit))
             }
             ExprKind::Parameter(index) if self.ty.is_unknown() => {

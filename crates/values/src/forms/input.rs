@@ -24,7 +24,8 @@ impl Value {
             Some(Definition::Enum(definition)) => {
                 let label = definition.labels.iter().find(|label| label.text == text).cloned();
                 let unknown = || error!(INVALID_TEXT_REPRESENTATION, "invalid input value for enum {ty}: \"{text}\"");
-                return label.map(Value::Enum).ok_or_else(unknown);
+                let label = label.ok_or_else(unknown)?;
+                return context.check_label(&label, ty).map(|()| Value::Enum(label));
             }
             Some(Definition::Record(_)) => return compound::parse_record(text, ty, context),
             _ => {}

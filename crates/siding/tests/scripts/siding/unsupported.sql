@@ -51,3 +51,17 @@ CREATE TABLE inlined (a int, b int GENERATED ALWAYS AS (outer_one(a)) STORED);
 > CREATE TABLE
 CREATE OR REPLACE FUNCTION inner_one(int) RETURNS int IMMUTABLE RETURN $1 + 2;
 > ERROR 0A000
+
+-- An unquoted body is not rewritten, and neither is a view that would have to hide a whole row's columns.
+CREATE TABLE used (a int, b int);
+> CREATE TABLE
+CREATE FUNCTION total() RETURNS bigint RETURN (SELECT sum(a) FROM used);
+> CREATE FUNCTION
+ALTER TABLE used RENAME TO renamed;
+> ERROR 0A000
+ALTER TABLE used RENAME a TO c;
+> ERROR 0A000
+CREATE VIEW pairs AS SELECT to_jsonb(x), y.b FROM used x, used y;
+> CREATE VIEW
+ALTER TABLE used RENAME b TO c;
+> ERROR 0A000
