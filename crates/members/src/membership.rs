@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use siding_store::{ColumnId, Location, Need, NodeId, RowKey, Store};
+use siding_store::{ColumnId, Holdings, Location, Need, NodeId, RowKey, Store};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
@@ -67,13 +67,21 @@ impl Membership {
         Ok(true)
     }
 
-    /// Puts the enrolment back if it was lost with a damaged database. Without it no peer would supply a new copy.
+    /// Mends the enrolment or its spare from the other. Without it no peer would supply a damaged node's new copy.
     pub fn restore_enrolment(&self) -> Result<()> {
-        let is_lost = self.store.needs_salvage() && self.roster().enrolment()?.is_none();
-        let spare = self.store.spare(SPARE_ENROLMENT).filter(|_| is_lost);
-        let Some(enrolment) = spare.and_then(|bytes| layout::decode::<Enrolment>(&bytes)) else { return Ok(()) };
-        let offer = enrolment.certificate.offer();
-        self.store.enrol(offer.fleet, offer.scopes.holdings())?;
+        let stored = self.roster().enrolment()?;
+        if !self.store.needs_salvage() {
+            // On a bad disk that can wait for the next start.
+            stored.inspect(|enrolment| _ = self.store.keep_spare(SPARE_ENROLMENT, &encode(enrolment)));
+            return Ok(());
+        }
+        let spare = || self.store.spare(SPARE_ENROLMENT).and_then(|bytes| layout::decode::<Enrolment>(&bytes));
+        let Some(enrolment) = stored.or_else(spare) else { return Ok(()) };
+        let (offer, snapshot) = (enrolment.certificate.offer(), self.store.snapshot());
+        // This is how a store looks that has lost those settings.
+        if snapshot.fleet() != offer.fleet || *snapshot.holdings() == Holdings::Everything {
+            self.store.enrol(offer.fleet, offer.scopes.holdings())?;
+        }
         self.commit(Change { enrolment: Some(enrolment), ..Change::default() })
     }
 

@@ -180,8 +180,8 @@ async fn within_limits<T>(
         }
         () = sleep(GREETING_LIMIT) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
     };
-    if matches!(&outcome, Err(Trouble::Failed(reason)) if siding_store::Error::is_damage(reason)) {
-        node.cannot_greet.store(true, Ordering::Relaxed);
+    if let Err(Trouble::Failed(_)) = outcome {
+        node.note_failure(line);
     }
     outcome.inspect_err(|_| line.close())
 }
@@ -297,7 +297,7 @@ impl Node {
         self.catch_up.compare_runs(&self.store, peer, hello.your_last_run)?;
         let reply = self.hello(peer, admitted.witness)?;
         if reply.your_last_run.is_none_or(|last| last.number < hello.run.number) {
-            local::write(&self.store, &local::run_key(peer), &hello.run)?;
+            local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;
         }
         let skew = (hello.clock as i64).saturating_sub(now as i64).saturating_add(delay.as_micros() as i64);
         Ok(Ok((Connection::new(self, line, session, admitted.member.name, hello, skew), reply)))

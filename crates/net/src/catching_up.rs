@@ -74,7 +74,8 @@ impl CatchUp {
         let has_first_copy = local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
-        local::write(store, local::SELF, &saved)?;
+        // A start that goes uncounted only makes the next one look like that of an old folder.
+        local::write_if_possible(store, local::SELF, &saved)?;
         let state = State {
             saved,
             has_first_copy,
@@ -107,7 +108,7 @@ impl CatchUp {
             state.ahead.push(peer);
             state.advanced_at.get_or_insert_with(Instant::now);
         }
-        local::write(store, local::SELF, &state.saved)
+        local::write_if_possible(store, local::SELF, &state.saved)
     }
 }
 
@@ -159,7 +160,7 @@ impl Node {
         }
         let progress = state.follow_sources(&connections);
         if state.saved.behind != was_behind {
-            local::write(&self.store, local::SELF, &state.saved)?;
+            local::write_if_possible(&self.store, local::SELF, &state.saved)?;
         }
         if state.waiting.is_some() {
             state.waiting = match progress {

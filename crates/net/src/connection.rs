@@ -229,6 +229,9 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
         let Err(mut trouble) = driver.run(&mut ours, &mut theirs, reply).await;
         let peer = connection.peer;
         if let Trouble::Failed(_) = trouble {
+            if !connection.peer_joining {
+                node.note_failure(&connection.line);
+            }
             // Sync may be the first to notice a revocation, and can only say that the peer has no rights.
             trouble = node.blocking(move |node| node.check_standing(peer)).await.err().unwrap_or(trouble);
         }

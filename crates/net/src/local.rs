@@ -13,8 +13,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use siding_store::{NodeId, Store};
 
-use crate::Result;
 use crate::greeting::encode;
+use crate::{Error, Result};
 
 pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
@@ -40,4 +40,12 @@ pub(crate) fn write(store: &Store, key: &[u8], value: &impl Serialize) -> Result
     draft.put_local(key, &encode(value));
     store.commit(draft)?;
     Ok(())
+}
+
+/// For what is not worth stopping reads, or sending, on a disk that is full or failing.
+pub(crate) fn write_if_possible(store: &Store, key: &[u8], value: &impl Serialize) -> Result<()> {
+    match write(store, key, value) {
+        Err(Error::Store(error)) if error.is_bad_disk() => Ok(()),
+        written => written,
+    }
 }

@@ -21,6 +21,9 @@ use crate::{Config, Error, InDoubt, PeerReport, Result, housekeeping};
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
 
+/// Longer than the pause before a peer calls again.
+const FULL_PEER_MEMORY: Duration = Duration::from_secs(3);
+
 /// A node's part in its fleet. Dropping it shuts it down.
 pub struct Network {
     node: Arc<Node>,
@@ -94,14 +97,11 @@ impl Network {
         self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
     }
 
-    /// Whether some connected peer holds every scope that this node does, and so could supply a new copy. If damage keeps
-    /// this node from greeting a peer or from looking its scopes up, any peer will do: it could never sync as it is.
+    /// Whether a peer that could supply a new copy of all of this node's scopes is connected, or was a moment ago. A
+    /// connection that runs into damage may not last for long enough to be seen.
     pub fn has_full_peer(&self) -> bool {
-        let own = self.node.store.snapshot().holdings().clone();
-        let connections = self.node.connections();
-        let mut peers = connections.iter().filter(|connection| !connection.peer_joining);
-        let is_full = |peer| self.node.authority.member(peer).is_none_or(|it| it.holdings.intersection(&own) == own);
-        self.node.cannot_greet.load(Ordering::Relaxed) || peers.any(|connection| is_full(connection.peer))
+        let was_there = self.node.full_peer_left_at.lock().is_some_and(|at| at.elapsed() < FULL_PEER_MEMORY);
+        was_there || self.node.connections().iter().any(|it| !it.peer_joining && self.node.could_supply_copy(&it.line))
     }
 
     /// The rows of `siding.peers`.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_members::{Invite, Membership};
+use siding_members::{Invite, Member, Membership};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -17,6 +17,7 @@ use crate::error::Trouble;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::strict::Undecided;
+use crate::transport::Line;
 use crate::{Config, Error, Result, Strict, local, sightings};
 
 /// The reasons for the tasks of `housekeeping` to run.
@@ -62,8 +63,8 @@ pub(crate) struct Node {
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
     pub is_stopping: AtomicBool,
-    /// Whether a greeting has failed on damage in this node's own store.
-    pub cannot_greet: AtomicBool,
+    /// When a greeting or a connection last failed, with this node damaged and the peer able to supply a new copy.
+    pub full_peer_left_at: Mutex<Option<Instant>>,
     /// The invite and name of the options, to fall back on if this node turns out to be revoked.
     spare: Option<(Invite, String)>,
 }
@@ -113,7 +114,7 @@ impl Node {
             decoders: Semaphore::new(store.options().threads),
             failed_join: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
-            cannot_greet: AtomicBool::new(false),
+            full_peer_left_at: Mutex::default(),
             spare: config.join.and_then(|text| Some((text.parse().ok()?, config.name))),
             store,
         })
@@ -132,6 +133,22 @@ impl Node {
             self.authority.forget(self.id);
         }
         Ok(is_new)
+    }
+
+    /// Whether the peer holds every scope that this node does. If damage keeps that from being looked up, any peer will do:
+    /// this node could never sync as it is. And one that the operator named is trusted without being listed.
+    pub fn could_supply_copy(&self, line: &Line) -> bool {
+        let own = self.store.snapshot().holdings().clone();
+        let is_full = |peer: Member| peer.shut_out.is_none() && peer.holdings.intersection(&own) == own;
+        let peer = self.membership.roster().member(NodeId(line.peer_key));
+        peer.map_or(true, |peer| peer.map_or(line.dialled, is_full))
+    }
+
+    /// Takes in that a greeting or a connection has failed on this side.
+    pub fn note_failure(&self, line: &Line) {
+        if self.store.is_damaged() && self.could_supply_copy(line) {
+            *self.full_peer_left_at.lock() = Some(Instant::now());
+        }
     }
 
     /// Runs `work`, which may read the disk, on a blocking thread. A panic there costs only the caller's connection.

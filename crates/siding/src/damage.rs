@@ -1,24 +1,34 @@
-//! What a node does about a damaged file.
+//! What a node does about a damaged file, and about a disk that has been full or failing.
 //!
-//! Whatever needs the damaged part fails, and the rest goes on working. Once a peer that holds all of this node's scopes is
+//! Whatever needs a damaged part fails, and the rest goes on working. Once a peer that holds all of this node's scopes is
 //! connected, the node restarts itself: the store sets the damaged database aside, takes a new copy from the peer and saves the
 //! unsynced writes. Without such a peer only an operator can choose between a backup and `siding salvage`.
+//!
+//! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
+//! failed fsync: only the files can then tell what was written.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use siding_net::Network;
-use siding_store::Store;
+use siding_store::{Error, Store, Writing};
 use signal_hook::iterator::Handle;
 
 use crate::serve::open_store;
 
 const SALVAGE_CACHE_BYTES: usize = 256 << 20;
+/// A database up to this size is read through at every start, in under a second. A larger one waits for the daily scrub.
+const READ_AT_START_BYTES: u64 = 64 << 20;
+const TROUBLE_INTERVAL: Duration = Duration::from_millis(100);
+/// RocksDB looks for room every five seconds, and if it gets going again by itself then no client is cut off.
+const FULL_DISK_PATIENCE: Duration = Duration::from_secs(12);
+/// Keeps a failure that a restart does not cure from making the node useless for reading too.
+const SHORTEST_RUN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -28,51 +38,88 @@ pub struct Options {
 }
 
 /// Closes `stop` when the node should restart, for a new copy or to take writes again. The flag tells that from other reasons to stop.
-pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Arc<AtomicBool> {
+pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Result<Arc<AtomicBool>> {
     let should_restart = Arc::new(AtomicBool::new(false));
-    let (watched, network, flag) = (Arc::downgrade(store), Arc::downgrade(network), should_restart.clone());
-    let restart_when_it_helps = move || {
-        tracing::error!(
-            "a file of the database is damaged. The node will fetch a new copy as soon as a peer with all of its scopes is \
-             connected. If there is none, stop it, and put a backup in its place or run `siding salvage`"
-        );
-        while let Some((store, network)) = watched.upgrade().zip(network.upgrade()) {
-            if (network.has_full_peer() && store.condemn().is_ok()) || store.is_halted() {
-                flag.store(true, Ordering::SeqCst);
-                return stop.close();
-            }
-            // Often, since a connection that runs into the damage does not last.
-            std::thread::sleep(Duration::from_millis(50));
+    let (store, network, flag) = (store.clone(), network.clone(), should_restart.clone());
+    std::thread::Builder::new().name("damage".into()).spawn(move || {
+        wait_until_a_restart_helps(&store, &network);
+        flag.store(true, Ordering::SeqCst);
+        stop.close();
+    })?;
+    Ok(should_restart)
+}
+
+fn wait_until_a_restart_helps(store: &Store, network: &Network) {
+    let (started, (alarm, alarms)) = (Instant::now(), mpsc::channel());
+    store.on_trouble(move || _ = alarm.send(()));
+    if store.bytes_on_disk() <= READ_AT_START_BYTES {
+        // The store itself takes notice of what this finds.
+        _ = store.read_through();
+    }
+    let (mut has_told, mut stuck_since) = (false, None);
+    loop {
+        if store.is_damaged() && !std::mem::replace(&mut has_told, true) {
+            tracing::error!(
+                "a file of the database is damaged. The node will fetch a new copy as soon as a peer with all of its scopes is \
+                 connected, if the disk has room for one. Otherwise stop it, and put a backup in its place or run `siding salvage`"
+            );
         }
-    };
-    store.on_damage(|| _ = std::thread::Builder::new().name("damage".into()).spawn(restart_when_it_helps));
-    should_restart
+        if store.is_damaged() && network.has_full_peer() && store.has_room_for_a_copy() && store.condemn().is_ok() {
+            return;
+        }
+        match store.try_writing() {
+            Writing::IsStuck(error) => {
+                let may_pass = matches!(error, Error::DiskFull) && !store.is_read_only();
+                let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
+                if started.elapsed() > SHORTEST_RUN && (!may_pass || stuck_for > FULL_DISK_PATIENCE) {
+                    return tracing::error!(%error, "the disk works, and the database takes no writes");
+                }
+            }
+            Writing::DiskIsBad => stuck_since = None,
+            Writing::Works => {
+                stuck_since = None;
+                if !store.is_damaged() {
+                    _ = alarms.recv();
+                }
+            }
+        }
+        std::thread::sleep(TROUBLE_INTERVAL);
+    }
 }
 
 /// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns any other error.
 pub fn after_failed_start(store: &Store, error: anyhow::Error) -> anyhow::Error {
-    if !siding_store::Error::is_damage(&format!("{error:#}")) || store.needs_salvage() || store.condemn().is_err() {
+    if !store.is_damaged() || !format!("{error:#}").contains(&Error::Damaged(String::new()).to_string()) {
         return error;
     }
     tracing::error!("{error:#}");
-    restart()
+    store.condemn().map_or(error, |()| restart())
 }
 
 /// Starts this program again in the same process, so that whoever supervises it sees no exit. Returns only if it cannot.
 pub fn restart() -> anyhow::Error {
-    tracing::info!("restarting because of the damaged database");
-    let failure = std::env::current_exe().map(|program| Command::new(program).args(std::env::args_os().skip(1)).exec());
-    anyhow::Error::from(failure.unwrap_or_else(|error| error)).context("could not restart; start the node again")
+    tracing::info!("restarting, to open the database anew");
+    let mut arguments = std::env::args_os();
+    // After an upgrade the running program's file is gone, and the name that it was started by leads to the new one.
+    let name = arguments.next().unwrap_or_default();
+    let program =
+        std::env::current_exe().ok().filter(|program| program.exists()).unwrap_or_else(|| name.clone().into());
+    anyhow::Error::from(Command::new(program).arg0(name).args(arguments).exec())
+        .context("could not restart; start the node again")
 }
 
 /// `siding salvage`.
 pub fn salvage(options: &Options) -> Result<()> {
-    ensure!(options.data.join("FORMAT").exists(), "{} is not a node's folder", options.data.display());
+    ensure!(
+        options.data.join("LOCK").exists() || options.data.join("rows").exists(),
+        "{} is not a node's folder",
+        options.data.display()
+    );
     let mut store = open_store(&options.data, SALVAGE_CACHE_BYTES)?;
     if !store.needs_salvage() {
         eprintln!("Reading every row...");
         let checked = store.check(&store.snapshot(), |_| ());
-        if !matches!(checked, Err(siding_store::Error::Damaged(_))) {
+        if !matches!(checked, Err(Error::Damaged(_))) {
             checked?;
             println!("No file is damaged, and nothing was changed.");
             return Ok(());

@@ -4,7 +4,7 @@
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use siding_sql::Engine;
 use siding_store::Store;
 use siding_tables::Database;
 use siding_wire::{Limits, Server, Tls};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
 use crate::settings::{Settings, TlsMode, host_name};
@@ -25,6 +26,11 @@ use crate::{damage, logging, status};
 pub fn run(settings: &Settings) -> Result<()> {
     logging::start(settings);
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    // One that comes while the node is stopping in order to restart must still end it.
+    let is_signalled = Arc::<AtomicBool>::default();
+    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| flag::register(signal, is_signalled.clone()).map(drop))?;
+    // A limit on the size of files then fails the write, like a full disk, rather than ending the process.
+    flag::register(SIGXFSZ, Arc::default())?;
     // Whatever can be refused without touching the folder comes first.
     let network_config = network_config(settings)?;
     let sql_listener = listen(&settings.listen, "--listen")?;
@@ -40,7 +46,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let _ = failure.send(reason);
         stop_waiting.close();
     });
-    let should_restart = damage::watch(&store, &network, signals.handle());
+    let should_restart = damage::watch(&store, &network, signals.handle())?;
 
     let sql_address = sql_listener.local_addr()?;
     let server = Server::start(sql_listener, engine, tls, limits(settings))?;
@@ -58,10 +64,11 @@ pub fn run(settings: &Settings) -> Result<()> {
     server.shut_down();
     network.shutdown();
     database.close();
+    store.close();
     if let Ok(reason) = failed_join.try_recv() {
         bail!("could not join the fleet: {reason}");
     }
-    if should_restart.load(Ordering::SeqCst) {
+    if should_restart.load(Ordering::SeqCst) && !is_signalled.load(Ordering::SeqCst) {
         return Err(damage::restart());
     }
     tracing::info!("stopped");

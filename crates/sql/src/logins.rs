@@ -175,7 +175,11 @@ impl Logins {
         roles.insert(name.to_owned(), role);
         let mut draft = self.store.draft(&self.store.snapshot());
         draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);
-        self.store.commit(draft).map_err(siding_tables::from_store)?;
+        match self.store.commit(draft) {
+            // The node must start on a full disk. It is given the password again at its next start.
+            Err(error) if error.is_bad_disk() && !self.roles().is_empty() => {}
+            committed => _ = committed.map_err(siding_tables::from_store)?,
+        }
         *self.roles.write() = Arc::new(roles);
         Ok(())
     }

@@ -1,18 +1,19 @@
 //! RocksDB, and how it is set up. Only this file, `snapshot.rs` and `wreck.rs` call it.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
 use rocksdb::{DBCompactionStyle, UniversalCompactOptions};
-use rocksdb::{DBRecoveryMode, ErrorKind, MergeOperands, SliceTransform, SstFileWriter, WriteBatch, WriteOptions};
+use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform, SstFileWriter, WriteBatch, WriteOptions};
 use tempfile::TempPath;
 
 use crate::folder::Folder;
+use crate::health::{Health, check_room};
 use crate::keys::{self, Sink};
 use crate::salvage::LIMPING;
+use crate::watermark::{Level, Watermark};
 use crate::{Error, Options, Result, Summary};
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -20,18 +21,16 @@ const LEVEL_0_FILES_MAX: u64 = 40;
 const MERGE_OPERATOR: &str = "siding.summary";
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
 
-/// An open database, with the options that its files are written by.
-pub(crate) struct Database(DB, rocksdb::Options);
-
-type DamageListener = Box<dyn FnOnce() + Send>;
+/// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
+pub(crate) struct Database(DB, rocksdb::Options, Option<Error>);
 
 pub(crate) struct Engine {
     pub(crate) db: DB,
     options: rocksdb::Options,
-    /// Whether damage was found, and who is still to hear of it.
-    damage: Mutex<(bool, Option<DamageListener>)>,
-    /// Whether a compaction ran into damage, after which RocksDB takes no write until it is opened again.
-    pub(crate) is_halted: AtomicBool,
+    /// What every write fails with, if the disk was full or failing at the start.
+    pub(crate) read_only: Option<Error>,
+    pub(crate) health: Health,
+    watermark: Mutex<Watermark>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
@@ -41,80 +40,96 @@ impl Engine {
         let (mut options, path) = (engine_options(settings)?, folder.rows());
         crate::log_files::check(&path)?;
         options.set_disable_auto_compactions(folder.has(LIMPING));
-        let mut open = |mode| {
-            options.set_wal_recovery_mode(mode);
-            // Naming the one column family gives us the handle that batched reads need.
-            DB::open_cf_with_opts(&options, &path, [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())])
+        // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
+        options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+        // Naming the one column family gives us the handle that batched reads need.
+        let family = || [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(Error::at_opening);
+        let (db, read_only) = match opened.and_then(|db| folder.sync().map(|()| db)) {
+            Ok(db) => (db, None),
+            Err(error) if error.is_bad_disk() => {
+                let db = DB::open_cf_with_opts_for_read_only(&options, &path, family(), false);
+                (db.map_err(|_| error.clone())?, Some(error))
+            }
+            Err(error) => return Err(error),
         };
-        // By default RocksDB stops at a bad record in its log and silently drops the commits after it. That is right only if
-        // there are none, which is what a power cut in the middle of a write leaves.
-        let last_write =
-            |mode| Some(DB::open_for_read_only(&reading_options(mode), &path, false).ok()?.latest_sequence_number());
-        let is_torn_tail = || {
-            let before_damage = last_write(DBRecoveryMode::PointInTime);
-            before_damage.is_some() && before_damage == last_write(DBRecoveryMode::SkipAnyCorruptedRecord)
-        };
-        let db = match open(DBRecoveryMode::TolerateCorruptedTailRecords) {
-            Err(error) if error.kind() == ErrorKind::Corruption && is_torn_tail() => open(DBRecoveryMode::PointInTime),
-            opened => opened,
-        }?;
-        folder.sync()?;
-        Ok(Database(db, options))
+        if db.latest_sequence_number() < Level::read(&path).sequence {
+            return Err(Error::damaged("the end of the log"));
+        }
+        Ok(Database(db, options, read_only))
     }
 
-    pub(crate) fn new(Database(db, options): Database, folder: Folder) -> Self {
-        let damage = Mutex::new((folder.has(LIMPING), None));
-        Self { db, options, damage, is_halted: AtomicBool::new(false), folder }
-    }
-
-    pub(crate) fn on_damage(&self, listener: DamageListener) {
-        let mut damage = self.damage.lock();
-        if damage.0 { listener() } else { damage.1 = Some(listener) }
+    pub(crate) fn new(Database(db, options, read_only): Database, folder: Folder) -> Self {
+        let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
+        if folder.has(LIMPING) {
+            health.note_damage();
+        }
+        if let Some(error) = &read_only {
+            tracing::error!(%error, "serving only reads until the disk can be written");
+            health.note_failed_write();
+        }
+        Self { db, options, read_only, health, watermark, folder }
     }
 
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
-        if error.kind() == ErrorKind::Corruption
-            && let (false, listener) = std::mem::replace(&mut *self.damage.lock(), (true, None))
-        {
+        let error = Error::from(error);
+        if matches!(error, Error::Damaged(_)) && !self.health.is_damaged() {
             // Either can fail on a disk that is failing, and the caller's error is the one to report.
             _ = self.folder.mark(LIMPING);
             _ = self.db.set_options(&[("disable_auto_compactions", "true")]);
-            listener.into_iter().for_each(|listener| listener());
+            self.health.note_damage();
         }
-        error.into()
+        error
     }
 
-    fn write_failure(&self, error: rocksdb::Error) -> Error {
-        self.is_halted.fetch_or(error.kind() == ErrorKind::Corruption, Ordering::Relaxed);
-        self.failure(error)
+    /// Makes a call that changes the database's files.
+    fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
+        self.read_only.clone().map_or(Ok(()), Err)?;
+        call(&self.db).map_err(|error| self.failure(error)).inspect_err(|_| self.health.note_failed_write())
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
     pub(crate) fn write(&self, writes: Writes) -> Result<()> {
+        check_room(self.db.path(), writes.0.size_in_bytes() as u64)?;
         let mut options = WriteOptions::default();
         options.set_sync(true);
-        self.db.write_opt(writes.0, &options).map_err(|error| self.write_failure(error))
+        self.change(|db| db.write_opt(writes.0, &options))?;
+        self.raise_watermark(self.db.latest_sequence_number());
+        Ok(())
     }
 
     /// Applies `files` atomically and durably. Where they overlap, later files win.
     pub(crate) fn ingest(&self, files: &[TempPath]) -> Result<()> {
+        check_room(self.db.path(), 0)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.to_path_buf()).collect();
-        self.db.ingest_external_file_opts(&options, paths).map_err(|error| self.write_failure(error))
+        self.change(|db| db.ingest_external_file_opts(&options, paths))?;
+        self.raise_watermark(0);
+        Ok(())
     }
 
     /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
     pub(crate) fn flush(&self) -> Result<()> {
-        self.db.flush().map_err(|error| self.write_failure(error))
+        self.change(DB::flush)
+    }
+
+    pub(crate) fn raise_watermark(&self, sequence: u64) {
+        self.watermark.lock().raise(sequence);
+    }
+
+    /// The number of the last change, if it is in no table yet.
+    pub(crate) fn logged_sequence(&self) -> Option<u64> {
+        let changes = self.db.property_int_value("rocksdb.num-entries-active-mem-table").ok().flatten();
+        (changes > Some(0)).then(|| self.db.latest_sequence_number())
     }
 
     /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
     pub(crate) fn throttle(&self) -> Result<()> {
         let start = Instant::now();
         while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(LEVEL_0_FILES_MAX) {
-            if start.elapsed() > THROTTLE_MAX || self.damage.lock().0 {
+            if start.elapsed() > THROTTLE_MAX || self.health.is_damaged() {
                 break;
             }
             std::thread::sleep(Duration::from_millis(20));
@@ -227,10 +242,11 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
 }
 
 /// For looking into a database that may be damaged.
-pub(crate) fn reading_options(mode: DBRecoveryMode) -> rocksdb::Options {
+pub(crate) fn reading_options() -> rocksdb::Options {
     let mut options = rocksdb::Options::default();
     options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
-    options.set_wal_recovery_mode(mode);
+    options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
+    options.set_paranoid_checks(false);
     options
 }
 

@@ -13,13 +13,17 @@ pub enum Error {
     #[error("the folder {0} is in use by another node; stop that node or choose another folder")]
     InUse(PathBuf),
     #[error("the folder has format {found} and this version of Siding reads format {supported}; upgrade Siding")]
-    Format { found: String, supported: u32 },
+    Format { found: u32, supported: u32 },
     #[error("the folder already holds another fleet's data; use an empty folder")]
     OtherFleet,
     #[error("the disk is full; free some space and try again")]
     DiskFull,
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    #[error(
+        "both copies of the node's key are damaged; put a backup in place of the folder, or join with an empty one"
+    )]
+    KeyLost,
     #[error("could not read or write the disk: {0}")]
     Io(String),
     #[error("a peer sent a change that is not well formed: {0}")]
@@ -46,7 +50,7 @@ impl Error {
             Self::Format { .. } | Self::OtherFleet => "55000",
             Self::DiskFull => "53100",
             Self::RowTooBig => "54000",
-            Self::Damaged(_) | Self::Malformed(_) => "XX001",
+            Self::Damaged(_) | Self::KeyLost | Self::Malformed(_) => "XX001",
             Self::Io(_) => "58030",
             Self::OutOfScope(_) => "42501",
             Self::Refused(_) => "58000",
@@ -54,9 +58,17 @@ impl Error {
         }
     }
 
-    /// Whether `message` tells of damage. Each layer above has an error type of its own, and only the words survive in all.
-    pub fn is_damage(message: &str) -> bool {
-        message.contains(&Self::Damaged(String::new()).to_string())
+    /// Whether the disk is full or failing, which may pass.
+    pub fn is_bad_disk(&self) -> bool {
+        matches!(self, Self::DiskFull | Self::Io(_))
+    }
+
+    /// At a start, a file that RocksDB misses or cannot make sense of is damage too.
+    pub(crate) fn at_opening(error: rocksdb::Error) -> Self {
+        match error.kind() == rocksdb::ErrorKind::NotSupported || error.as_ref().contains("No such file") {
+            true => Self::Damaged(error.into_string()),
+            false => error.into(),
+        }
     }
 
     pub(crate) fn damaged(what: &str) -> Self {
@@ -67,7 +79,7 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => Self::DiskFull,
             _ => Self::Io(error.to_string()),
         }
     }
@@ -75,13 +87,14 @@ impl From<io::Error> for Error {
 
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Self {
+        let says = |phrases: &[&str]| phrases.iter().any(|phrase| error.as_ref().contains(phrase));
         match error.kind() {
             rocksdb::ErrorKind::Corruption => Self::Damaged(error.into_string()),
+            // A sector that the disk cannot read.
+            _ if says(&["While pread"]) => Self::Damaged(error.into_string()),
             // A full disk promises that nothing was written. What was written and not synced may well be there at the next start.
-            _ if ["While fsync", "While fdatasync"].iter().any(|call| error.as_ref().contains(call)) => {
-                Self::Io(error.into_string())
-            }
-            _ if error.as_ref().contains("No space left") => Self::DiskFull,
+            _ if says(&["While fsync", "While fdatasync"]) => Self::Io(error.into_string()),
+            _ if says(&["No space left", "quota exceeded", "File too large"]) => Self::DiskFull,
             _ => Self::Io(error.into_string()),
         }
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! FORMAT     the version of all that follows
 //! LOCK       locked while a node has the folder open
-//! node.key   the node's private key, for its owner's eyes only
+//! node.key   the node's private key, for its owner's eyes only. The database has it too, so either can be lost.
 //! rows/      RocksDB
 //! scratch/   files that a publish is working on; emptied at every start
 //! ```
@@ -15,10 +15,13 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use crate::{Error, NodeKey, Result};
+use crate::{Error, Result};
 
 /// Changes whenever an older Siding could misread the folder.
 pub const FORMAT: u32 = 1;
+
+/// It is written once the first database has been made.
+pub(crate) const KEY_FILE: &str = "node.key";
 
 pub(crate) struct Folder {
     path: PathBuf,
@@ -36,16 +39,25 @@ impl Folder {
             locked => locked.map_err(|error| in_context(error.into()))?,
         }
         let folder = Self { path: path.to_owned(), _lock: lock };
-        let found = folder.read_or_create("FORMAT", format!("{FORMAT}\n").as_bytes())?;
-        let found = String::from_utf8_lossy(&found).trim().to_owned();
-        if found != FORMAT.to_string() {
-            return Err(Error::Format { found, supported: FORMAT });
+        folder.check_format()?;
+        // The folder itself stays, since a full disk might have no room for a new one.
+        fs::create_dir_all(folder.scratch())?;
+        for file in fs::read_dir(folder.scratch())? {
+            let path = file?.path();
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
         }
-        if folder.scratch().exists() {
-            fs::remove_dir_all(folder.scratch())?;
-        }
-        fs::create_dir(folder.scratch())?;
         Ok(folder)
+    }
+
+    /// Every format is a number, so anything else is damage.
+    fn check_format(&self) -> Result<()> {
+        let found =
+            self.read("FORMAT")?.and_then(|bytes| String::from_utf8(bytes).ok()?.strip_suffix('\n')?.parse().ok());
+        match found {
+            Some(FORMAT) => Ok(()),
+            Some(found) => Err(Error::Format { found, supported: FORMAT }),
+            None => self.write("FORMAT", format!("{FORMAT}\n").as_bytes()),
+        }
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -60,12 +72,6 @@ impl Folder {
         self.path.join("scratch")
     }
 
-    /// The node's key, which is made from `fresh_seed` the first time.
-    pub(crate) fn key(&self, fresh_seed: [u8; 32]) -> Result<NodeKey> {
-        let seed = self.read_or_create("node.key", &fresh_seed)?;
-        NodeKey::from_seed(seed.try_into().map_err(|_| Error::damaged("node.key"))?)
-    }
-
     /// Makes the folder's entries, and its own entry in its parent, survive a power cut.
     pub(crate) fn sync(&self) -> Result<()> {
         File::open(&self.path)?.sync_all()?;
@@ -78,17 +84,26 @@ impl Folder {
 
     /// Makes an empty file whose presence is what matters.
     pub(crate) fn mark(&self, name: &str) -> Result<()> {
-        self.read_or_create(name, b"").map(drop)
+        if self.has(name) { Ok(()) } else { self.write(name, b"") }
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
         self.path.join(name).exists()
     }
 
-    fn read_or_create(&self, name: &str, fresh: &[u8]) -> Result<Vec<u8>> {
+    pub(crate) fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
         match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.write(name, fresh).map(|()| fresh.to_vec()),
-            read => Ok(read?),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(read?)),
+        }
+    }
+
+    /// Writes the file unless it has these bytes already.
+    pub(crate) fn keep(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        if self.read(name).is_ok_and(|found| found.as_deref() == Some(bytes)) {
+            Ok(())
+        } else {
+            self.write(name, bytes)
         }
     }
 

@@ -26,6 +26,7 @@ mod summary;
 mod engine;
 mod finder;
 mod folder;
+mod health;
 mod log_files;
 mod options;
 mod ranges;
@@ -34,6 +35,7 @@ mod salvage;
 mod snapshot;
 mod start;
 mod store;
+mod watermark;
 mod wreck;
 
 // Writing.
@@ -64,6 +66,7 @@ pub use finder::Finder;
 pub use folder::FORMAT;
 pub use gate::{Admission, Gate, Proposal, Receipt};
 pub use head::{Head, Heads, Need};
+pub use health::Writing;
 pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};
 pub use keys::prefix_end;
 pub use location::Location;

@@ -17,15 +17,14 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::sync::atomic::Ordering;
 
 use crate::engine::{Engine, Writes};
-use crate::folder::Folder;
+use crate::folder::{Folder, KEY_FILE};
 use crate::keys::{self, Sink};
 use crate::ranges::{decode_head, head_key};
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
-use crate::{Batch, Document, Draft, Head, Heads, Item, Options, Place, Position, Publication};
+use crate::{Batch, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication};
 use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
 pub(crate) const LIMPING: &str = "LIMPING";
@@ -45,6 +44,10 @@ pub struct Salvaged {
 pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engine> {
     let (marker, damaged) = (folder.path().join(CONDEMNED), folder.path().join(DAMAGED));
     if !marker.exists() {
+        // RocksDB would make a new one without a word.
+        if folder.has(KEY_FILE) && !folder.rows().join("CURRENT").exists() {
+            return Err(Error::damaged("the list of files"));
+        }
         return Ok(Engine::new(Engine::open_database(&folder, options)?, folder));
     }
     // The marker stays until the new database has its settings, so a crash on the way only starts this again. If there is
@@ -52,6 +55,7 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
     if folder.rows().exists() {
         if damaged.exists() { fs::remove_dir_all(folder.rows()) } else { fs::rename(folder.rows(), &damaged) }?;
     }
+    fs::create_dir_all(&damaged)?;
     if folder.has(LIMPING) {
         fs::remove_file(folder.path().join(LIMPING))?;
     }
@@ -70,23 +74,13 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
 }
 
 impl Store {
-    /// Calls `listener` once, when a read or write first finds the database damaged.
-    pub fn on_damage(&self, listener: impl FnOnce() + Send + 'static) {
-        self.shared.engine.on_damage(Box::new(listener));
-    }
-
     /// Keeps a copy, in a file of this name, of something that the node needs in order to get over damage.
     pub fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        self.shared.engine.folder.write(name, bytes)
+        self.shared.engine.folder.keep(name, bytes)
     }
 
     pub fn spare(&self, name: &str) -> Option<Vec<u8>> {
         fs::read(self.folder().join(name)).ok()
-    }
-
-    /// Whether damage keeps the store from taking any write until it is opened again.
-    pub fn is_halted(&self) -> bool {
-        self.shared.engine.is_halted.load(Ordering::Relaxed)
     }
 
     /// Has the next start set the database aside. Only worth doing when a peer can supply a new copy.
@@ -114,6 +108,7 @@ impl Store {
             _ => Ok(()),
         })?;
         let outcome = rescue.add_rows(&wreck)?;
+        rescue.forgive_lost_needs(self.node())?;
 
         let Rescue { heads, batch, mut draft, .. } = rescue;
         self.publish(Publication::new(vec![batch], heads))?;
@@ -145,6 +140,22 @@ impl Rescue<'_> {
         if self.is_news(scope, Place::new(writer, head.position))? {
             self.heads.entry((scope, writer)).or_insert_with(|| head.clone()).join(&head);
         }
+        Ok(())
+    }
+
+    /// Cells whose head was lost get new places, so the peers would wait for the old ones for ever.
+    fn forgive_lost_needs(&mut self, node: NodeId) -> Result<()> {
+        let mut heads = self.heads.clone();
+        for head in heads.values_mut().filter(|head| head.origin.node == node) {
+            for need in std::mem::take(&mut head.needs) {
+                let salvaged = self.heads.get(&(need.scope, need.writer)).map_or(0, |head| head.position);
+                match salvaged < need.position && self.is_news(need.scope, Place::new(need.writer, need.position))? {
+                    true => head.signature = None,
+                    false => head.needs.push(need),
+                }
+            }
+        }
+        self.heads = heads;
         Ok(())
     }
 

@@ -3,15 +3,20 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
+use rand::Rng;
+use rand::rngs::StdRng;
+
 use crate::bytes::Reader;
 use crate::engine::{Engine, Writes};
+use crate::folder::KEY_FILE;
 use crate::keys::{self, Sink};
 use crate::ranges::{decode_head, head_key};
 use crate::recent::Recent;
 use crate::snapshot::Facts;
-use crate::{Direction, Error, FleetId, Holdings, Result, Schema, Snapshot, Summary, TableId};
+use crate::{Direction, Error, FleetId, Holdings, NodeKey, Result, Schema, Snapshot, Summary, TableId};
 
 pub(crate) struct Loaded {
+    pub(crate) key: NodeKey,
     pub(crate) facts: Facts,
     pub(crate) recent: Recent,
     /// The first part of this run's row ids.
@@ -19,8 +24,14 @@ pub(crate) struct Loaded {
     pub(crate) next_note: u64,
 }
 
-/// `schema` is that of no documents, and `fleet` is for a store that has none yet.
-pub(crate) fn load(engine: &Arc<Engine>, schema: Arc<dyn Schema>, fleet: FleetId, now_micros: u64) -> Result<Loaded> {
+/// `schema` is that of no documents. A new store draws its key and its fleet from `random`.
+pub(crate) fn load(
+    engine: &Arc<Engine>,
+    schema: Arc<dyn Schema>,
+    random: &mut StdRng,
+    now_micros: u64,
+) -> Result<Loaded> {
+    let (fresh_seed, fleet) = (random.random(), FleetId(random.random()));
     let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
     let mut facts =
         Facts { fleet, sequence: 0, last_merge: 0, schema, holdings, row_counts, has_wanderers: false, merged };
@@ -56,8 +67,20 @@ pub(crate) fn load(engine: &Arc<Engine>, schema: Arc<dyn Schema>, fleet: FleetId
     let mut writes = Writes::default();
     writes.put(keys::EPOCH, &postcard::to_stdvec(&epoch).expect("numbers serialise"));
     writes.put(keys::FLEET, &facts.fleet.0);
-    engine.write(writes)?;
-    Ok(Loaded { facts, recent, epoch, next_note })
+    let seed = key_seed(engine, &stored, fresh_seed)?;
+    writes.put(keys::KEY, &seed);
+    // Reads need none of this, so a store that has been opened before does without it on a bad disk.
+    let saved = engine.write(writes).and_then(|()| engine.folder.keep(KEY_FILE, &seed));
+    saved.or_else(|error| if error.is_bad_disk() && last_epoch > 0 { Ok(()) } else { Err(error) })?;
+    Ok(Loaded { key: NodeKey::from_seed(seed)?, facts, recent, epoch, next_note })
+}
+
+/// The database's copy comes first, since it has a checksum.
+fn key_seed(engine: &Engine, stored: &Snapshot, fresh: [u8; 32]) -> Result<[u8; 32]> {
+    let Some(seed) = stored.read(keys::KEY, <[u8]>::to_vec)?.or(engine.folder.read(KEY_FILE)?) else {
+        return Ok(fresh);
+    };
+    seed.try_into().map_err(|_| Error::KeyLost)
 }
 
 fn setting<T: serde::de::DeserializeOwned>(snapshot: &Snapshot, key: &[u8]) -> Result<Option<T>> {

@@ -170,11 +170,8 @@ impl Store {
         for remedy in [salvage::LIMPING, salvage::CONDEMNED] {
             match Self::open_as_it_is(folder, options.clone(), schema.clone()) {
                 Err(Error::Damaged(reason)) => {
-                    let folder = Folder::open(folder)?;
-                    // If it is the key that is damaged, the node could not fetch a new copy.
-                    folder.key(rand::random())?;
                     tracing::error!(%reason, remedy, "the database is damaged");
-                    folder.mark(remedy)?;
+                    Folder::open(folder)?.mark(remedy)?;
                 }
                 opened => return opened,
             }
@@ -184,11 +181,9 @@ impl Store {
 
     fn open_as_it_is(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
         let mut random = options.seed.map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
-        let folder = Folder::open(folder)?;
-        let key = folder.key(random.random())?;
-        let engine = Arc::new(salvage::open_or_replace(folder, &options)?);
-        let Loaded { facts, recent, epoch, next_note } =
-            start::load(&engine, schema, FleetId(random.random()), (options.clock)())?;
+        let engine = Arc::new(salvage::open_or_replace(Folder::open(folder)?, &options)?);
+        let Loaded { key, facts, recent, epoch, next_note } =
+            start::load(&engine, schema, &mut random, (options.clock)())?;
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {

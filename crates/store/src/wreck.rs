@@ -6,14 +6,15 @@
 
 use std::cell::OnceCell;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, DBRawIterator, DBRecoveryMode};
+use rocksdb::{DB, DBRawIterator};
 use tempfile::TempDir;
 
 use crate::engine::reading_options;
-use crate::log_files::is_list_damaged;
-use crate::{Result, keys};
+use crate::log_files::{is_list_damaged, is_log, mended};
+use crate::{Error, Result, keys};
 
 /// No key that is salvaged needs more bytes than this to tell it from its neighbours.
 const STEPPED_BYTES: usize = 32;
@@ -33,13 +34,15 @@ pub(crate) struct Wreck {
 impl Wreck {
     /// `scratch` is a folder on the same disk.
     pub(crate) fn open(path: &Path, scratch: &Path) -> Result<Self> {
-        let mut files = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        let workshop = TempDir::new_in(scratch)?;
+        let copy = workshop.path().join("copy");
+        let mut files = copy_with_mended_logs(path, &copy)?;
         files.retain(|file| is_log(file) || file.extension() == Some("sst".as_ref()));
         // Names are numbers that rise, and a log is newer than any table.
         files.sort_by_key(|file| (is_log(file), file.as_os_str().len(), file.clone()));
 
-        let workshop = TempDir::new_in(scratch)?;
-        let whole = (!is_list_damaged(path)).then(|| DB::open_for_read_only(&options(), path, false).ok()).flatten();
+        let whole =
+            (!is_list_damaged(&copy)).then(|| DB::open_for_read_only(&reading_options(), &copy, false).ok()).flatten();
         let is_repaired = whole.is_none();
         let whole = if is_repaired { repair(&files, &workshop.path().join("whole"))? } else { whole };
         Ok(Self { whole, is_repaired, parts: OnceCell::new(), files, workshop })
@@ -52,15 +55,23 @@ impl Wreck {
     /// Calls `visit` with each readable key in `space` and its value, not always in order. Where damage hides which value
     /// of a key is the latest, it gets all that can be read, oldest first.
     pub(crate) fn scan(&self, space: u8, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        if self.whole.as_ref().map_or(Ok(false), |whole| scan(whole, space, &mut visit))? && !self.is_repaired {
+        let gaps = self.whole.as_ref().map_or(Ok(Vec::new()), |whole| scan(whole, space, &mut visit))?;
+        if gaps.is_empty() && !self.is_repaired {
             return Ok(());
         }
+        let is_hidden =
+            |key: &[u8]| self.is_repaired || gaps.iter().any(|gap| &gap.start[..] <= key && key < &gap.end[..]);
         for part in self.parts()? {
-            scan(part, space, &mut |key, value| match self.whole.as_ref().map(|whole| whole.get(key)) {
-                Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => Ok(()),
-                // An old form of a row loses when it is merged, but a login that was dropped must not come back.
-                Some(Ok(None)) if space == keys::LOCAL => Ok(()),
-                _ => visit(key, value),
+            scan(part, space, &mut |key, value| {
+                if !is_hidden(key) {
+                    return Ok(());
+                }
+                match self.whole.as_ref().map(|whole| whole.get(key)) {
+                    Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => Ok(()),
+                    // An old form of a row loses when it is merged, but a login that was dropped must not come back.
+                    Some(Ok(None)) if space == keys::LOCAL => Ok(()),
+                    _ => visit(key, value),
+                }
             })?;
         }
         Ok(())
@@ -81,23 +92,41 @@ impl Wreck {
     }
 }
 
-fn is_log(file: &Path) -> bool {
-    file.extension() == Some("log".as_ref())
+/// Returns the files of the copy.
+fn copy_with_mended_logs(from: &Path, to: &Path) -> Result<Vec<PathBuf>> {
+    fs::create_dir(to)?;
+    let mut copies = Vec::new();
+    for entry in fs::read_dir(from)? {
+        let file = entry?.path();
+        let copy = to.join(file.file_name().unwrap_or_default());
+        if is_log(&file) {
+            fs::write(&copy, mended(&fs::read(&file)?))?;
+        } else if file.is_file() {
+            link(&file, &copy)?;
+        }
+        copies.push(copy);
+    }
+    Ok(copies)
+}
+
+fn link(file: &Path, link: &Path) -> Result<()> {
+    Ok(fs::hard_link(file, link).or_else(|_| fs::copy(file, link).map(drop))?)
 }
 
 /// A new database in `folder` with those of `files` that are sound.
 fn repair<'a>(files: impl IntoIterator<Item = &'a PathBuf>, folder: &Path) -> Result<Option<DB>> {
     fs::create_dir_all(folder)?;
     for file in files {
-        let link = folder.join(file.file_name().unwrap_or_default());
-        fs::hard_link(file, &link).or_else(|_| fs::copy(file, &link).map(drop))?;
+        link(file, &folder.join(file.file_name().unwrap_or_default()))?;
     }
-    unless_damaged(DB::repair(&options(), folder).and_then(|()| DB::open_for_read_only(&options(), folder, false)))
+    unless_damaged(
+        DB::repair(&reading_options(), folder).and_then(|()| DB::open_for_read_only(&reading_options(), folder, false)),
+    )
 }
 
 /// A new database in `folder` with a copy of this table.
 fn ingest(file: &Path, folder: &Path) -> Result<Option<DB>> {
-    let mut options = options();
+    let mut options = reading_options();
     options.create_if_missing(true);
     options.set_disable_auto_compactions(true);
     let db = DB::open(&options, folder)?;
@@ -107,20 +136,16 @@ fn ingest(file: &Path, folder: &Path) -> Result<Option<DB>> {
 /// A full disk must not be taken for damage, since the salvage would then go ahead without the file.
 fn unless_damaged(opened: Result<DB, rocksdb::Error>) -> Result<Option<DB>> {
     match opened {
-        Err(error) if error.kind() == rocksdb::ErrorKind::IOError => Err(error.into()),
+        Err(error) if error.kind() == rocksdb::ErrorKind::IOError && Error::at_opening(error.clone()).is_bad_disk() => {
+            Err(error.into())
+        }
         opened => Ok(opened.ok()),
     }
 }
 
-fn options() -> rocksdb::Options {
-    let mut options = reading_options(DBRecoveryMode::SkipAnyCorruptedRecord);
-    options.set_paranoid_checks(false);
-    options
-}
-
-/// Visits the keys in `space` that a scan can reach, and tells whether those were all.
-fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<bool> {
-    let (mut last, mut forward, mut is_sound) = (vec![space], seek(db, &[space]), true);
+/// Visits the keys in `space` that a scan can reach. Returns the gaps, by the keys on either side of each.
+fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<Vec<Range<Vec<u8>>>> {
+    let (mut last, mut forward, mut gaps) = (vec![space], seek(db, &[space]), Vec::new());
     loop {
         while let Some((key, value)) = forward.item().filter(|(key, _)| key[0] == space) {
             visit(key, value)?;
@@ -128,22 +153,23 @@ fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) 
             forward.next();
         }
         if forward.status().is_ok() {
-            return Ok(is_sound);
+            return Ok(gaps);
         }
-        is_sound = false;
         // Leap ever further until a key can be read, then walk back to the far edge of the damage.
         let landing = leaps(&last).into_iter().find(|start| seek(db, start).status().is_ok());
         let landing = landing.unwrap_or_else(|| vec![space + 1]);
-        let mut backward = db.raw_iterator();
+        let (mut backward, mut edge) = (db.raw_iterator(), landing.clone());
         backward.seek_for_prev(&landing);
         while let Some((key, value)) = backward.item().filter(|(key, _)| *key > &last[..]) {
             if key < &landing[..] {
                 visit(key, value)?;
+                key.clone_into(&mut edge);
             }
             backward.prev();
         }
+        gaps.push(last..edge);
         if landing[0] != space {
-            return Ok(false);
+            return Ok(gaps);
         }
         (forward, last) = (seek(db, &landing), landing);
     }

@@ -36,11 +36,11 @@ impl Tls {
         Ok(Self { config: Arc::new(config), certificate_hash, required: false })
     }
 
-    /// Uses `server.crt` and `server.key` in `folder`. The first time, it makes a self-signed pair for these host names.
+    /// Uses `server.crt` and `server.key` in `folder`. If they cannot be used, it makes a self-signed pair for these host names.
     pub fn generated(folder: &Path, host_names: Vec<String>) -> io::Result<Self> {
         let (certificate, key) = (folder.join("server.crt"), folder.join("server.key"));
-        // The certificate is written last, so a start that was cut short leaves none.
-        if !certificate.exists() {
+        // A start that was cut short, or damage, leaves a pair that is of no use to anyone.
+        if Self::load(&certificate, &key).is_err() {
             let generated = rcgen::generate_simple_self_signed(host_names).map_err(io::Error::other)?;
             write_private(&key, &generated.signing_key.serialize_pem())?;
             write_private(&certificate, &generated.cert.pem())?;

@@ -1,9 +1,11 @@
 //! A node whose disk has spoilt a file.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
+use rand::prelude::*;
 use siding_fleet::Node;
 
 use crate::support::*;
@@ -38,10 +40,7 @@ fn a_damaged_node_gives_errors_while_offline_then_mends_itself_and_keeps_its_own
     tablet.fails(TOTALS, "XX001");
 
     link.heal();
-    let start = Instant::now();
-    while tablet.send(TOTALS).is_err() && start.elapsed() < PATIENCE {
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    wait_until(|| tablet.send(TOTALS).is_ok());
     tablet.expect(TOTALS, &["10001|640007"]);
     tablet.wait_for_sync().unwrap();
     assert_identical(&[&depot, &tablet], &[TOTALS]);
@@ -75,4 +74,116 @@ fn a_founder_that_has_lost_every_file_of_its_database_gets_a_new_copy() {
     depot.restart().unwrap();
     depot.run("INSERT INTO notes VALUES (2)");
     other.eventually("SELECT sum(id) FROM notes", &["3"]);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Harm {
+    Overwrite,
+    Zero,
+    Truncate,
+    Delete,
+}
+
+impl Harm {
+    const ALL: [Self; 4] = [Self::Overwrite, Self::Zero, Self::Truncate, Self::Delete];
+
+    /// `at` is within the file.
+    fn befall(self, path: &Path, at: u64, random: &mut StdRng) -> std::io::Result<()> {
+        let file = fs::File::options().write(true).open(path)?;
+        let length = |most: u64| most.min(file.metadata().unwrap().len() - at) as usize;
+        match self {
+            Self::Overwrite => file.write_all_at(&random.random::<[u8; 16]>()[..length(16)], at),
+            Self::Zero => file.write_all_at(&vec![0; length(4096)], at),
+            Self::Truncate => file.set_len(at),
+            Self::Delete => fs::remove_file(path),
+        }
+    }
+}
+
+/// Each kind of file in a node's folder, by a part of its path.
+const KINDS: [&str; 12] = [
+    ".sst",
+    ".log",
+    "MANIFEST",
+    "CURRENT",
+    "OPTIONS",
+    "IDENTITY",
+    "WATERMARK",
+    "FORMAT",
+    "node.key",
+    "enrolment",
+    "server.crt",
+    "server.key",
+];
+
+fn files_of_kind(node: &Node, kind: &str) -> Vec<PathBuf> {
+    let files =
+        [node.data().to_owned(), node.data().join("rows")].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    files.retain(|file| {
+        file.file_name().unwrap().to_str().unwrap().contains(kind) && file.metadata().is_ok_and(|it| it.len() > 0)
+    });
+    files.sort();
+    files
+}
+
+/// A tablet has commits in its log that no peer has, and then something happens to one of its files. `seed` chooses what.
+fn harm_a_tablet(seed: usize) {
+    const SYNCED: &str = "SELECT count(*), sum(length(value)), sum(id) FROM readings WHERE id BETWEEN 1 AND 10000";
+    const UNSYNCED: &str = "SELECT batch, count(*) FROM notes GROUP BY batch ORDER BY batch";
+    let (kind, harm) = (KINDS[seed / Harm::ALL.len() % KINDS.len()], Harm::ALL[seed % Harm::ALL.len()]);
+    let (fleet, mut random) = (fleet(), StdRng::seed_from_u64(seed as u64));
+    let depot = found(&fleet, &format!("{LOAD} CREATE TABLE notes (batch int, n int)"));
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.restart().unwrap();
+    (0..20).for_each(|n| tablet.run(&format!("UPDATE readings SET value = upper(value) WHERE id % 500 = {n}")));
+    tablet.wait_for_sync().unwrap();
+    link.cut();
+    let synced_log_bytes = files_of_kind(&tablet, ".log").pop().unwrap().metadata().unwrap().len();
+    (0..5).for_each(|batch| tablet.run(&format!("INSERT INTO notes SELECT {batch}, generate_series(1, 50)")));
+    let expected = [SYNCED, UNSYNCED].map(|query| (query, tablet.rows(query)));
+
+    let is_running = random.random_bool(0.3);
+    match random.random() {
+        _ if is_running => {}
+        true => tablet.kill(),
+        false => tablet.stop().unwrap(),
+    }
+    let path = files_of_kind(&tablet, kind).choose(&mut random).unwrap().clone();
+    let at =
+        random.random_range(0..if kind == ".log" { synced_log_bytes - 4096 } else { path.metadata().unwrap().len() });
+    eprintln!("seed {seed}: {harm:?} at {at} of {}, running: {is_running}", path.display());
+    harm.befall(&path, at, &mut random).unwrap();
+    if is_running {
+        tablet.stop().unwrap();
+    }
+    let loses_the_log = kind == ".log" && !is_running && matches!(harm, Harm::Truncate | Harm::Delete);
+
+    tablet.respawn().unwrap();
+    let is_answering = |error: postgres::Error| error.code().is_some();
+    wait_until(|| tablet.connect().map_or_else(is_answering, |_| true));
+    let has_right_answer = |(query, rows): &(&str, Vec<String>)| {
+        tablet.try_rows(query).inspect(|found| assert_eq!(found, rows, "seed {seed}: {query}")).is_ok()
+    };
+    expected.iter().for_each(|query| _ = has_right_answer(query));
+    link.heal();
+    let is_mended = || tablet.try_rows("SELECT count(*) FROM siding.check()").is_ok();
+    wait_until(|| is_mended() && tablet.try_rows("SELECT siding.wait_for_sync('1 s')").is_ok_and(|rows| rows == ["t"]));
+    assert!(expected[..2 - usize::from(loses_the_log)].iter().all(has_right_answer), "seed {seed}");
+    assert_identical(&[&depot, &tablet], &[SYNCED, UNSYNCED]);
+}
+
+/// `SIDING_SEEDS=0..500` tries every harm to every kind, at many places in the files.
+#[test]
+fn whatever_befalls_one_file_the_node_gives_no_wrong_answer_and_mends_itself() {
+    let seeds: Vec<usize> = match std::env::var("SIDING_SEEDS").ok().as_ref().and_then(|range| range.split_once("..")) {
+        Some((first, end)) => (first.parse().unwrap()..end.parse().unwrap()).collect(),
+        // Every harm to the first four kinds, and one to each of the others.
+        None => (0..16).chain([16, 21, 26, 28, 32, 39, 40, 46]).collect(),
+    };
+    let seeds = std::sync::Mutex::new(seeds.into_iter());
+    let next = || seeds.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(|| std::iter::from_fn(next).for_each(harm_a_tablet)))
+    });
 }

@@ -9,6 +9,7 @@ mod damage;
 mod delivery;
 mod durability;
 mod faults;
+mod full_disk;
 mod local_fleet;
 mod logins;
 mod membership;

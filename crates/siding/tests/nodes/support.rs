@@ -64,6 +64,15 @@ pub fn assert_sound(node: &Node) {
     node.expect("SELECT * FROM siding.check()", &[]);
 }
 
+#[track_caller]
+pub fn wait_until(mut has_happened: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !has_happened() {
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 pub type Task<'a> = &'a (dyn Fn(&Session, i64) + Sync);
 
 /// Repeats each of `tasks` on a thread of its own for as long as `main` runs, and at least once. A task is given its
@@ -102,19 +111,22 @@ pub trait Sql {
     }
 
     /// Each row as psql's `-At` prints it: `a|b`, with nothing for NULL.
-    #[track_caller]
-    fn rows(&self, sql: &str) -> Vec<String> {
-        let messages = match self.send(sql) {
-            Ok(messages) => messages,
-            Err(error) => panic!("{sql}\nfailed with {:?}", error.as_db_error().ok_or(&error)),
-        };
+    fn try_rows(&self, sql: &str) -> Result<Vec<String>, postgres::Error> {
         let row = |message: &SimpleQueryMessage| match message {
             SimpleQueryMessage::Row(row) => {
                 Some((0..row.len()).map(|column| row.get(column).unwrap_or_default()).collect::<Vec<_>>().join("|"))
             }
             _ => None,
         };
-        messages.iter().filter_map(row).collect()
+        Ok(self.send(sql)?.iter().filter_map(row).collect())
+    }
+
+    #[track_caller]
+    fn rows(&self, sql: &str) -> Vec<String> {
+        match self.try_rows(sql) {
+            Ok(rows) => rows,
+            Err(error) => panic!("{sql}\nfailed with {:?}", error.as_db_error().ok_or(&error)),
+        }
     }
 
     /// The only row.

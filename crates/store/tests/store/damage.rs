@@ -53,9 +53,10 @@ fn a_damaged_block_is_noticed_and_costs_no_unsynced_write_outside_it() {
         // Unless the start itself ran into it.
         if !tablet.store.needs_salvage() {
             let (noticed, notice) = mpsc::channel();
-            tablet.store.on_damage(move || noticed.send(()).unwrap());
+            let was_noticed = tablet.store.is_damaged();
+            tablet.store.on_trouble(move || noticed.send(()).unwrap());
             assert!(matches!(tablet.store.check(&tablet.store.snapshot(), |_| ()), Err(Error::Damaged(_))));
-            notice.try_recv().unwrap();
+            assert!(tablet.store.is_damaged() && (was_noticed || notice.try_recv().is_ok()));
             tablet.store.condemn().unwrap();
         }
         let tablet = tablet.restart();
@@ -156,15 +157,27 @@ fn commits_after_a_damaged_one_in_the_log_are_not_dropped() {
     let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 10));
     recover(&tablet, &depot);
     let rows = tablet.rows();
-    assert!(rows[&keys[9_900]].2 == 7 && !rows.contains_key(&keys[1]));
+    assert!(!rows.contains_key(&keys[1]));
+    assert_eq!(keys.iter().step_by(100).filter(|key| rows[key].2 != 7).count(), 1, "only the spoilt commit is lost");
 }
 
+/// A crash in the middle of a write leaves the watermark where it was.
 #[test]
 fn a_half_written_last_commit_is_not_damage() {
     let (_, tablet, keys) = pair();
-    let expected = tablet.rows();
+    let (expected, watermark) = (tablet.rows(), fs::read(tablet.folder.path().join("rows/WATERMARK")).unwrap());
     tablet.set(&keys[2..3], LEFT, 1);
-    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
+    let tablet = tablet.restart_after(|rows| {
+        spoil(&largest(rows, |name| name.ends_with(".log")), 100);
+        fs::write(rows.join("WATERMARK"), watermark).unwrap();
+    });
     assert!(!tablet.store.needs_salvage());
     assert_eq!(tablet.rows(), expected);
+}
+
+#[test]
+fn a_spoilt_last_commit_is_damage() {
+    let (_, tablet, _) = pair();
+    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
+    assert!(tablet.store.needs_salvage());
 }
