@@ -149,9 +149,10 @@ impl Search<'_> {
             }
             Kind::Repeat { piece, least, most } => {
                 let needs_none = *least == 0 && part.is_empty();
-                Ok((needs_none && piece.prefers_shortest)
-                    || self.divide_repeat(piece, part, *least, *most)?
-                    || needs_none)
+                if needs_none && piece.prefers_shortest {
+                    return Ok(true);
+                }
+                Ok(self.divide_repeat(piece, part, *least, *most)? || needs_none)
             }
         }
     }

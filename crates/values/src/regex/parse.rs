@@ -147,6 +147,9 @@ struct Parser<'a> {
     is_looking_around: bool,
 }
 
+/// The least and the greatest count. An exact one has no preference of its own.
+type Quantifier = (u32, Option<u32>, Option<Preference>);
+
 enum Escape {
     Character(char),
     Class(ClassUnicode),
@@ -358,8 +361,7 @@ impl<'a> Parser<'a> {
         })
     }
 
-    /// The least and the greatest count. An exact one has no preference of its own.
-    fn quantifier(&mut self) -> Result<Option<(u32, Option<u32>, Option<Preference>)>> {
+    fn quantifier(&mut self) -> Result<Option<Quantifier>> {
         let is_bound = self.rest.strip_prefix('{').is_some_and(|rest| rest.starts_with(|it: char| it.is_ascii_digit()));
         let bound = match [("*", "0,"), ("+", "1,"), ("?", "0,1")].into_iter().find(|(sign, _)| self.take(sign)) {
             Some((_, bound)) => bound,
