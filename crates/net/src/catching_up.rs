@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use siding_store::{Holdings, NodeId, Store};
+use tokio::sync::watch;
 
 use crate::connection::Connection;
 use crate::error::Trouble;
@@ -48,6 +49,8 @@ struct Saved {
 
 pub(crate) struct CatchUp {
     pub run: Run,
+    /// Whether the first copy has come in during this run.
+    pub joined: watch::Sender<bool>,
     started: Instant,
     state: Mutex<State>,
 }
@@ -55,6 +58,8 @@ pub(crate) struct CatchUp {
 struct State {
     saved: Saved,
     has_first_copy: bool,
+    /// When a damaged node first had a whole new copy.
+    copied_at: Option<Instant>,
     /// Why queries are not answered yet. Once this is `None`, it stays so.
     waiting: Option<String>,
     /// When catching up last got further, and the rows that had then come.
@@ -79,12 +84,14 @@ impl CatchUp {
         let state = State {
             saved,
             has_first_copy,
+            copied_at: None,
             waiting: Some("it is starting".to_owned()),
             advanced_at: None,
             rows_received: 0,
             ahead: Vec::new(),
         };
-        Ok(Self { run: Run { number: saved.runs, id: rand::random() }, started: Instant::now(), state: state.into() })
+        let run = Run { number: saved.runs, id: rand::random() };
+        Ok(Self { run, joined: watch::Sender::new(false), started: Instant::now(), state: state.into() })
     }
 
     pub fn is_joining(&self) -> bool {
@@ -150,13 +157,14 @@ impl Node {
             return Ok(());
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
-        if !state.has_first_copy && self.has_whole_copy(&connections)? {
+        if !state.has_first_copy && self.has_whole_copy(&connections)? && !self.awaits_better_copy(&mut state) {
             if self.store.needs_salvage() {
                 // Logins are turned away meanwhile, and should not have to wait to be told.
                 MutexGuard::unlocked(&mut state, || self.store.salvage())?;
             }
             local::write(&self.store, local::JOINING, &false)?;
             state.has_first_copy = true;
+            self.catch_up.joined.send_replace(true);
         }
         let progress = state.follow_sources(&connections);
         if state.saved.behind != was_behind {
@@ -191,6 +199,18 @@ impl Node {
         // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
         let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
         Ok(offered.union(&own.holdings) == offered || will_do())
+    }
+
+    /// What only the damaged database has is salvaged with its holes. Another peer may have those rows whole.
+    fn awaits_better_copy(&self, state: &mut State) -> bool {
+        if !self.store.needs_salvage() {
+            return false;
+        }
+        let (peers, waited) = (self.peers.lock(), state.copied_at.get_or_insert_with(Instant::now).elapsed());
+        let is_absent = |dial: &Dial| !dial.is_itself() && peers.connection_for(dial).is_none();
+        let may_call = self.listens && self.catch_up.started.elapsed() < CALLER_PATIENCE && self.has_absent_members(&peers);
+        let is_sending = peers.connections().any(|it| !it.peer_joining && !it.status().caught_up);
+        may_call || (is_sending && waited < STALL_PATIENCE) || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
     }
 
     fn describe_join(&self) -> String {

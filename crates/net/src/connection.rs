@@ -57,7 +57,10 @@ pub(crate) struct Connection {
     pub peer: NodeId,
     pub name: String,
     pub run: Run,
+    /// As of the greeting.
     pub peer_joining: bool,
+    /// Whether the peer has its first copy by now.
+    pub peer_has_joined: AtomicBool,
     pub clock_skew_micros: AtomicI64,
     pub line: Line,
     pub session: Session,
@@ -97,6 +100,7 @@ impl Connection {
             name,
             run: hello.run,
             peer_joining: hello.joining,
+            peer_has_joined: AtomicBool::new(!hello.joining),
             clock_skew_micros: clock_skew_micros.into(),
             line,
             session,
@@ -229,7 +233,7 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
         let Err(mut trouble) = driver.run(&mut ours, &mut theirs, reply).await;
         let peer = connection.peer;
         if let Trouble::Failed(_) = trouble {
-            if !connection.peer_joining {
+            if connection.peer_has_joined.load(Ordering::Relaxed) {
                 node.note_failure(&connection.line);
             }
             // Sync may be the first to notice a revocation, and can only say that the peer has no rights.
@@ -353,6 +357,7 @@ impl Driver<'_> {
                     self.node.wakers.review.notify_one();
                 }
                 Notice::ClockStep(step) => _ = self.connection.clock_skew_micros.fetch_add(step, Ordering::Relaxed),
+                Notice::Joined => self.connection.peer_has_joined.store(true, Ordering::Relaxed),
                 Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
                 Notice::Failure(text) => {
                     let printable = text.chars().filter(|character| !character.is_control());
@@ -366,8 +371,13 @@ impl Driver<'_> {
         let (mut neighbours, mut told) = (self.connection.our_neighbours.subscribe(), Vec::new());
         let mut started_at = self.connection.started_at.subscribe();
         let mut told_start = *started_at.borrow();
+        let (mut joined, mut has_told_joining) = (self.node.catch_up.joined.subscribe(), false);
         loop {
             let notice = tokio::select! {
+                Ok(_) = joined.wait_for(|joined| *joined), if !has_told_joining => {
+                    has_told_joining = true;
+                    Notice::Joined
+                }
                 now = neighbours.wait_for(|now| *now != told) => {
                     told = now.map(|now| now.clone()).unwrap_or_default();
                     Notice::Neighbours(told.clone())

@@ -73,6 +73,8 @@ pub enum Notice {
     Failure(String),
     /// The sender's clock has been set forward or back by this many microseconds.
     ClockStep(i64),
+    /// The sender, which may have greeted as one that is joining, has its first copy.
+    Joined,
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

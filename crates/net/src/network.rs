@@ -12,6 +12,7 @@ use siding_store::{NodeId, Reached, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::calls::{self, Diallers};
+use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::strict::StrictGate;
@@ -101,7 +102,8 @@ impl Network {
     /// connection that runs into damage may not last for long enough to be seen.
     pub fn has_full_peer(&self) -> bool {
         let was_there = self.node.full_peer_left_at.lock().is_some_and(|at| at.elapsed() < FULL_PEER_MEMORY);
-        was_there || self.node.connections().iter().any(|it| !it.peer_joining && self.node.could_supply_copy(&it.line))
+        let has_joined = |connection: &&Arc<Connection>| connection.peer_has_joined.load(Ordering::Relaxed);
+        was_there || self.node.connections().iter().filter(has_joined).any(|it| self.node.could_supply_copy(&it.line))
     }
 
     /// The rows of `siding.peers`.

@@ -93,3 +93,13 @@ fn a_strict_node_waits_for_its_peers() {
     link.heal();
     eventually("it answers", || tablet.network.readiness().is_ok());
 }
+
+/// A damaged node waits for this, and the connection may never be made anew.
+#[test]
+fn a_peer_that_greeted_while_joining_can_supply_a_copy_once_it_has_joined() {
+    let founder = Node::founder();
+    let _tablet = founder.tablet("tablet", &["3"]).ready();
+    assert!(!founder.network.has_full_peer());
+    let _depot = founder.depot("depot").ready();
+    eventually("there is a peer with all scopes", || founder.network.has_full_peer());
+}
