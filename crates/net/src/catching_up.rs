@@ -208,9 +208,12 @@ impl Node {
         }
         let (peers, waited) = (self.peers.lock(), state.copied_at.get_or_insert_with(Instant::now).elapsed());
         let is_absent = |dial: &Dial| !dial.is_itself() && peers.connection_for(dial).is_none();
-        let may_call = self.listens && self.catch_up.started.elapsed() < CALLER_PATIENCE && self.has_absent_members(&peers);
+        let may_call =
+            self.listens && self.catch_up.started.elapsed() < CALLER_PATIENCE && self.has_absent_members(&peers);
         let is_sending = peers.connections().any(|it| !it.peer_joining && !it.status().caught_up);
-        may_call || (is_sending && waited < STALL_PATIENCE) || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
+        may_call
+            || (is_sending && waited < STALL_PATIENCE)
+            || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
     }
 
     fn describe_join(&self) -> String {

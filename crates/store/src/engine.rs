@@ -48,6 +48,7 @@ impl Engine {
         let (db, read_only) = match opened.and_then(|db| folder.sync().map(|()| db)) {
             Ok(db) => (db, None),
             Err(error) if error.is_bad_disk() => {
+                crate::log_files::sync(&path).map_err(|_| error.clone())?;
                 let db = DB::open_cf_with_opts_for_read_only(&options, &path, family(), false);
                 (db.map_err(|_| error.clone())?, Some(error))
             }

@@ -39,6 +39,11 @@ pub(crate) fn check(rows: &Path) -> Result<()> {
     }
 }
 
+/// A crash can leave a write that was never synced, and nobody may be shown what a power cut could still take back.
+pub(crate) fn sync(rows: &Path) -> std::io::Result<()> {
+    logs(rows).into_iter().chain([current_list(rows)?.1]).try_for_each(|file| fs::File::open(file)?.sync_data())
+}
+
 /// The logs in a database's folder, oldest first.
 pub(crate) fn logs(rows: &Path) -> Vec<PathBuf> {
     let files = fs::read_dir(rows).into_iter().flatten().flatten().map(|entry| entry.path());
