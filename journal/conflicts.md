@@ -55,8 +55,12 @@ to a `timestamptz` is only stable. The options here were reasoned about, not mea
 - **NOT VALID.** Listing every row that breaks it would flood the list with just the rows that the user meant to spare. Marking
   those rows would write them all. So a row is bound if it was written after the constraint, by the versions of the two. That is a
   function of the documents, and rows of the constraint's own transaction share its version and are spared.
-- **Stable CHECKs** are evaluated in UTC, each part of an AND by itself, under a context that notices when it is asked for the
-  time. Users' functions stay out: they can read other tables, and a merge cannot run SQL.
+- **Stable CHECKs** are evaluated in UTC, each part of an AND by itself. The clock shows the time of the row's last write, which is
+  in the document. That is a little after the statement's `now()`, so a part must also be false a day before and after.
+- **Users' functions** cannot be run by a merge, and were left out at first. Going by their declared volatility would have missed most,
+  since a function is volatile unless it says otherwise. So a merge notes the row, and the checker and the readers run the function
+  in a session that refuses to bind a relation or an impure built-in. Whether it tries to is itself a function of the row.
+  A function that reads tables stays unjudged: an exact list would need every row to be judged again at every read.
 
 ## Children of a parent that was replaced
 

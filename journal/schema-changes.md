@@ -15,7 +15,8 @@ knows what a late value means (pence or pounds?), so the column moves to a new c
 
 **Volatile defaults.** A late row needs a value that all nodes agree on. Deriving it from the row's id would do for
 `gen_random_uuid()` but not for `nextval`. So depots fill it in, with the earliest possible time, so that any real write
-wins. The row shows NULL for a moment.
+wins. At first the background checker did that, and `siding.wait_for_sync` could return before it had. Now the merge that brings
+such a row does it before it is acknowledged, and other merges pay one look at a shared time.
 
 **Scope rules outlive their foreign key.** At first, dropping the key made the table unscoped. Migration tools drop keys
 only to make them again, and new rows would have gone to every tablet from then on. Dropping the parent or its
@@ -35,3 +36,14 @@ A review found that `ALTER TYPE` wrote the values that reading cannot cast (`int
 They silently beat a tablet's week-old updates, and on a second depot they beat the first one's updates from after its migration.
 Listing every late write whenever some row needs converting was the other idea, but two depots with different rows would then
 choose differently. A converted value now takes the version just after its source's (`conversions.rs`).
+
+A delete that raced with a conversion was then listed as `update_delete`, since the converted cell beat the erased one and so destroyed
+the evidence that the deleter had seen its source. Ignoring all conversions would have hidden the real updates among them. So a delete
+now records four bytes for each write that it saw, and a conversion's version names its source: the same time, and the next author.
+
+## Stored SQL and other nodes' renames
+
+A rename used to rewrite the views and conditions that mention the object. That missed those which another node made meanwhile, and
+worse, the rewritten text overwrote another node's `CREATE OR REPLACE VIEW`. Binding a view against its old names would have mended
+queries but not `pg_dump`. So each text is stored with the names of its day, nothing is rewritten on disk, and the catalog shows it
+respelt (`catalog/spelling.rs`). The price is that `tables` depends on the parser.

@@ -1,21 +1,17 @@
 //! What all of a node's sessions share.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use parking_lot::Mutex;
 use siding_net::Network;
 use siding_tables::Database;
-use siding_tables::catalog::Column;
-use siding_values::{Result, Value, bail, error, timestamp_now};
+use siding_values::{Result, bail, error, timestamp_now};
 
 use crate::activity::Activity;
 use crate::logins::Logins;
-use crate::runner::Runner;
-use crate::settings::Values;
-use crate::state::SessionState;
+use crate::unattended::Unattended;
 use crate::{Login, Notification, Session};
 
 /// The SQL side of one node.
@@ -64,25 +60,9 @@ impl Engine {
             last_transaction_id: AtomicI64::new(started_at),
             sessions: Mutex::default(),
         });
-        let weak = Arc::downgrade(&engine);
-        engine.database.set_default_source(move |table, position| {
-            let engine = weak.upgrade().ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
-            engine.default_value(&table.columns[position])
-        });
+        engine.database.start_upkeep(Arc::new(Unattended(Arc::downgrade(&engine))))?;
         crate::merges::announce(&engine);
         Ok(engine)
-    }
-
-    /// Evaluates a column's default with no client, for a row that came from a node that did not know the column.
-    fn default_value(self: Arc<Self>, column: &Column) -> Result<Value> {
-        let administrator = self.logins.roles().values().find(|role| role.superuser).cloned().unwrap_or_default();
-        let (connection, values) = (self.database.connect(), Values::new(&administrator.name, true));
-        let (login, database) = (administrator.login(), self.database_name.clone());
-        let startup = Startup { login, database, parameters: Vec::new(), address: None, wake: Box::new(|| ()) };
-        let activity = Arc::new(Activity::new(0, startup, &connection));
-        let runner = Runner::begin(&Rc::new(SessionState::new(self, connection, activity, values)), timestamp_now());
-        let value = runner.default_of(column)?.map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
-        runner.commit().map(|()| value)
     }
 
     /// The login with this name.

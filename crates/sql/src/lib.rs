@@ -33,6 +33,7 @@ mod extensions;
 mod functions;
 mod missing;
 mod system;
+mod unattended;
 
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};
 pub use engine::{Engine, Startup};

@@ -21,6 +21,7 @@ use crate::logins::RoleChange;
 use crate::procedural::{Postponed, TriggerState};
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
+use crate::unattended::Confinement;
 use crate::{Engine, Notice, Notification};
 
 /// How much of its thread's stack a chain of functions and triggers may use, leaving room for the deepest query.
@@ -53,6 +54,7 @@ pub struct Runner {
     pub literals: RefCell<Option<Vec<(String, Type)>>>,
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
+    pub confinement: Option<Confinement>,
     started_at: Cell<i64>,
     stack_base: usize,
     id: Cell<Option<i64>>,
@@ -117,6 +119,7 @@ impl Runner {
             writing: RefCell::default(),
             literals: RefCell::default(),
             new_labels: RefCell::default(),
+            confinement: None,
             started_at: Cell::new(now),
             stack_base: stack_position(),
             id: Cell::new(None),
@@ -443,7 +446,7 @@ impl Context for Runner {
     }
 
     fn check_interrupt(&self) -> Result<()> {
-        self.session.connection.interrupt().check()
+        self.confinement.as_ref().map_or(self.session.connection.interrupt(), |it| &it.interrupt).check()
     }
 
     fn note_literal(&self, text: &str, ty: &Type) {
@@ -482,6 +485,7 @@ impl Host for Runner {
     }
 
     fn relation(&self, name: &ast::Name) -> Result<Relation> {
+        self.confinement.iter().try_for_each(Confinement::refuse)?;
         self.triggers.transition_table(name).map_or_else(|| self.readable_relation(name), Ok)
     }
 
@@ -491,6 +495,9 @@ impl Host for Runner {
 
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
         let found = self.functions_named(name)?;
+        if let Some(confinement) = &self.confinement {
+            found.iter().try_for_each(|function| confinement.admit(function))?;
+        }
         found.is_empty().then(|| crate::missing::function(name)).flatten().map_or(Ok(found), Err)
     }
 

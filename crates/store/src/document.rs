@@ -8,7 +8,7 @@
 //! of each column over all fragments; `location.rs` carries those cells to the fragment where the row lives now.
 //!
 //! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
-//! erased is therefore an update that the deleter never saw.
+//! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -150,6 +150,20 @@ impl Document {
 
     pub fn is_deleted(&self) -> bool {
         self.cell(ColumnId::DELETED).is_some()
+    }
+
+    /// What a delete remembers of the writes that it saw.
+    pub(crate) fn digests(&self) -> CellValue {
+        let mut digests: SmallVec<[_; 4]> = self.columns().map(|cell| cell.version.digest()).collect();
+        digests.sort_unstable();
+        digests.dedup();
+        CellValue::from_slice(digests.as_flattened())
+    }
+
+    /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
+    pub fn was_seen_by_delete(&self, cell: &Cell) -> bool {
+        let (seen, _) = self.value(ColumnId::DELETED).unwrap_or_default().as_chunks();
+        !seen.is_empty() && cell.version.sources().any(|source| seen.contains(&source.digest()))
     }
 
     /// Whether queries on this node return the row.

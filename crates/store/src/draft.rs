@@ -105,7 +105,7 @@ impl Draft {
         let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
         let mut cells = Vec::new();
         if !seen.is_deleted() {
-            cells.push(self.cell(seen, scope, ColumnId::DELETED, CellValue::new()));
+            cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
         }
         for cell in seen.columns().filter(|cell| !cell.erased) {
             let value = if keep.contains(&cell.column) { cell.value.clone() } else { CellValue::new() };

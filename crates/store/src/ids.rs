@@ -105,7 +105,7 @@ pub struct ColumnId(pub u32);
 impl ColumnId {
     /// Where the row lives; its value is a [`Location`](crate::Location).
     pub const LOCATION: Self = Self(0);
-    /// Present, and empty, once the row is deleted. Nothing undoes it.
+    /// Present once the row is deleted, and nothing undoes it. Its value is a digest of each write that the delete saw.
     pub const DELETED: Self = Self(1);
     pub const FIRST_USER: Self = Self(16);
     const FIRST_LINK: Self = Self(1 << 31);

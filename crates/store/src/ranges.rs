@@ -79,7 +79,8 @@ impl Snapshot {
 
     /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
     pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
-        let by_author = document.fragments().map(|fragment| (fragment[0].scope, cell.version.author));
+        let in_each_scope = |writer| document.fragments().map(move |fragment| (fragment[0].scope, writer));
+        let by_author = cell.version.sources().flat_map(|source| in_each_scope(source.author));
         for (scope, writer) in by_author.chain([(cell.scope, cell.place.writer)]) {
             if let Some(head) = self.head(scope, writer)? {
                 return Ok(Some(head.origin.node));

@@ -30,6 +30,26 @@ pub struct Version {
 impl Version {
     /// Marks a cell of a transaction that has no version yet.
     pub(crate) const PENDING: Self = Self { time: Time { era: 0, micros: 0 }, author: WriterId::MIN };
+
+    /// How often a value can be converted and still be traced to its write.
+    const CONVERSIONS_MAX: u64 = 8;
+
+    /// The version of a value that was made from this write without being a write itself. It beats this one and no
+    /// other, and no real write has it, since writers' ids are hashes.
+    pub fn converted(self) -> Self {
+        Self { author: WriterId(self.author.0.saturating_add(1)), ..self }
+    }
+
+    /// This version, and then each that it may have been [`converted`](Self::converted) from.
+    pub(crate) fn sources(self) -> impl Iterator<Item = Self> {
+        let source = move |steps| Some(Self { author: WriterId(self.author.0.checked_sub(steps)?), ..self });
+        (0..=Self::CONVERSIONS_MAX).filter_map(source)
+    }
+
+    /// Tells the few writes of one row apart.
+    pub(crate) fn digest(self) -> [u8; 4] {
+        ((self.time.micros ^ self.author.0) as u32).to_be_bytes()
+    }
 }
 
 /// Counts from 1 for each scope and writer. Each row that a transaction writes takes one; some are taken by no row.

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -160,6 +161,7 @@ pub struct Store {
     clock: Mutex<Clock>,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
+    sequel: OnceLock<Box<dyn Fn(Instant) + Send + Sync>>,
     pub(crate) salvage_turn: Mutex<()>,
 }
 
@@ -206,6 +208,7 @@ impl Store {
             clock,
             row_ids: Mutex::new(RowIds::new(epoch, random.random())),
             gate,
+            sequel: OnceLock::new(),
             salvage_turn,
         })
     }
@@ -266,6 +269,17 @@ impl Store {
     /// Calls can overlap, and one can stand for several changes.
     pub fn listen(&self, listener: impl Fn(&Snapshot) + Send + Sync + 'static) {
         self.shared.listeners.write().push(Box::new(listener));
+    }
+
+    /// Has [`Store::publish`] call `sequel` before it returns, with no lock held and with the time at which it began.
+    /// What that commits is therefore in place before the merge is acknowledged.
+    pub fn follow_merges(&self, sequel: impl Fn(Instant) + Send + Sync + 'static) {
+        assert!(self.sequel.set(Box::new(sequel)).is_ok(), "merges have one sequel");
+    }
+
+    /// Every [`NotePage`](crate::NotePage) so far has a lower number than this.
+    pub fn next_note_number(&self) -> u64 {
+        self.shared.note_numbers.load(Ordering::Relaxed)
     }
 
     pub fn set_gate(&self, gate: Option<Arc<dyn Gate>>) {
@@ -357,6 +371,13 @@ impl Store {
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
     /// It takes no row lock, and a small publication does not wait for a large one.
     pub fn publish(&self, publication: Publication) -> Result<()> {
+        let began = Instant::now();
+        self.merge(publication)?;
+        self.sequel.get().into_iter().for_each(|sequel| sequel(began));
+        Ok(())
+    }
+
+    fn merge(&self, publication: Publication) -> Result<()> {
         let Publication { batches, mut heads, gained, local } = publication;
         let own = self.writers();
         heads.retain(|(_, writer), _| !own.contains(writer));

@@ -9,6 +9,7 @@ pub(crate) mod identity;
 mod objects;
 mod parts;
 mod resolve;
+mod spelling;
 pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +18,9 @@ use std::sync::Arc;
 use siding_values::Type;
 
 pub use definition::*;
-pub use identity::{ObjectKind, array_type_oid, row_type_oid};
+pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 use objects::Objects;
+pub use spelling::mentions_column;
 
 use crate::layout::Layout;
 

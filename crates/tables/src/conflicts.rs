@@ -6,7 +6,7 @@
 //!
 //! - A row that is wrong by itself has a derived entry (`flaws.rs`).
 //! - Duplicates and orphans involve other rows. A merge leaves notes of the keys that it touched (`note.rs`), and a
-//!   background thread boils them down to suspects (`checker.rs`).
+//!   background thread boils them down to suspects (`checker.rs`). Checks that call users' functions go the same way.
 //!
 //! A reader verifies all three against its own snapshot (`verify.rs`), so its list is exact however far that thread is.
 
@@ -142,14 +142,14 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
             row_id,
             row_data: Json::object([("peer", Json::String(peer.as_str().into()))]).into(),
             written_by: Some(peer),
-            written_at: timestamp(release.released_at),
+            written_at: Value::TimestampTz(timestamp(release.released_at)),
         });
     }
     Ok(conflicts)
 }
 
-fn timestamp(unix_micros: u64) -> Value {
+fn timestamp(unix_micros: u64) -> i64 {
     // A clock can be wrong by any amount, and a timestamp has its limits.
     const YEAR_9999: u64 = 253_402_000_000_000_000;
-    Value::TimestampTz(timestamp_from_unix_micros(unix_micros.min(YEAR_9999) as i64))
+    timestamp_from_unix_micros(unix_micros.min(YEAR_9999) as i64)
 }

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use siding_members::Roster;
 use siding_store::Store;
-use siding_values::{Result, Value, bail, error};
+use siding_values::{Result, bail, error};
 
-use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::catalog::{Catalog, Oid, identity};
 use crate::conflicts::checker::Checker;
 use crate::connection::Connection;
 use crate::derive::StoredSchema;
 use crate::errors::from_members;
+use crate::interpreter::Interpreter;
 use crate::locks::Locks;
 use crate::sequences::Sequences;
 use crate::serializable::History;
@@ -35,7 +36,7 @@ pub struct Database {
 impl Database {
     /// The schema to open the store with.
     pub fn empty_schema() -> Arc<dyn siding_store::Schema> {
-        Arc::new(StoredSchema(Arc::new(Catalog::empty())))
+        Arc::new(StoredSchema::empty())
     }
 
     /// The schema that a snapshot of the store has.
@@ -43,14 +44,13 @@ impl Database {
         StoredSchema::catalog_of(&**snapshot.schema())
     }
 
-    /// Starts the thread that looks for conflicts, which runs until this is closed or dropped.
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
             touches: Arc::default(),
             sequences: Sequences::new(&store),
-            checker: Checker::start(&store)?,
+            checker: Checker::new(&store),
             pending_bytes: AtomicUsize::new(0),
             pending_bytes_max: AtomicUsize::new(half_of_memory()),
             connections: AtomicU32::new(0),
@@ -80,10 +80,10 @@ impl Database {
         }
     }
 
-    /// Says how to evaluate the default of a table's column, which takes SQL. It is for a column that was added with a
-    /// volatile default: rows that arrive from nodes that did not know the column are given values in the background.
-    pub fn set_default_source(&self, source: impl Fn(&Table, usize) -> Result<Value> + Send + Sync + 'static) {
-        self.checker.set_default_source(Box::new(source));
+    /// Starts looking into what merges leave behind, until this is closed or dropped. Some of that takes SQL: giving
+    /// late rows a volatile default, and holding rows to checks that call users' functions.
+    pub fn start_upkeep(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+        self.checker.start(interpreter)
     }
 
     /// Does at once what is otherwise done in the background: looks into all that merges have left to look into.

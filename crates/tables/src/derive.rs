@@ -12,7 +12,9 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use siding_store::{Derived, Document, RowKey, TableId};
 use siding_values::Value;
 
@@ -26,12 +28,28 @@ use crate::layout::{LazyRow, RowBuffers, signature};
 use crate::scopes;
 
 /// The catalog as the store holds it.
-pub(crate) struct StoredSchema(pub Arc<Catalog>);
+pub(crate) struct StoredSchema {
+    catalog: Arc<Catalog>,
+    /// When a row was last noted as needing upkeep, under any version of the schema.
+    last_unsettled: Arc<Mutex<Option<Instant>>>,
+}
 
 impl StoredSchema {
-    pub fn catalog_of(schema: &dyn siding_store::Schema) -> &Arc<Catalog> {
+    pub fn empty() -> Self {
+        Self { catalog: Arc::new(Catalog::empty()), last_unsettled: Arc::default() }
+    }
+
+    fn of(schema: &dyn siding_store::Schema) -> &Self {
         let schema: &dyn Any = schema;
-        &schema.downcast_ref::<Self>().expect("the store was opened with `Database::empty_schema`").0
+        schema.downcast_ref().expect("the store was opened with `Database::empty_schema`")
+    }
+
+    pub fn catalog_of(schema: &dyn siding_store::Schema) -> &Arc<Catalog> {
+        &Self::of(schema).catalog
+    }
+
+    pub fn has_noted_unsettled(schema: &dyn siding_store::Schema, since: Instant) -> bool {
+        Self::of(schema).last_unsettled.lock().is_some_and(|last| last >= since)
     }
 }
 
@@ -55,11 +73,11 @@ thread_local! {
 
 impl siding_store::Schema for StoredSchema {
     fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
-        derive(key, (&self.0, old), (&self.0, new), out);
+        self.derive_change(key, (&self.catalog, old), new, out);
     }
 
     fn rederive(&self, earlier: &dyn siding_store::Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
-        derive(key, (Self::catalog_of(earlier), document), (&self.0, document), out);
+        self.derive_change(key, (Self::catalog_of(earlier), document), document, out);
     }
 
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn siding_store::Schema>> {
@@ -67,14 +85,16 @@ impl siding_store::Schema for StoredSchema {
         let changes: Vec<_> = definitions
             .filter_map(|(key, document)| Some((Oid::try_from(key.row.0).ok()?, stored::cells_of(document))))
             .collect();
-        let evolve = || Arc::new(self.0.with(changes.iter().map(|(oid, cells)| (*oid, cells))));
-        (!changes.is_empty()).then(|| Arc::new(Self(evolve())) as _)
+        let evolve = || Arc::new(self.catalog.with(changes.iter().map(|(oid, cells)| (*oid, cells))));
+        (!changes.is_empty())
+            .then(|| Arc::new(Self { catalog: evolve(), last_unsettled: Arc::clone(&self.last_unsettled) }) as _)
     }
 
     fn stale_tables(&self, earlier: &dyn siding_store::Schema) -> Vec<TableId> {
-        let (earlier, now) = (Self::catalog_of(earlier), &self.0);
+        let (earlier, now) = (Self::catalog_of(earlier), &self.catalog);
         let tables: BTreeSet<_> = earlier.tables().chain(now.tables()).map(|table| table.oid).collect();
         let is_stale = |oid: &Oid| match (earlier.table(*oid), now.table(*oid)) {
+            (_, Some(new)) if new.layout.calls_functions() && !earlier.functions().eq(now.functions()) => true,
             (Some(old), Some(new)) => !Arc::ptr_eq(old, new) && needs_rederiving((earlier, old), (now, new)),
             _ => true,
         };
@@ -108,10 +128,10 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
 
 /// Stands for each of the table's checks and foreign keys.
 fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<u128> {
-    let checks =
-        table.layout.checks.iter().flat_map(|check| {
-            check.parts.iter().map(|part| stable_hash(&(signature(part, &table.columns), check.since)))
-        });
+    let checks = table.layout.checks.iter().flat_map(|check| {
+        let parts = check.parts.iter().chain(&check.calling_parts);
+        parts.map(|part| stable_hash(&(signature(part, &table.columns), check.since, check.created_at)))
+    });
     let links = table.constraints.iter().filter_map(|constraint| catalog.link(constraint)).map(|link| {
         let own =
             Vec::from_iter(link.key.columns.iter().map(|position| table.columns[*position].signature(&table.columns)));
@@ -159,28 +179,39 @@ impl<'a> Side<'a> {
     }
 }
 
-fn derive(key: RowKey, old: (&Catalog, &Document), new: (&Catalog, &Document), out: &mut Derived) {
-    if key.table < TableId::FIRST_USER {
-        return;
+impl StoredSchema {
+    fn derive_change(&self, key: RowKey, old: (&Catalog, &Document), new: &Document, out: &mut Derived) {
+        if key.table < TableId::FIRST_USER {
+            return;
+        }
+        let new = (&*self.catalog, new);
+        BUFFERS.with_borrow_mut(|Buffers { old_row, new_row, keys }| {
+            let mut change = Change {
+                key,
+                old: Side::new(key.table, old, old_row),
+                new: Side::new(key.table, new, new_row),
+                keys,
+                out,
+            };
+            change.derive_indexes();
+            if change.out.wants_notes() {
+                change.note_foreign_keys();
+                change.note_unjudged();
+                if change.note_unsettled() {
+                    *self.last_unsettled.lock() = Some(Instant::now());
+                }
+            }
+            let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
+                Some(side) => !flaws::in_row(&mut side.row).is_empty(),
+                None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
+            };
+            if is_flawed(&mut change.new, new) {
+                change.out.put(&keys::flaw(key), &[]);
+            } else if is_flawed(&mut change.old, old) {
+                change.out.delete(&keys::flaw(key));
+            }
+        });
     }
-    BUFFERS.with_borrow_mut(|Buffers { old_row, new_row, keys }| {
-        let mut change =
-            Change { key, old: Side::new(key.table, old, old_row), new: Side::new(key.table, new, new_row), keys, out };
-        change.derive_indexes();
-        if change.out.wants_notes() {
-            change.note_foreign_keys();
-            change.note_unsettled();
-        }
-        let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
-            Some(side) => !flaws::in_row(&mut side.row).is_empty(),
-            None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
-        };
-        if is_flawed(&mut change.new, new) {
-            change.out.put(&keys::flaw(key), &[]);
-        } else if is_flawed(&mut change.old, old) {
-            change.out.delete(&keys::flaw(key));
-        }
-    });
 }
 
 struct Change<'a, 'b> {
@@ -243,20 +274,28 @@ impl Change<'_, '_> {
         }
     }
 
-    fn note_unsettled(&mut self) {
-        let Some(new) = &mut self.new else { return };
+    fn note_unjudged(&mut self) {
+        if self.new.as_ref().is_some_and(|new| new.table.layout.calls_functions()) {
+            self.out.note(Note::Unjudged(self.key).encode(&mut self.keys.note));
+        }
+    }
+
+    /// Tells whether it did.
+    fn note_unsettled(&mut self) -> bool {
+        let Some(new) = &mut self.new else { return false };
         // A child's key and its location are two cells, and each may have been won by another write.
         let parent = |side: &Side| side.row.document.location().and_then(|location| location.parent);
         let has_come_apart = |old: &Side| {
             std::ptr::eq(old.table, new.table)
                 && new.agrees(old, scopes::deciding_columns(new.table)) != (parent(old) == parent(new))
         };
-        if new.table.scope_key.is_some() && self.old.as_ref().is_some_and(has_come_apart)
+        let is_unsettled = new.table.scope_key.is_some() && self.old.as_ref().is_some_and(has_come_apart)
             || scopes::is_misplaced(&mut new.row)
-            || upkeep::unfilled(new.table, new.row.document).next().is_some()
-        {
+            || upkeep::unfilled(new.table, new.row.document).next().is_some();
+        if is_unsettled {
             self.out.note(Note::Unsettled(self.key).encode(&mut self.keys.note));
         }
+        is_unsettled
     }
 
     fn note_foreign_keys(&mut self) {

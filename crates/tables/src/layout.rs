@@ -57,6 +57,11 @@ impl Layout {
         }
     }
 
+    /// Whether a check calls a user's function.
+    pub fn calls_functions(&self) -> bool {
+        self.checks.iter().any(|check| !check.calling_parts.is_empty())
+    }
+
     /// The name of the column that a cell no longer belongs to.
     pub fn retired_name(&self, cell: ColumnId) -> Option<&str> {
         self.retired.binary_search_by_key(&cell, |(cell, _)| *cell).ok().map(|place| &*self.retired[place].1)

@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, Oid, Table};
 use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::{from_store, vanished};
+use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::keys::{self, KeyRange, Link, Reference, Span};
 use crate::layout::Decoder;
@@ -38,6 +39,7 @@ pub struct Snapshot {
 pub(crate) struct Reader {
     /// `None` for the database's own background work.
     pub database: Option<Arc<Database>>,
+    pub interpreter: Option<Arc<dyn Interpreter>>,
     pub interrupt: Arc<Interrupt>,
     pub built: BuiltIndexes,
     /// Cursors that have looked a key up and can do so again, since making one costs as much as the look-up.
@@ -56,8 +58,12 @@ pub struct Disagreement {
 
 impl Snapshot {
     /// A snapshot of no transaction.
-    pub(crate) fn committed(stored: siding_store::Snapshot, interrupt: &Arc<Interrupt>) -> Self {
-        let reader = Arc::new(Reader { interrupt: Arc::clone(interrupt), ..Reader::default() });
+    pub(crate) fn committed(
+        stored: siding_store::Snapshot,
+        interrupt: &Arc<Interrupt>,
+        interpreter: Option<Arc<dyn Interpreter>>,
+    ) -> Self {
+        let reader = Arc::new(Reader { interpreter, interrupt: Arc::clone(interrupt), ..Reader::default() });
         Self {
             stored,
             is_pinned: false,

@@ -106,7 +106,8 @@ pub struct Savepoint {
 impl Transaction {
     pub(crate) fn new(connection: Connection, isolation: Isolation) -> Self {
         let (database, interrupt) = (Some(Arc::clone(&connection.0.database)), Arc::clone(connection.interrupt()));
-        let reader = Arc::new(Reader { database, interrupt, ..Reader::default() });
+        let interpreter = connection.0.database.checker.interpreter();
+        let reader = Arc::new(Reader { database, interpreter, interrupt, ..Reader::default() });
         let start = connection.0.state.lock().tick;
         Self { connection, reader, state: Mutex::new(State { start, isolation, ..State::default() }) }
     }

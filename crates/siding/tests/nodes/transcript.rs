@@ -26,7 +26,10 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    checks_that_call,
+    concurrent_renames,
     constraints_after_merges,
+    conversions,
     loose_constraints,
     lost_parents,
     migrations,

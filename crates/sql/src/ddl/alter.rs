@@ -57,7 +57,7 @@ fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
     for action in actions {
         let TableAction::AlterColumn { column, action: ColumnAction::SetType { using, .. } } = action else { continue };
         let reads = |name: &&&String| {
-            using.as_ref().is_some_and(|using| super::rename::mentions_column(&using.to_string(), name))
+            using.as_ref().is_some_and(|using| siding_tables::catalog::mentions_column(&using.to_string(), name))
         };
         if let Some(name) = changed.iter().find(reads) {
             let feature = format!("USING column \"{name}\" of \"{}\" in the statement that changes it", table.name);

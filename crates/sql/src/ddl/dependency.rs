@@ -116,7 +116,7 @@ impl Dependents {
             table.columns.iter().filter(|other| other.generated.as_ref().is_some_and(reads)).map(|other| other.oid),
         );
         let triggers = catalog.triggers(table.oid).iter().filter(|trigger| {
-            let names_it = |sql: &String| super::rename::mentions_column(sql, &column.name);
+            let names_it = |sql: &String| siding_tables::catalog::mentions_column(sql, &column.name);
             trigger.columns.contains(&position) || trigger.condition.as_ref().is_some_and(names_it)
         });
         self.add_others(triggers.map(|trigger| trigger.oid));

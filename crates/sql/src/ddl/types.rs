@@ -94,8 +94,7 @@ impl Runner {
             EnumAction::Rename { from, to } => {
                 definition.labels[label_position(&found.labels, from)?].name.clone_from(to);
                 check_label(&found.labels, to)?;
-                self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))?;
-                self.follow_label(&found, from, to)
+                self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))
             }
         }
     }

@@ -2,9 +2,9 @@
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery};
-use siding_tables::{TableLock, Wait};
-use siding_values::{Result, bail, error};
+use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery, row_type_oid};
+use siding_tables::{Oid, TableLock, Wait};
+use siding_values::{Error, Result, bail, error};
 
 use super::column::{check_storable, named_outputs};
 use super::naming;
@@ -26,7 +26,6 @@ impl Runner {
                 check_replacement(&old.query, &query)?;
                 if query.columns.len() > old.query.columns.len() {
                     self.check_row_type_unused(old.oid)?;
-                    self.hide_new_columns(old)?;
                 }
                 old.oid
             }
@@ -38,7 +37,24 @@ impl Runner {
             }
         };
         let options = create.check_option.iter().map(|option| ("check_option".to_owned(), option.clone())).collect();
-        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options }))
+        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options }))?;
+        self.check_whole_row_views(oid)
+    }
+
+    /// After a relation's columns have changed. The catalog cannot always rewrite a view that uses its whole rows.
+    pub(super) fn check_whole_row_views(&self, relation: Oid) -> Result<()> {
+        let catalog = self.catalog();
+        for view in catalog.views().filter(|view| view.query.depends_on.contains(&row_type_oid(relation))) {
+            let name = ast::Name::qualified(catalog.schema_name(view.schema), &view.name);
+            let select = ast::Select { from: vec![ast::FromItem::Table { name, alias: None }], ..Default::default() };
+            let statement = DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+            if Prepared::new(self, &statement, &Parameters::default()).is_err() {
+                let error =
+                    Error::unsupported(format_args!("this change while view \"{}\" uses whole rows", view.name));
+                return Err(error.with_hint("Drop the view first, and create it again afterwards."));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn view_query(&self, written: &ast::Query, names: &[String]) -> Result<ViewQuery> {

@@ -65,6 +65,11 @@ pub(crate) fn temporary_oid(count: u32) -> Oid {
     FIRST_TEMPORARY_OID + count % (((1 << 31) - FIRST_TEMPORARY_OID) / SPACING) * SPACING
 }
 
+/// Whether an object was made by a user, rather than being built in.
+pub fn is_users(oid: Oid) -> bool {
+    oid >= FIRST_OID
+}
+
 pub(crate) fn is_temporary(oid: Oid) -> bool {
     oid >= FIRST_TEMPORARY_OID
 }

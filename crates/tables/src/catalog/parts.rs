@@ -6,7 +6,7 @@
 //! - An expression casts a column whose type has changed back to the type that it was written for.
 
 use siding_store::ColumnId;
-use siding_values::{Expr, ExprKind, Test};
+use siding_values::{Expr, ExprKind, Test, Volatility};
 
 use super::identity::cell_id;
 use super::resolve::free_name;
@@ -105,8 +105,10 @@ impl Catalog {
         let mut checks = Vec::new();
         for constraint in constraints {
             if let ConstraintKind::Check(condition) = &constraint.kind {
-                let check = RowCheck::new("check", &constraint.name, condition.bound.clone());
-                checks.push(RowCheck { since: self.binding_since(constraint), ..check });
+                let check = RowCheck::new("check", &constraint.name, condition.bound.clone(), columns);
+                let created_at = self.objects.get(constraint.oid).map(|object| object.created_at());
+                let created_at = created_at.filter(|_| condition.bound.volatility() != Volatility::Immutable);
+                checks.push(RowCheck { since: self.binding_since(constraint), created_at, ..check });
             }
         }
         for (position, column) in columns.iter().enumerate() {
@@ -116,12 +118,12 @@ impl Catalog {
                 for check in domain.checks.iter().filter(|check| check.validated) {
                     let mut condition = check.condition.bound.clone();
                     condition.map_columns(|_| position);
-                    checks.push(RowCheck::new("check", &check.name, condition));
+                    checks.push(RowCheck::new("check", &check.name, condition, columns));
                 }
                 let operand = Box::new(Expr::column(position, column.data_type.clone()));
                 let has_value = Expr::new(ExprKind::Is { operand, test: Test::NotNull }, Type::BOOL);
                 if domain.not_null && !column.not_null {
-                    checks.push(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value));
+                    checks.push(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value, columns));
                 }
             }
         }

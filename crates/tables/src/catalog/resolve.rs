@@ -46,8 +46,14 @@ impl Catalog {
             all_touched |= matches!(
                 heading.kind,
                 ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite
-            ) || matches!(heading.kind, ObjectKind::Function | ObjectKind::Sequence)
-                && next.objects.live(oid).is_none();
+            ) || match (heading.kind, next.objects.live(oid)) {
+                (ObjectKind::Function | ObjectKind::Sequence, None) => true,
+                // A new one may take the name of another, and stored SQL follows that as it does a rename.
+                (ObjectKind::Function, _) => {
+                    self.function(oid).is_some() || !self.functions_named(heading.parent, heading.name).is_empty()
+                }
+                _ => false,
+            };
         }
 
         let objects = next.objects.clone();
@@ -160,6 +166,7 @@ impl Catalog {
 
     /// `untouched` gives an earlier catalog in which a table is as it would be resolved now, if there is one.
     fn resolve_relations<'a>(&mut self, objects: &Objects, untouched: impl Fn(Oid) -> Option<&'a Catalog>) {
+        let mut fresh = Vec::new();
         for definition in objects.roots() {
             let heading = definition.heading();
             let (oid, schema) = (heading.oid, heading.parent);
@@ -168,6 +175,9 @@ impl Catalog {
                 Definition::Table(stored) => {
                     let name = name();
                     let earlier = untouched(oid).and_then(|earlier| Some((earlier.table(oid)?, earlier.triggers(oid))));
+                    fresh.extend(earlier.is_none().then_some(oid));
+                    // Its query follows the renames of other relations.
+                    self.adjusted.extend(stored.materialized.is_some().then_some(oid));
                     let (mut table, triggers) = match earlier {
                         Some((table, triggers)) => (Arc::clone(table), triggers.to_vec()),
                         None => (Arc::new(self.resolve_table(stored)), self.resolve_triggers(oid)),
@@ -194,12 +204,14 @@ impl Catalog {
                     let mut view = View { name: name(), ..stored.clone() };
                     view.query.columns.iter_mut().for_each(|(_, data_type)| *data_type = self.current(data_type));
                     self.triggers.insert(oid, self.resolve_triggers(oid));
+                    fresh.push(oid);
                     Relation::View(Arc::new(view))
                 }
                 _ => continue,
             };
             self.relations.insert(oid, relation);
         }
+        self.respell(&fresh);
         // Indexes come second, so that they never take a name from a table.
         self.tables().cloned().collect::<Vec<_>>().into_iter().for_each(|table| self.add_parts(table));
     }

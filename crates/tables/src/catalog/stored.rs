@@ -6,6 +6,7 @@
 //! 18        its rank among the parts of its table
 //! 19        not stored: the time in the version of cell 16
 //! 32..      one for each field, or group of fields, as listed below
+//! 96..      the spelling of the SQL in the cell 64 below (see `spelling.rs`)
 //! 16384..   one for each label of an enum, or for each type that a column has ever been given
 //! ```
 //!
@@ -93,6 +94,48 @@ formats! {
     11 Comment(Comment) { 32: object, part; 33: text; }
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
     13 Extension(Extension) { 32: name; 33: schema; }
+}
+
+/// The SQL in one cell.
+pub(super) enum Texts<'a> {
+    Expressions(Vec<&'a mut String>),
+    Query(&'a mut ViewQuery),
+}
+
+/// Every cell that [`texts`] can give.
+pub(super) const TEXT_CELLS: [ColumnId; 6] =
+    [ColumnId(34), ColumnId(35), ColumnId(36), ColumnId(37), ColumnId(38), ColumnId(40)];
+
+pub(super) fn spelling_of(cell: ColumnId) -> ColumnId {
+    ColumnId(cell.0 + 64)
+}
+
+/// The SQL of a definition, by the cells that it is in.
+pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
+    fn sql<'a>(expressions: impl IntoIterator<Item = &'a mut Expression>) -> Texts<'a> {
+        Texts::Expressions(expressions.into_iter().map(|expression| &mut expression.sql).collect())
+    }
+    let texts = match definition {
+        Definition::Table(TableDefinition { materialized: Some(it), .. }) => vec![(36, Texts::Query(&mut it.query))],
+        Definition::Column(column) => {
+            vec![(38, Texts::Expressions(Vec::from_iter(&mut column.default))), (40, sql(&mut column.generated))]
+        }
+        Definition::Index(index) => {
+            let keys = index.keys.iter_mut().filter_map(|key| match &mut key.source {
+                KeySource::Expression(expression, _) => Some(expression),
+                KeySource::Column(_) => None,
+            });
+            vec![(34, sql(keys.chain(&mut index.predicate)))]
+        }
+        Definition::Constraint(Constraint { kind: ConstraintKind::Check(check), .. }) => vec![(34, sql([check]))],
+        Definition::Trigger(trigger) => vec![(35, Texts::Expressions(Vec::from_iter(&mut trigger.condition)))],
+        Definition::View(view) => vec![(34, Texts::Query(&mut view.query))],
+        Definition::Domain(domain) => {
+            vec![(36, sql(&mut domain.default)), (37, sql(domain.checks.iter_mut().map(|check| &mut check.condition)))]
+        }
+        _ => Vec::new(),
+    };
+    texts.into_iter().map(|(cell, texts)| (ColumnId(cell), texts)).collect()
 }
 
 /// The cells of a definition whose columns are given by OID.

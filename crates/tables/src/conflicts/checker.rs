@@ -2,6 +2,9 @@
 //!
 //! It clears a batch of notes and stores their suspects in one atomic write, so any snapshot has one or the other. It
 //! is never needed for a right answer, only for a quick one, and so it can wait for a resync to get out of the way.
+//!
+//! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them does the
+//! checker's work itself before it is acknowledged, so `siding.wait_for_sync` covers it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -13,9 +16,11 @@ use siding_store::{Holdings, NotePage, Store};
 use siding_values::{Error, Result, error};
 
 use super::note::Note;
-use super::upkeep::{DefaultSource, Upkeep};
+use super::upkeep::Upkeep;
 use super::verify::{self, Suspect};
+use crate::derive::StoredSchema;
 use crate::errors::from_store;
+use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::snapshot::Snapshot;
 
@@ -24,9 +29,6 @@ const SUSPECTS: &[u8] = b"suspect/";
 
 /// How long notes are left to gather, so that a stream of small merges does not cost a write each.
 const PATIENCE: Duration = Duration::from_secs(2);
-
-/// The same while late rows may be waiting for a default, which users can see.
-const SHORT_PATIENCE: Duration = Duration::from_millis(10);
 
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
@@ -40,7 +42,7 @@ struct Work {
     store: Arc<Store>,
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
-    defaults: OnceLock<DefaultSource>,
+    interpreter: OnceLock<Arc<dyn Interpreter>>,
     /// Set by a reader that found a suspect innocent.
     should_review: AtomicBool,
     /// Held for a round.
@@ -64,47 +66,47 @@ impl Bell {
     }
 
     /// Waits for a ring and then some more. False once the checker is stopped.
-    fn wait(&self, patience: impl Fn() -> Duration) -> bool {
+    fn wait(&self, patience: Duration) -> bool {
         let mut is_stopped = self.is_stopped.lock();
         self.changed.wait_while(&mut is_stopped, |is_stopped| !*is_stopped && !self.has_rung.load(Ordering::Acquire));
-        // In steps, since a change of schema can make the work urgent.
-        let start = Instant::now();
-        while let Some(left) = patience().checked_sub(start.elapsed()).filter(|_| !*is_stopped) {
-            self.changed.wait_for(&mut is_stopped, left.min(PATIENCE / 16));
-        }
+        self.changed.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, patience);
         self.has_rung.store(false, Ordering::Release);
         !*is_stopped
     }
 }
 
 impl Checker {
-    pub fn start(store: &Arc<Store>) -> Result<Self> {
-        let (bell, interrupt, defaults, should_review, turn) = Default::default();
-        let work = Arc::new(Work { store: Arc::clone(store), bell, interrupt, defaults, should_review, turn });
-        let bell = Arc::clone(&work.bell);
+    pub fn new(store: &Arc<Store>) -> Self {
+        let (bell, interrupt, interpreter, should_review, turn) = Default::default();
+        let work = Arc::new(Work { store: Arc::clone(store), bell, interrupt, interpreter, should_review, turn });
+        Self { work, thread: Mutex::default() }
+    }
+
+    pub fn start(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
+        let Self { work, thread } = self;
+        assert!(work.interpreter.set(interpreter).is_ok(), "a checker starts once");
+        let (bell, weak, worker) = (Arc::clone(&work.bell), Arc::downgrade(work), Arc::clone(work));
         bell.ring();
-        store.listen(move |_| bell.ring());
-        let worker = Arc::clone(&work);
-        let thread = thread::Builder::new()
-            .name("conflicts".into())
-            .stack_size(siding_store::STACK_BYTES)
-            .spawn(move || worker.run())?;
-        Ok(Self { work, thread: Mutex::new(Some(thread)) })
+        work.store.listen(move |_| bell.ring());
+        work.store.follow_merges(move |began| weak.upgrade().iter().for_each(|work| work.follow_merge(began)));
+        let builder = thread::Builder::new().name("conflicts".into()).stack_size(siding_store::STACK_BYTES);
+        *thread.lock() = Some(builder.spawn(move || worker.run())?);
+        Ok(())
+    }
+
+    pub fn interpreter(&self) -> Option<Arc<dyn Interpreter>> {
+        self.work.interpreter.get().cloned()
     }
 
     pub fn stop(&self) {
         *self.work.bell.is_stopped.lock() = true;
         self.work.bell.changed.notify_all();
         self.work.interrupt.raise(error!(ADMIN_SHUTDOWN, "the node is stopping"));
-        // The source of defaults may hold the database, so the thread can be the one that drops it.
+        // The interpreter may hold the database, so the thread can be the one that drops it.
         if let Some(thread) = self.thread.lock().take().filter(|thread| thread.thread().id() != thread::current().id())
         {
             thread.join().ok();
         }
-    }
-
-    pub fn set_default_source(&self, source: DefaultSource) {
-        assert!(self.work.defaults.set(source).is_ok(), "a database has one source of defaults");
     }
 
     pub fn review_suspects(&self) {
@@ -121,43 +123,55 @@ impl Checker {
 impl Work {
     fn run(&self) {
         let mut rest = Duration::ZERO;
-        while self.bell.wait(|| self.patience().max(rest)) {
-            if let Err(error) = self.round().map(|review| rest = review * REST_PER_REVIEW)
-                && self.interrupt.check().is_ok()
-            {
-                tracing::warn!("looking for conflicts failed, and will be tried again after the next write: {error}");
-            }
+        while self.bell.wait(PATIENCE.max(rest)) {
+            self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
+        }
+    }
+
+    fn follow_merge(&self, began: Instant) {
+        let stored = self.store.snapshot();
+        if *stored.holdings() == Holdings::Everything && StoredSchema::has_noted_unsettled(&**stored.schema(), began) {
+            let _turn = self.turn.lock();
+            self.report(self.clear_notes());
+        }
+    }
+
+    fn report(&self, outcome: Result<()>) {
+        if let Err(error) = outcome
+            && self.interrupt.check().is_ok()
+        {
+            tracing::warn!("looking for conflicts failed, and will be tried again after the next write: {error}");
         }
     }
 
     fn snapshot(&self) -> Snapshot {
-        Snapshot::committed(self.store.snapshot(), &self.interrupt)
-    }
-
-    fn patience(&self) -> Duration {
-        let snapshot = self.snapshot();
-        let mut columns = snapshot.catalog().tables().flat_map(|table| &table.columns);
-        let fills =
-            *snapshot.stored.holdings() == Holdings::Everything && columns.any(|column| column.storage.needs_filling);
-        if fills { SHORT_PATIENCE } else { PATIENCE }
+        Snapshot::committed(self.store.snapshot(), &self.interrupt, self.interpreter.get().cloned())
     }
 
     /// Tells how long the review took, which is the part that every round repeats.
     fn round(&self) -> Result<Duration> {
         let _turn = self.turn.lock();
-        // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
-        while let snapshot = self.snapshot()
-            && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?
-        {
-            self.check(&snapshot, &pages)?;
-        }
+        self.clear_notes()?;
         let start = Instant::now();
         self.review(self.should_review.swap(false, Ordering::Relaxed))?;
         Ok(start.elapsed())
     }
 
+    /// Ends with the notes that there were at the start, so that a stream of merges cannot keep it going for ever.
+    fn clear_notes(&self) -> Result<()> {
+        let end = self.store.next_note_number();
+        // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
+        while let snapshot = self.snapshot()
+            && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?
+            && pages[0].number < end
+        {
+            self.check(&snapshot, &pages)?;
+        }
+        Ok(())
+    }
+
     fn upkeep<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Upkeep<'a>> {
-        let upkeep = Upkeep { store: &self.store, snapshot, defaults: self.defaults.get() };
+        let upkeep = Upkeep { store: &self.store, snapshot };
         (*snapshot.stored.holdings() == Holdings::Everything).then_some(upkeep)
     }
 

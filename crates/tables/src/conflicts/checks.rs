@@ -1,12 +1,23 @@
 //! CHECK constraints as merged rows are held to them, which must give the same verdict on every node at any time.
 //!
-//! So there is no session: the time zone is UTC. Each part of an AND is judged by itself, and a part that is volatile,
-//! reads the clock or calls a user's function counts as met.
+//! So the time zone is UTC, and the time is that of the row's last write. Each part of an AND is judged by itself, and
+//! one whose answer depends on more than the row and the time, as with `random()`, counts as met.
+//!
+//! A merge cannot run users' functions. The parts that call them are left for a [`Judge`], by way of a note.
 
-use std::cell::Cell;
+use std::cell::OnceCell;
 
-use siding_store::Document;
-use siding_values::{Context, Expr, ExprKind, SqlState, Value, Volatility};
+use siding_store::{ColumnId, Document, RowKey};
+use siding_values::{Body, Context, Expr, ExprKind, Result, SqlState, Value, Volatility};
+
+use crate::catalog::{Column, identity};
+use crate::interpreter::Judge;
+use crate::layout::{LazyRow, RowBuffers};
+use crate::snapshot::Snapshot;
+
+/// A statement's `now()` is earlier than its commit, and its `current_date` is in its own time zone. So a part that
+/// reads the clock is broken only if it is also broken this long before and after the write.
+const DAY_MICROS: u64 = 86_400_000_000;
 
 /// A condition that merged rows are held to.
 #[derive(Clone, Debug)]
@@ -15,33 +26,51 @@ pub(crate) struct RowCheck {
     pub kind: &'static str,
     pub name: String,
     pub parts: Vec<Expr>,
+    /// The other parts, which call users' functions.
+    pub calling_parts: Vec<Expr>,
     pub inputs: Vec<usize>,
+    pub cells: Vec<ColumnId>,
     /// For a constraint that is `NOT VALID`, the time of its creation.
     pub since: Option<u64>,
+    /// The same for one that may read the clock. A domain's has none, and must be broken at all times to be listed.
+    pub created_at: Option<u64>,
 }
 
 impl RowCheck {
-    pub fn new(kind: &'static str, name: &str, condition: Expr) -> Self {
-        let (inputs, mut parts) = (condition.columns(), conjuncts(condition));
-        parts.retain(|part| part.volatility() != Volatility::Volatile);
-        Self { kind, name: name.to_owned(), parts, inputs, since: None }
+    pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
+        let inputs = condition.columns();
+        let cells = inputs.iter().map(|position| columns[*position].storage.cell).collect();
+        let judged = conjuncts(condition).into_iter().filter(|part| !part.any(&mut calls_beyond_the_row));
+        let (calling_parts, parts) = judged.partition(|part| part.any(&mut calls_users_function));
+        Self { kind, name: name.to_owned(), parts, calling_parts, inputs, cells, since: None, created_at: None }
+    }
+
+    /// Whether a part that calls no user's function is false for these values, or fails for them.
+    pub fn is_broken_by(&self, row: &[Value], document: &Document) -> bool {
+        self.has_broken(&self.parts, document, |part, now| part.eval(row, &At(now)))
+    }
+
+    fn has_broken(&self, parts: &[Expr], document: &Document, evaluate: impl Fn(&Expr, i64) -> Result<Value>) -> bool {
+        let is_broken = |part, now| match evaluate(part, now) {
+            Ok(result) => result.as_bool() == Some(false),
+            Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
+        };
+        let moments = self.moments(document);
+        parts.iter().any(|part| moments.iter().all(|now| is_broken(part, *now))) && self.binds(document)
+    }
+
+    fn moments(&self, document: &Document) -> [i64; 3] {
+        let moments = self.created_at.map_or([0, 0, u64::MAX], |created_at| {
+            let writes = self.cells.iter().filter_map(|cell| document.cell(*cell));
+            let last = writes.map(|cell| cell.version.time.micros).fold(created_at, u64::max);
+            [last, last.saturating_sub(DAY_MICROS), last.saturating_add(DAY_MICROS)]
+        });
+        moments.map(super::timestamp)
     }
 
     /// Whether the row must obey the condition. As in PostgreSQL, a write to any column ends its exemption.
-    pub fn binds(&self, document: &Document) -> bool {
+    fn binds(&self, document: &Document) -> bool {
         self.since.is_none_or(|since| document.columns().any(|cell| cell.version.time.micros > since))
-    }
-
-    /// Whether a part is false for these values, or fails for them.
-    pub fn is_broken_by(&self, row: &[Value]) -> bool {
-        self.parts.iter().any(|part| {
-            let context = Timeless::default();
-            let is_broken = match part.eval(row, &context) {
-                Ok(result) => result.as_bool() == Some(false),
-                Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
-            };
-            is_broken && !context.was_asked.get()
-        })
     }
 }
 
@@ -52,15 +81,61 @@ fn conjuncts(condition: Expr) -> Vec<Expr> {
     }
 }
 
-/// Notices when it is asked for the time.
-#[derive(Default)]
-struct Timeless {
-    was_asked: Cell<bool>,
+fn calls_users_function(node: &Expr) -> bool {
+    matches!(&node.kind, ExprKind::Call { function, .. } if identity::is_users(function.oid))
 }
 
-impl Context for Timeless {
+/// A user's function is volatile unless it says otherwise, so what counts for it is what it does when it is run.
+fn calls_beyond_the_row(node: &Expr) -> bool {
+    let ExprKind::Call { function, .. } = &node.kind else { return false };
+    !calls_users_function(node) && (function.volatility == Volatility::Volatile || matches!(function.body, Body::Host))
+}
+
+/// No session, at a given time.
+struct At(i64);
+
+impl Context for At {
     fn transaction_time(&self) -> i64 {
-        self.was_asked.set(true);
-        0
+        self.0
+    }
+}
+
+/// Holds rows to the parts that call users' functions. It opens a session for that when it first needs one.
+pub(crate) struct Hearing<'a> {
+    snapshot: &'a Snapshot,
+    judge: OnceCell<Result<Box<dyn Judge>>>,
+}
+
+impl<'a> Hearing<'a> {
+    pub fn new(snapshot: &'a Snapshot) -> Self {
+        Self { snapshot, judge: OnceCell::new() }
+    }
+
+    /// Whether the row is listed for this check, on account of any of its parts.
+    pub fn lists(&self, check: &RowCheck, row: &[Value], document: &Document) -> Result<bool> {
+        Ok(check.is_broken_by(row, document) || self.has_broken_call(check, row, document)?)
+    }
+
+    pub fn has_broken_call(&self, check: &RowCheck, row: &[Value], document: &Document) -> Result<bool> {
+        let reader = &self.snapshot.reader;
+        let Some(interpreter) = reader.interpreter.as_ref().filter(|_| !check.calling_parts.is_empty()) else {
+            return Ok(false);
+        };
+        let judge = self.judge.get_or_init(|| interpreter.judge(&reader.interrupt)).as_ref().map_err(Clone::clone)?;
+        let is_broken = check.has_broken(&check.calling_parts, document, |part, now| judge.evaluate(part, row, now));
+        reader.interrupt.check().map(|()| is_broken)
+    }
+
+    /// Whether a committed row breaks any such part.
+    pub fn finds_fault(&self, key: RowKey) -> Result<bool> {
+        let document = self.snapshot.stored.document(key).map_err(crate::from_store)?;
+        let Some(table) = self.snapshot.catalog().table(key.table.0).filter(|_| document.is_visible()) else {
+            return Ok(false);
+        };
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, &document, &mut buffers);
+        table.layout.checks.iter().try_fold(false, |is_found, check| {
+            Ok(is_found || self.has_broken_call(check, row.with(&check.inputs), &document)?)
+        })
     }
 }

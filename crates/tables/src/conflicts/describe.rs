@@ -3,11 +3,12 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use siding_members::Roster;
-use siding_store::{Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey};
+use siding_store::{Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId};
 use siding_values::{Json, NoSession, Result, Type, Value, cell};
 
+use super::checks::Hearing;
 use super::flaws::{self, Flaw, Loss};
 use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
@@ -19,7 +20,10 @@ use crate::snapshot::Snapshot;
 pub(super) struct Describer<'a> {
     snapshot: &'a Snapshot,
     catalog: &'a Catalog,
+    hearing: Hearing<'a>,
     names: HashMap<NodeId, String>,
+    /// The rows whose flaws have been added.
+    flawed: HashSet<RowKey>,
     pub conflicts: Vec<Conflict>,
 }
 
@@ -32,7 +36,8 @@ struct Subject {
 
 impl<'a> Describer<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
-        Self { snapshot, catalog: snapshot.catalog(), names: HashMap::default(), conflicts: Vec::new() }
+        let (names, flawed, conflicts) = Default::default();
+        Self { snapshot, catalog: snapshot.catalog(), hearing: Hearing::new(snapshot), names, flawed, conflicts }
     }
 
     pub fn add_suspect(&mut self, suspect: &Suspect, row: RowId) -> Result<()> {
@@ -48,17 +53,26 @@ impl<'a> Describer<'a> {
                 let link = self.catalog.link_by_oid(*constraint).expect("it was verified");
                 ("foreign_key", link.child, &link.constraint.name, &link.key.columns)
             }
+            Suspect::Faulty { table, .. } => return self.add_flaws(RowKey::new(TableId(*table), row)),
         };
         let Some(document) = self.document(table.key(row))? else { return Ok(()) };
         self.add(kind, &visible(table, row, document)?, Some(name.clone()), &cells(table, columns))
     }
 
     pub fn add_flaws(&mut self, key: RowKey) -> Result<()> {
-        let Some(document) = self.document(key)? else { return Ok(()) };
+        let Some(document) = self.document(key)?.filter(|_| self.flawed.insert(key)) else { return Ok(()) };
         let Some(table) = self.catalog.table(key.table.0).filter(|_| document.is_visible()) else {
             return self.add_loss(key, document);
         };
-        let flaws = flaws::in_row(&mut LazyRow::new(table, &document, &mut RowBuffers::default()));
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, &document, &mut buffers);
+        let mut flaws = flaws::in_row(&mut row);
+        for (place, check) in table.layout.checks.iter().enumerate() {
+            let flaw = Flaw::Check(place);
+            if !flaws.contains(&flaw) && self.hearing.has_broken_call(check, row.with(&check.inputs), &document)? {
+                flaws.push(flaw);
+            }
+        }
         let mut subject = visible(table, key.row, document)?;
         for flaw in &flaws {
             let (kind, name, columns) = match *flaw {
@@ -89,11 +103,12 @@ impl<'a> Describer<'a> {
             Some(Loss::WriteToDroppedTable) => "schema",
             None => return Ok(()),
         };
-        let late: Vec<_> =
-            document.columns().filter(|cell| flaws::is_someones_write(cell)).map(|cell| cell.column).collect();
-        // The erased cells that still have a value are the row's key.
-        let shown =
-            document.columns().filter(|cell| !cell.value.is_empty() && (cell.erased || late.contains(&cell.column)));
+        let late = document.columns().filter(|cell| flaws::is_someones_write(&document, cell));
+        let late = Vec::from_iter(late.map(|cell| cell.column));
+        // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
+        let key_cells = self.catalog.table(key.table.0).map(|table| table.key_cells()).unwrap_or_default();
+        let is_shown = |cell: &Cell| cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column);
+        let shown = document.columns().filter(|cell| !cell.value.is_empty() && is_shown(cell));
         let data = shown.map(|cell| self.value(key, cell)).collect();
         self.add(kind, &Subject { key, document, data }, None, &late)
     }
@@ -150,7 +165,7 @@ impl<'a> Describer<'a> {
             row_id: key.row,
             row_data: Json::object(data.iter().map(|(name, value)| (name.as_str(), value.clone()))).into(),
             written_by,
-            written_at: cell.map_or(Value::Null, |cell| timestamp(cell.version.time.micros)),
+            written_at: cell.map_or(Value::Null, |cell| Value::TimestampTz(timestamp(cell.version.time.micros))),
         });
         Ok(())
     }

@@ -53,24 +53,26 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
-        if check.is_broken_by(row.with(&check.inputs)) && check.binds(document) {
+        if check.is_broken_by(row.with(&check.inputs), document) {
             flaws.push(Flaw::Check(place));
         }
     }
-    let is_late =
-        |cell: &ColumnId| document.cell(*cell).is_some_and(|cell| is_someones_write(cell) && !is_null(&cell.value));
+    let is_late = |cell: &ColumnId| {
+        document.cell(*cell).is_some_and(|cell| is_someones_write(document, cell) && !is_null(&cell.value))
+    };
     flaws.extend(table.layout.retired.iter().map(|(cell, _)| *cell).filter(is_late).map(Flaw::Retired));
     flaws
 }
 
 /// False for a cell that a delete has seen, or that only stands in for a default.
-pub(crate) fn is_someones_write(cell: &Cell) -> bool {
-    !cell.erased && cell.version.time != FILLED_AT
+pub(crate) fn is_someones_write(document: &Document, cell: &Cell) -> bool {
+    !cell.erased && cell.version.time != FILLED_AT && !document.was_seen_by_delete(cell)
 }
 
 /// For a document that is not a visible row of a table that exists.
 pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document) -> Option<Loss> {
-    if !document.is_here() || document.is_deleted() && !document.columns().any(is_someones_write) {
+    if !document.is_here() || document.is_deleted() && !document.columns().any(|cell| is_someones_write(document, cell))
+    {
         return None;
     }
     if catalog.objects.get(table).is_some_and(|table| table.is_dropped()) {

@@ -3,8 +3,10 @@
 use siding_store::RowId;
 use siding_values::Result;
 
+use super::checks::Hearing;
 use super::verify::{Suspect, guilty_rows};
 use crate::catalog::Oid;
+use crate::errors::from_store;
 use crate::keys::Membership;
 use crate::snapshot::Snapshot;
 
@@ -21,7 +23,7 @@ pub(crate) struct Listed(Snapshot);
 
 impl Listed {
     pub fn before(own: &Snapshot) -> Self {
-        Self(Snapshot::committed(own.stored.clone(), &own.reader.interrupt))
+        Self(Snapshot::committed(own.stored.clone(), &own.reader.interrupt, own.reader.interpreter.clone()))
     }
 
     /// Of the rows that share a key, the first does not count, so that it still answers for the key.
@@ -43,7 +45,9 @@ impl Listed {
                     !guilty_rows(snapshot, &Suspect::Orphan { constraint: oid, row })?.is_empty()
                 }
                 Some(constraint) => {
-                    table.layout.checks.iter().any(|check| check.name == constraint.name && check.is_broken_by(&values))
+                    let document = snapshot.stored.document(table.key(row)).map_err(from_store)?;
+                    let check = table.layout.checks.iter().find(|check| check.name == constraint.name);
+                    check.map_or(Ok(false), |check| Hearing::new(snapshot).lists(check, &values, &document))?
                 }
                 None => false,
             },

@@ -6,6 +6,7 @@
 //! | 'f' | the same, for a child that takes its scope from the parent | digest of the row that it follows: 4 |
 //! | 'p' | foreign key's OID: 4 | the referenced values, as a row |
 //! | 'r' | table: 4 | row id: 16 |
+//! | 'j' | the same |
 //! ```
 
 use siding_store::{RowId, RowKey};
@@ -32,6 +33,8 @@ pub(crate) enum Note<'a> {
     Parent { constraint: Oid, referenced: Vec<Value> },
     /// A row may need `upkeep`.
     Unsettled(RowKey),
+    /// A row may break a check that calls a user's function.
+    Unjudged(RowKey),
 }
 
 impl<'a> Note<'a> {
@@ -54,8 +57,8 @@ impl<'a> Note<'a> {
                 out.extend_from_slice(&constraint.to_be_bytes());
                 row::encode(referenced, out);
             }
-            Self::Unsettled(key) => {
-                out.push(b'r');
+            Self::Unsettled(key) | Self::Unjudged(key) => {
+                out.push(if matches!(self, Self::Unsettled(_)) { b'r' } else { b'j' });
                 out.extend_from_slice(&key.to_bytes());
             }
         }
@@ -74,6 +77,7 @@ impl<'a> Note<'a> {
             b'f' => rest.split_last_chunk().and_then(|(entry, follows)| child(entry, Some(*follows))),
             b'p' => Some(Self::Parent { constraint: oid, referenced: row::decode(&mut rest).ok()? }),
             b'r' => RowKey::from_bytes(body).map(Self::Unsettled),
+            b'j' => RowKey::from_bytes(body).map(Self::Unjudged),
             _ => None,
         }
     }

@@ -6,7 +6,7 @@
 //! may, and their writes merge.
 
 use siding_store::{Cell, Document, Draft, Location, Place, RowKey, Store, Time, Version};
-use siding_values::{Result, Value, cell};
+use siding_values::{Result, SqlState, cell};
 
 use crate::catalog::{ScopeRule, Table};
 use crate::errors::from_store;
@@ -14,9 +14,6 @@ use crate::keys::Reference;
 use crate::layout::{LazyRow, RowBuffers};
 use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
-
-/// Evaluates the default of a table's column.
-pub(crate) type DefaultSource = Box<dyn Fn(&Table, usize) -> Result<Value> + Send + Sync>;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
 pub(crate) const FILLED_AT: Time = Time { era: 0, micros: 1000 };
@@ -32,7 +29,6 @@ pub(crate) fn unfilled<'a>(table: &'a Table, document: &'a Document) -> impl Ite
 pub(super) struct Upkeep<'a> {
     pub store: &'a Store,
     pub snapshot: &'a Snapshot,
-    pub defaults: Option<&'a DefaultSource>,
 }
 
 impl Upkeep<'_> {
@@ -51,14 +47,18 @@ impl Upkeep<'_> {
     }
 
     fn fill(&self, table: &Table, key: RowKey, document: &Document, draft: &mut Draft) -> Result<()> {
-        let Some((defaults, Location { scope, .. })) = self.defaults.zip(document.location()) else { return Ok(()) };
+        let interpreter = self.snapshot.reader.interpreter.as_ref();
+        let Some((interpreter, Location { scope, .. })) = interpreter.zip(document.location()) else { return Ok(()) };
         let version = Version { time: FILLED_AT, author: self.store.writers()[0] };
         let mut cells = Vec::new();
         for position in unfilled(table, document) {
-            match defaults(table, position) {
+            match interpreter.default_of(&table.columns[position]) {
                 Ok(value) => {
                     let (column, value) = (table.columns[position].storage.cell, cell::to_vec(&value).into());
                     cells.push(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None });
+                }
+                Err(error) if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE].contains(&error.state) => {
+                    return Err(error);
                 }
                 Err(error) => tracing::warn!("a late row of table {} is left without a default: {error}", table.name),
             }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use siding_store::{NotePage, RowId, RowKey};
+use siding_store::{NotePage, RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
+use super::checks::Hearing;
 use super::counting::{Count, EntryCounter};
 use super::note::{Note, digest};
 use crate::catalog::{Catalog, Oid};
@@ -23,6 +24,11 @@ pub(crate) enum Suspect {
     },
     Orphan {
         constraint: Oid,
+        row: RowId,
+    },
+    /// A row that breaks a check which calls a user's function.
+    Faulty {
+        table: Oid,
         row: RowId,
     },
 }
@@ -64,7 +70,7 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
     let (catalog, mut suspects) = (snapshot.catalog(), BTreeSet::new());
     let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();
     // Only committed rows count here: the transaction's own writes have been checked.
-    let mut counter = EntryCounter::new(&snapshot.stored);
+    let (mut counter, hearing) = (EntryCounter::new(&snapshot.stored), Hearing::new(snapshot));
     for note in notes.into_iter().filter_map(Note::decode) {
         snapshot.reader.interrupt.check()?;
         match note {
@@ -80,7 +86,10 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
                 suspects.extend(is_suspect.then_some(Suspect::Orphan { constraint, row }));
             }
             Note::Parent { constraint, referenced } => lost_parents.entry(constraint).or_default().push(referenced),
-            Note::Unique { .. } | Note::Unsettled(_) => {}
+            Note::Unjudged(key) if hearing.finds_fault(key)? => {
+                suspects.insert(Suspect::Faulty { table: key.table.0, row: key.row });
+            }
+            Note::Unique { .. } | Note::Unsettled(_) | Note::Unjudged(_) => {}
         }
     }
     for (constraint, mut lost) in lost_parents {
@@ -140,6 +149,10 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
                 Reference::Impossible => true,
             };
             Ok(Vec::from_iter((is_orphan && must_obey(snapshot, link, *row)?).then_some(*row)))
+        }
+        Suspect::Faulty { table, row } => {
+            let is_guilty = Hearing::new(snapshot).finds_fault(RowKey::new(TableId(*table), *row))?;
+            Ok(Vec::from_iter(is_guilty.then_some(*row)))
         }
     }
 }

@@ -31,7 +31,7 @@ impl Transaction {
     /// Adds a column in which rows that do not know it, now or when they arrive, hold `missing`. No row is written.
     ///
     /// If `missing` is NULL although the column has a default, the caller is expected to call [`Self::fill_column`].
-    /// See [`Database::set_default_source`](crate::Database::set_default_source) for those that arrive later.
+    /// See [`Database::start_upkeep`](crate::Database::start_upkeep) for those that arrive later.
     pub fn add_column(&self, mut column: Column, missing: &Value, context: &dyn Context) -> Result<()> {
         self.lock_exclusively(column.table)?;
         let catalog = self.catalog();

@@ -117,6 +117,10 @@ impl Transaction {
         for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
             // A table that another node has dropped meanwhile takes late writes like any other.
             let table = catalog.table(*oid).cloned().unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
+            // Other nodes will judge these rows without this session's settings, so this one must too.
+            if table.layout.calls_functions() {
+                writer.draft.keep_notes();
+            }
             writer.write_table(&latest, &table)?;
         }
         let RowWriter { mut draft, scope, touched, .. } = writer;

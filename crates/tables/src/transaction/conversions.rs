@@ -10,7 +10,7 @@
 //! | the cell that it was made from: 4 | the value |
 //! ```
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Place, ScopeId, Time, Version};
+use siding_store::{Cell, CellValue, ColumnId, Document, Place, ScopeId, Version};
 use siding_values::{Value, cell};
 
 use crate::conflicts::upkeep::FILLED_AT;
@@ -25,9 +25,16 @@ pub(super) fn push(changes: &mut Vec<u8>, row: &RowVersion, (from, to): (ColumnI
     let value = cell::to_vec(value);
     push_change(changes, to, |out| out.extend(&value));
     // What the transaction itself has written is a new write in any form.
-    if row.change(from).is_none() {
-        push_change(changes, receipt_of(to), |out| out.extend(from.0.to_le_bytes().iter().chain(&value)));
+    let source = if row.change(from).is_some() { source_of(row, from) } else { Some(from) };
+    if let Some(source) = source {
+        push_change(changes, receipt_of(to), |out| out.extend(source.0.to_le_bytes().iter().chain(&value)));
     }
+}
+
+/// The stored cell that a change was made from, if it is a conversion.
+fn source_of(row: &RowVersion, cell: ColumnId) -> Option<ColumnId> {
+    let (source, shown) = row.change(receipt_of(cell))?.split_first_chunk()?;
+    (row.change(cell) == Some(shown)).then_some(ColumnId(u32::from_le_bytes(*source)))
 }
 
 /// The cells of a row's changes that are conversions of cells in `seen`.
@@ -36,12 +43,11 @@ pub(super) fn cells(row: &RowVersion, seen: &Document, scope: ScopeId) -> Vec<Ce
         return Vec::new();
     }
     let conversion = |(column, value): (ColumnId, &[u8])| {
-        let (from, _) = row.change(receipt_of(column))?.split_first_chunk().filter(|(_, shown)| *shown == value)?;
-        let source = seen.cell(ColumnId(u32::from_le_bytes(*from)));
-        let Version { time, author } = source.or_else(|| seen.cell(ColumnId::LOCATION))?.version;
+        let source = seen.cell(source_of(row, column)?);
+        let as_default = || Some(Version { time: FILLED_AT, ..seen.cell(ColumnId::LOCATION)?.version });
         // A value that was the column's default loses to any write, even one from before the row last moved.
-        let time = source.map_or(FILLED_AT, |_| Time { micros: time.micros.saturating_add(1), ..time });
-        let (version, value) = (Version { time, author }, CellValue::from_slice(value));
+        let version = source.map(|source| source.version.converted()).or_else(as_default)?;
+        let value = CellValue::from_slice(value);
         Some(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None })
     };
     row.changes().filter(|(column, _)| column.is_user()).filter_map(conversion).collect()

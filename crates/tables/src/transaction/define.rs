@@ -65,6 +65,7 @@ impl Transaction {
             let old_cells = stored::encode(&catalog.to_stored(old.clone())?);
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
+        catalog.add_spellings(definition.clone(), &mut cells);
         self.lock_definition(&definition, old.is_none())?;
 
         let heading = definition.heading();

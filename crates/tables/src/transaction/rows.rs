@@ -11,7 +11,7 @@ use siding_values::{Context, NoSession, Result, Value, cell};
 use super::commit::Sweep;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
-use crate::conflicts::checks::RowCheck;
+use crate::conflicts::checks::Hearing;
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
@@ -144,14 +144,14 @@ impl Transaction {
         }
         for constraint in &table.constraints {
             let ConstraintKind::Check(condition) = &constraint.kind else { continue };
-            let was_listed = |old: &LockedRow| {
+            let was_listed = || {
                 let check = table.layout.checks.iter().find(|check| check.name == constraint.name);
-                let binds = |check: &RowCheck| old.version.seen().is_ok_and(|seen| check.binds(&seen));
-                check.is_some_and(|check| check.is_broken_by(&old.values) && binds(check))
+                let Some((check, old)) = check.zip(old) else { return Ok(false) };
+                Hearing::new(&self.latest()).lists(check, &old.values, &old.version.seen()?)
             };
             match condition.bound.eval(values, context).map(|result| result.as_bool() == Some(false)) {
                 Ok(false) => {}
-                _ if old.is_some_and(was_listed) => {}
+                _ if was_listed()? => {}
                 Ok(true) => {
                     return Err(Violation { catalog: &self.catalog(), table }.check(constraint, values, context));
                 }

@@ -29,7 +29,6 @@ TABLE objects EXCEPT TABLE expected;
 --> nothing
 TABLE moods;
 --> good | 3
-DO $$ BEGIN FOR turn IN 1..2000 LOOP EXIT WHEN NOT EXISTS (SELECT FROM sites WHERE number IS NULL); PERFORM pg_sleep(0.01); END LOOP; END $$;
 -- @sync
 -- @tablet
 SELECT id, former, name, code, seen, grade, km, number IS NOT NULL FROM sites ORDER BY id;

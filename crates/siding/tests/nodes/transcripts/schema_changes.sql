@@ -126,8 +126,6 @@ INSERT INTO items (id) VALUES (7);
 -- @depot
 ALTER TABLE items ADD token uuid NOT NULL DEFAULT gen_random_uuid();
 -- @sync
-DO $$ BEGIN WHILE EXISTS (SELECT FROM items WHERE token IS NULL) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$;
--- @sync
 -- @tablet
 SELECT count(*), count(DISTINCT token), (SELECT count(*) FROM siding.conflicts) FROM items;
 --> 7 | 7 | 0

@@ -14,9 +14,6 @@ SELECT siding.set_scope_parent('defects', 'up');
 INSERT INTO defects VALUES (1, 3), (2, 4); INSERT INTO readings VALUES (1, 1), (2, 2);
 -- @depot
 SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('readings', 'defect');
-CREATE TEMP TABLE before AS SELECT siding.fingerprint('4');
--- @sync
-DO $$ BEGIN WHILE siding.fingerprint('4') = (TABLE before) LOOP PERFORM pg_sleep(0.05); END LOOP; END $$;
 -- @sync
 -- @tablet
 SELECT (SELECT array_agg(id) FROM defects), (SELECT array_agg(id) FROM readings);

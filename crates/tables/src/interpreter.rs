@@ -1,0 +1,23 @@
+//! What this crate asks of the layer above: running the SQL that the schema holds, with no client.
+
+use std::sync::Arc;
+
+use siding_values::{Expr, Result, Value};
+
+use crate::catalog::Column;
+use crate::interrupt::Interrupt;
+
+/// See [`Database::start_upkeep`](crate::Database::start_upkeep).
+pub trait Interpreter: Send + Sync {
+    /// Evaluates a column's default, for a row from a node that did not know the column.
+    fn default_of(&self, column: &Column) -> Result<Value>;
+
+    /// A session for conditions that call users' functions, which stops when `interrupt` says so.
+    fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>>;
+}
+
+/// Evaluates conditions alike on every node.
+pub trait Judge {
+    /// Fails with 0A000 if a function asks for anything but its arguments and the time, which is `now`.
+    fn evaluate(&self, condition: &Expr, row: &[Value], now: i64) -> Result<Value>;
+}
