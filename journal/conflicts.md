@@ -40,7 +40,8 @@ deriving again after `SET NOT NULL` did not, and it now runs twelve.
 **Wrong guesses.**
 
 - A column changed from 100 to 2 and back within one transaction was left unwritten, to save a cell. The rule says that
-  each UPDATE which changes a value is a write, and a test with a concurrent update showed the difference.
+  each UPDATE which changes a value is a write, and a test with a concurrent update showed the difference. So did `return` with
+  seed 7 against the baseline, in one cell of 400,000 rows. We took that for a race until we printed the statements that wrote the row.
 - Reading casts a cell as an assignment does, which does not turn text into a number. Late rows were listed after
   `USING stock::int` although they fitted. Text is now parsed too.
 
