@@ -29,3 +29,8 @@ four indexes, 300,000 changed, with 50 commits a second to those rows. One run o
 
 The profile was flat: Snappy 12% of the publishing threads' time, key comparisons 9%, nothing of ours above 4%. Compaction took
 half as much CPU again. So the alternative, versions under a hidden tag and a flip, was not built.
+
+**A huge value among many moves.** A publish that moved 30,000 children and also brought a 60 MB value never finished: each look-up
+in the staged runs read the block with that value. Runs now know each block's last key, and a huge value has a block to itself. RocksDB
+has the same weakness, since a seek that lands just before such a value reads it, and the cache cannot keep one that large. That made
+the same publish take 88 s on a tablet. Storing huge rows apart would cure it, and is not built.

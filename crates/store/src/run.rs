@@ -3,7 +3,8 @@
 //! ```text
 //! entry:          | key's length: varint | key | 0 for a deletion, else the value's length + 1: varint | value |
 //! block:          entries, about 16 KB of them. Equal keys are never split between blocks.
-//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with its first key.
+//!                 A huge value has a block to itself, so that looking up its neighbours does not read it.
+//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with its first and last keys.
 //! ```
 //!
 //! Runs live no longer than the process, so their files have no names and need no cleaning up.
@@ -61,13 +62,13 @@ enum Content {
 
 struct Block {
     first_key: Box<[u8]>,
+    last_key: Box<[u8]>,
     content: Content,
 }
 
 /// Entries in key order. Equal keys are in the order in which they were added.
 pub(crate) struct Run {
     blocks: Vec<Block>,
-    last_key: Vec<u8>,
     /// Before compression.
     pub(crate) bytes: usize,
 }
@@ -75,22 +76,21 @@ pub(crate) struct Run {
 impl Run {
     /// Makes a run of sorted `entries`, in `file` if there is one.
     pub(crate) fn write<'a>(entries: impl Iterator<Item = Entry<'a>>, mut file: Option<&mut RunFile>) -> Result<Self> {
-        let mut run = Self { blocks: Vec::new(), last_key: Vec::new(), bytes: 0 };
+        let mut run = Self { blocks: Vec::new(), bytes: 0 };
         let (mut block, mut last_key) = (Vec::new(), &[][..]);
         for entry in entries {
-            if block.len() >= BLOCK_BYTES && entry.0 != last_key {
-                run.push(&block, file.as_deref_mut())?;
+            if block.len() + entry.1.map_or(0, <[u8]>::len) >= BLOCK_BYTES && entry.0 != last_key {
+                run.push(&block, last_key, file.as_deref_mut())?;
                 block.clear();
             }
             put_entry(&mut block, entry);
             last_key = entry.0;
         }
-        run.push(&block, file)?;
-        run.last_key = last_key.to_vec();
+        run.push(&block, last_key, file)?;
         Ok(run)
     }
 
-    fn push(&mut self, block: &[u8], file: Option<&mut RunFile>) -> Result<()> {
+    fn push(&mut self, block: &[u8], last_key: &[u8], file: Option<&mut RunFile>) -> Result<()> {
         let Some((first_key, _)) = read_entry(&mut Reader(block)) else { return Ok(()) };
         let content = match file {
             None => Content::Memory(block.to_vec()),
@@ -102,12 +102,20 @@ impl Run {
             }
         };
         self.bytes += block.len();
-        self.blocks.push(Block { first_key: first_key.into(), content });
+        self.blocks.push(Block { first_key: first_key.into(), last_key: last_key.into(), content });
         Ok(())
     }
 
-    fn read(&self, index: usize) -> Result<Vec<u8>> {
-        match &self.blocks[index].content {
+    /// The blocks that can have keys from `start` up to but not including `end`.
+    fn blocks_between(&self, start: &[u8], end: Option<&[u8]>) -> &[Block] {
+        let blocks = &self.blocks[self.blocks.partition_point(|block| &block.last_key[..] < start)..];
+        &blocks[..blocks.partition_point(|block| end.is_none_or(|end| &block.first_key[..] < end))]
+    }
+}
+
+impl Block {
+    fn read(&self) -> Result<Vec<u8>> {
+        match &self.content {
             Content::Memory(block) => Ok(block.clone()),
             Content::Disk { file, offset, len, checksum } => {
                 let mut packed = vec![0; *len];
@@ -133,9 +141,8 @@ pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
 
 /// One run's place in a [`Merge`].
 struct Source<'a> {
-    run: &'a Run,
+    unread: &'a [Block],
     rank: usize,
-    next_block: usize,
     block: Vec<u8>,
     abbreviation: u128,
     key: Range<usize>,
@@ -153,11 +160,8 @@ impl Source<'_> {
     #[inline]
     fn step(&mut self) -> Result<bool> {
         if self.next == self.block.len() {
-            if self.next_block == self.run.blocks.len() {
-                return Ok(false);
-            }
-            (self.block, self.next) = (self.run.read(self.next_block)?, 0);
-            self.next_block += 1;
+            let Some(block) = self.unread.split_off_first() else { return Ok(false) };
+            (self.block, self.next) = (block.read()?, 0);
         }
         let mut reader = Reader(&self.block[self.next..]);
         let (key, value) = read_entry(&mut reader).expect("a block is whole entries");
@@ -207,13 +211,12 @@ impl<'a> Merge<'a> {
     pub(crate) fn new(runs: impl IntoIterator<Item = &'a Run>, start: &[u8], end: Option<&'a [u8]>) -> Result<Self> {
         let mut sources = BinaryHeap::new();
         for (rank, run) in runs.into_iter().enumerate() {
-            let Some(first) = run.blocks.first() else { continue };
-            if &run.last_key[..] < start || end.is_some_and(|end| &first.first_key[..] >= end) {
+            let unread = run.blocks_between(start, end);
+            if unread.is_empty() {
                 continue;
             }
-            let next_block = run.blocks.partition_point(|block| &block.first_key[..] <= start).saturating_sub(1);
             let mut source =
-                Source { run, rank, next_block, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
+                Source { unread, rank, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
             while source.step()? && source.key() < start {}
             sources.push(Box::new(source));
         }
@@ -253,5 +256,23 @@ impl<'a> Merge<'a> {
         }
         self.latest = (key, value);
         Ok(found.map(|has_value| (&self.latest.0[..], has_value.then_some(&self.latest.1[..]))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Moving 30,000 children in a publish that also brought a 60 MB value read that value for each of them, for hours.
+    #[test]
+    fn looking_a_key_up_does_not_read_a_huge_neighbour() {
+        let huge = vec![0; 4 * BLOCK_BYTES];
+        let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
+        let run = Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), None).unwrap();
+        let bytes_read = |key: u8| -> usize {
+            run.blocks_between(&[key], Some(&[key + 1])).iter().map(|block| block.read().unwrap().len()).sum()
+        };
+        assert_eq!(b"abdef".map(bytes_read), [4, 0, 0, 4, 0]);
+        assert!(bytes_read(b'c') > huge.len());
     }
 }
