@@ -41,5 +41,11 @@ places over all 4,096 slots, and failed with seven depots because the last place
 
 Roles belong to a node and tables to the fleet, so there are no privileges on objects. A warning is not enough, since most drivers
 hide it, and an error would stop dumps from restoring. So a `GRANT` or `REVOKE` fails exactly when it would give a wrong idea of one of
-the node's own roles, and a dump, known by `check_function_bodies = off`, gets warnings. Keeping each role's privileges by OID in the
+the node's own roles, and a dump, known by `check_function_bodies = off` and an empty `search_path`, gets warnings. Keeping each role's privileges by OID in the
 node's local state would work, and was not tried.
+
+## A quota
+
+Staging was limited, but a member could publish without end. A limit on a member's total would need every node to attribute rows, which
+are not signed, and would stop an honest crew for good. So each node limits the rate of each peer. Cutting a batch off at the limit would
+make a large one fail every day, so the peer goes into debt instead. These were only reasoned about.

@@ -23,9 +23,23 @@ thrown out the rightful node in favour of whoever copied its invite.
 
 The obvious rule, that a revoked node's signatures stop counting, stops sync: a depot's schema change is accepted by one node before it
 hears of the revocation and refused by another after, and those two can then never finish a batch. Cutting off by time is no better,
-since the signer chooses the time. So a signature counts if its signer *ever* had the right, and revocation acts at the door. The price
-is in docs/security.md: a stolen depot is not fully contained. It also forced the layout: every statement has a column of its own, so no
+since the signer chooses the time. So a signature counts if its signer *ever* had the right, and revocation acts at the door. It also forced the layout: every statement has a column of its own, so no
 later write can hide what a node was once allowed.
+
+## Lapses
+
+That left a revoked or demoted depot's key good for ever, and a moved tablet able to write in every scope that it had had.
+
+| | what goes wrong |
+| --- | --- |
+| The revoker names the last change that counts, and later ones are void | A later one has overwritten the value that would have to come back. A thief revokes the revoker in turn. |
+| A depot accepts a late change and undoes it | A dropped table, or a revocation, cannot be undone. |
+| Refuse late news from the moment of revocation | A depot's last honest change, if only a tablet has it, shuts that tablet out until an administrator acts. |
+| **Refuse late news after a month, or on request, and only from peers without the right** | The thief has a month unless someone calls `siding.distrust`. |
+
+The rule is about who *brings* a cell, so no verdict on a cell changes and the depots agree in any order. Tablets cannot apply it to
+their mates: one that hears of everything through a regional depot would be stuck for good on a change that the depots had accepted.
+A rescoped node's month ends only if it has said that it has handed over, so a tablet that lay in a drawer still delivers.
 
 ## Slots
 

@@ -54,7 +54,8 @@ The review found two other ways through:
 
 - **A release excused everybody.** A batch that `siding.release` lets through lacks the proof of its moves, so it is not checked. But
   any head can claim to need what was released, and the excuse covered all pieces that were published with it. It now covers only
-  the peer that the release names.
+  the peer that the release names. Our first mend left the other pieces in the group and doubted them. Doubt goes by scope, so it
+  fell on the released move too, and the simulation failed in 2 seeds of 1,500. The others are now published afterwards.
 - **Ids can be foretold after all, and this is not mended.** A row that moves to the thief's scope shows it the series of the run
   that inserted it. The thief can claim that run's next ids before their rows arrive. We reasoned about marking each id with its scope
   of birth and refusing a first fragment from any other. That refuses honest rows too: one whose scope changed in the transaction

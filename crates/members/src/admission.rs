@@ -28,7 +28,7 @@ pub enum Refusal {
     InviteUsed,
     #[error("its invite has expired; start it with a new invite in --join")]
     InviteExpired,
-    #[error("its invite was issued by a node that is revoked, or is not known here yet")]
+    #[error("its invite was issued by a node that is revoked or may no longer invite, or is not known here yet")]
     UnknownIssuer,
 }
 
@@ -132,7 +132,7 @@ impl Roster {
         if let Some(objection) = self.objection(certificate.claim.invite, node)? {
             return Ok(Some(objection));
         }
-        if !self.may_invite(fleet, certificate.offer().issuer, &credential.chain)? {
+        if !self.may_invite(fleet, certificate.offer().issuer, &credential.chain, now.unwrap_or(0))? {
             return Ok(Some(Refusal::UnknownIssuer));
         }
         let expired = now.is_some_and(|now| now >= certificate.offer().expires_at);
@@ -140,10 +140,14 @@ impl Roster {
     }
 
     /// Follows `chain` from `issuer` until it comes to a node that the roster knows may invite, or to the founder.
-    fn may_invite(&self, fleet: FleetId, mut issuer: NodeId, chain: &[Warrant]) -> Result<bool> {
+    fn may_invite(&self, fleet: FleetId, mut issuer: NodeId, chain: &[Warrant], now: u64) -> Result<bool> {
         let mut warrants = chain.iter().take(LONGEST_CHAIN);
         loop {
             let known = self.member(issuer)?;
+            // Its old warrant would vouch for it for ever.
+            if known.as_ref().is_some_and(|member| member.has_lapsed(now) && !member.rights.members) {
+                return Ok(false);
+            }
             if fleet_of(issuer) == fleet {
                 return Ok(known.is_none_or(|founder| founder.shut_out.is_none()));
             }

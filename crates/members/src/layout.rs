@@ -8,6 +8,8 @@
 //! NODES     node             vouched(invite)      Certificate   a node with the `members` right
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
 //!                            rescoping(hash)      Rescoping     a node with the `members` right
+//!                            distrusted(terms)    -             the same
+//!                            relinquished(terms)  -             the node itself
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
@@ -47,6 +49,8 @@ pub(crate) enum Kind {
     Rescoping,
     Claim,
     Release,
+    Relinquished,
+    Distrusted,
 }
 
 impl Kind {

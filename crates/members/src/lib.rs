@@ -14,6 +14,7 @@ mod admission;
 mod certificate;
 mod error;
 mod invite;
+mod lapse;
 mod layout;
 mod membership;
 mod review;

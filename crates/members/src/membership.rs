@@ -181,6 +181,36 @@ impl Membership {
         self.commit(change)
     }
 
+    /// Has all that the nodes with this name have lost, by revocation or a change of scopes, lapse at once.
+    pub fn distrust(&self, name: &str) -> Result<()> {
+        let _turn = self.turn.lock();
+        let (roster, _) = self.administrator()?;
+        let mut change = Change::default();
+        for node in Self::named(&roster, name)? {
+            let history = roster.history(node)?;
+            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else { continue };
+            change.state(node_row(node), Kind::Distrusted.column(&history.standing(claim.invite)), &());
+        }
+        self.commit(change)
+    }
+
+    /// States that this node has handed over all that it once had and has no longer, if that is so and is news.
+    pub fn relinquish(&self) -> Result<()> {
+        let (roster, node) = (self.roster(), self.store.node());
+        let Some(own) = roster.local()?.filter(|own| own.lapses_at.is_none()) else { return Ok(()) };
+        let history = roster.history(node)?;
+        let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else { return Ok(()) };
+        let column = Kind::Relinquished.column(&history.standing(claim.invite));
+        let rights_ever = history.warrants().fold(own.rights, |all, warrant| all.union(warrant.rights()));
+        let has_lost = own.ever_held != own.holdings || rights_ever != own.rights;
+        if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
+            return Ok(());
+        }
+        let mut change = Change::default();
+        change.state(node_row(node), column, &());
+        self.commit(change)
+    }
+
     /// Gives up, for the whole fleet, what the held-back batches of the nodes with this name are waiting for.
     /// Tells whether there was anything.
     pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Need>) -> Result<bool> {

@@ -2,7 +2,8 @@
 //!
 //! A verdict must never change from yes to no. A depot's old schema changes are still needed by every new tablet after
 //! that depot is revoked, and a cell that one node accepted and another refuses would stop those two syncing for ever.
-//! So the question here is always whether the signer *ever* had the right. Revocation works at the door instead.
+//! So the question here is always whether the signer *ever* had the right. Revocation works at the door instead, and
+//! `lapse.rs` limits who may bring what a former depot has signed.
 
 use std::collections::BTreeMap;
 
@@ -88,7 +89,8 @@ impl Review {
         if cell.column == ColumnId::LOCATION {
             return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
-        Ok(rights.members || self.proves_itself(key, cell)?)
+        let is_about_itself = Kind::Relinquished.has(cell.column) && key == node_row(seal.signer);
+        Ok(rights.members || is_about_itself || self.proves_itself(key, cell)?)
     }
 
     /// Whether the cell records an enrolment, which any node may do for a newcomer that it meets.

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Document, Holdings, Need, NodeId, RowKey, Snapshot, WriterId};
+use siding_store::{ColumnId, Document, Holdings, Need, NodeId, RowKey, Snapshot, WriterId};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
+use crate::lapse::seconds;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::{Refusal, Result, Rights, Scopes};
 
@@ -24,6 +25,8 @@ pub struct Member {
     pub holdings: Holdings,
     /// Every scope that the node ever had. It may still have writes there to deliver.
     pub ever_held: Holdings,
+    /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
+    pub lapses_at: Option<u64>,
     pub rights: Rights,
     /// Why the node is no longer let in, if it is not.
     pub shut_out: Option<Refusal>,
@@ -161,6 +164,7 @@ impl Roster {
             scopes: scopes.clone(),
             holdings: scopes.holdings(),
             ever_held: history.ever_held(),
+            lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights: offer.rights.with(scopes),
             shut_out,
         }))
@@ -177,6 +181,8 @@ pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
+    /// When each statement was made, in seconds since 1970.
+    times: Vec<(ColumnId, u64)>,
 }
 
 impl History {
@@ -184,7 +190,16 @@ impl History {
     fn read(document: &Document) -> Self {
         let changes = Kind::Rescoping.read(document).map(|(change, _)| change).collect();
         let certificates = Kind::Vouched.read(document).chain(Kind::Witnessed.read(document));
-        certificates.fold(Self { certificates: Vec::new(), changes }, |history, (next, _)| history.with(next))
+        let times = document.cells().iter().map(|cell| (cell.column, seconds(cell))).collect();
+        certificates.fold(Self { certificates: Vec::new(), changes, times }, |history, (next, _)| history.with(next))
+    }
+
+    pub fn stated_at(&self, column: ColumnId) -> Option<u64> {
+        self.times.iter().find(|(stated, _)| *stated == column).map(|(_, time)| *time)
+    }
+
+    pub fn states(&self, column: ColumnId) -> bool {
+        self.stated_at(column).is_some()
     }
 
     pub fn has(&self, invite: InviteId) -> bool {

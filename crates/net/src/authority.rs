@@ -41,6 +41,11 @@ impl Authority {
         std::mem::replace(&mut *dialled, nodes) != *dialled
     }
 
+    /// In seconds since 1970.
+    pub fn now(&self) -> u64 {
+        (self.store.options().clock)() / 1_000_000
+    }
+
     /// For a change that the roster does not show: a new credential.
     pub fn forget(&self, node: NodeId) {
         self.cache.lock().members.remove(&node);
@@ -76,7 +81,7 @@ impl siding_sync::Authority for Authority {
     fn rights(&self, node: &NodeId) -> Option<Rights> {
         // This node goes on holding its data when it is revoked.
         let member = self.member(*node).filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
-        Some(Rights { read: member.holdings.clone(), write: member.ever_held.clone() })
+        Some(Rights { read: member.holdings.clone(), write: member.writable(self.now()).clone() })
     }
 
     /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
@@ -84,6 +89,19 @@ impl siding_sync::Authority for Authority {
         let is_depot = |node: &NodeId| self.rights(node).is_some_and(|rights| rights.read == Holdings::Everything);
         let dialled = self.dialled.lock().clone();
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+    }
+
+    fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else { return Ok(()) };
+        let roster = Roster::new(&self.store.snapshot());
+        let signer = roster.lapsed_signer(item, (&own, &sender), |node| self.member(node), self.now());
+        signer.map_err(|error| error.to_string())?.map_or(Ok(()), |signer| {
+            Err(format!(
+                "a change of the schema or the membership is signed by {}, whose right to make one has lapsed; \
+                 to accept it, call siding.set_scopes for that node again",
+                signer.name
+            ))
+        })
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {

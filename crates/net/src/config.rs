@@ -22,6 +22,8 @@ pub struct Config {
     pub staging_folder: PathBuf,
     /// How much of that folder one peer may fill.
     pub staging_bytes_per_peer: u64,
+    /// What a peer that is not a depot may send in a day, for each scope that it holds.
+    pub daily_bytes_per_scope: u64,
     /// Memory for encoded rows that several peers are likely to want.
     pub cache_bytes: usize,
 }
@@ -37,6 +39,7 @@ impl Config {
             strict: None,
             staging_folder: staging_folder.into(),
             staging_bytes_per_peer: 16 << 30,
+            daily_bytes_per_scope: 4 << 30,
             cache_bytes: 32 << 20,
         }
     }

@@ -116,6 +116,9 @@ impl Node {
         let connections = self.connections();
         if let Some(own) = self.authority.member(self.id) {
             self.store.set_writable(own.holdings.clone());
+            if own.lapses_at.is_none() {
+                self.membership.relinquish()?;
+            }
         }
         let dialled = self.peers.lock().dials.iter().filter_map(|dial| dial.node).collect();
         if self.authority.set_dialled(dialled) {

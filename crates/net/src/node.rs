@@ -91,6 +91,7 @@ impl Node {
         let authority = Arc::new(Authority::new(store.clone()));
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
+            daily_bytes_per_scope: config.daily_bytes_per_scope,
             chunk_cache_bytes: config.cache_bytes,
             ..siding_sync::Config::new(config.staging_folder)
         };

@@ -41,8 +41,16 @@ pub struct PeerReport {
 const HOLDING: &str = "a batch from this peer is held back until the rest of a transaction arrives from another node; \
                        if that is lost for good, see siding.release";
 const HELD: &str = "this peer holds a batch of ours back until the rest of a transaction arrives from another node";
+const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
+                        to let it, call siding.set_scopes for it again on a depot";
 
 impl Node {
+    fn has_stranded_scopes(&self) -> bool {
+        let Some(own) = self.authority.member(self.id).filter(|own| own.shut_out.is_none()) else { return false };
+        let writable = own.writable(self.authority.now());
+        writable.union(self.store.snapshot().holdings()) != *writable
+    }
+
     /// The configured peers in their order, then all others that have called.
     pub fn reports(&self) -> Vec<PeerReport> {
         let mut rows = Vec::new();
@@ -79,6 +87,7 @@ impl Node {
             (None, absence) => failure.or(absence),
         };
         let waiting = held_back.then_some(HOLDING).or(status.peer_holds_back.then_some(HELD));
+        let waiting = waiting.or_else(|| self.has_stranded_scopes().then_some(STRANDED));
         let [sending, receiving] = live.map(|connection| connection.transfers(&status)).unwrap_or_default();
         PeerReport {
             node,

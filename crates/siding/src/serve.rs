@@ -116,6 +116,7 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
         join: settings.join.clone().filter(|invite| !invite.is_empty()),
         peers: settings.peer.iter().filter(|peer| !peer.is_empty()).cloned().collect(),
         strict: is_strict.then_some(Strict { quorum: settings.strict_quorum, timeout }),
+        daily_bytes_per_scope: megabytes(settings.peer_quota_mb) as u64,
         staging_bytes_per_peer: megabytes(settings.staging_mb) as u64,
         cache_bytes: megabytes(settings.cache_mb) / 8,
         ..siding_net::Config::new(&settings.name, settings.data.join("staging"))

@@ -88,6 +88,9 @@ pub struct Settings {
     /// The disk space that one peer's unfinished transfers may take.
     #[arg(long, env = "SIDING_STAGING_MB", value_name = "N", default_value_t = 16_384, help_heading = "Security")]
     pub staging_mb: u32,
+    /// What a peer that is not a depot may send in a day, for each scope that it holds.
+    #[arg(long, env = "SIDING_PEER_QUOTA_MB", value_name = "N", default_value_t = 4096, help_heading = "Security")]
+    pub peer_quota_mb: u32,
 
     /// What to log: a level, or levels by module, such as info,siding_net=debug.
     #[arg(long, env = "SIDING_LOG", value_name = "FILTER", default_value = "info", help_heading = "Logging")]

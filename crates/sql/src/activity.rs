@@ -66,6 +66,7 @@ impl Activity {
     /// Fails the running statement. Between statements it does nothing.
     pub fn cancel(&self) {
         self.interrupt.raise(error!(QUERY_CANCELED, "canceling statement due to user request"));
+        (self.wake)();
     }
 
     /// Ends the session as soon as it looks up from its work.
@@ -103,6 +104,21 @@ impl Activity {
 
     pub fn take_notifications(&self) -> Vec<Notification> {
         std::mem::take(&mut self.inbox.lock())
+    }
+}
+
+/// Lets a connection that waits for its client to read find out that it should stop waiting.
+pub struct Watch(pub(crate) Arc<Activity>);
+
+impl Watch {
+    /// Fails once the session was told to end.
+    pub fn check_session(&self) -> Result<()> {
+        self.0.check_alive()
+    }
+
+    /// Fails if the running statement was cancelled or has timed out.
+    pub fn check_statement(&self) -> Result<()> {
+        self.0.interrupt.check()
     }
 }
 

@@ -28,6 +28,7 @@ pub fn declare(library: &mut Library) {
     let many = |call: &Call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?);
     library.set(&format!("siding.create_invites(count int4, {terms}) -> text"), many).volatile().accepts_null();
     library.scalar("siding.revoke(node text) -> void", revoke).volatile();
+    library.scalar("siding.distrust(node text) -> void", distrust).volatile();
     library.scalar("siding.set_scopes(node text, scopes text[]) -> void", set_scopes).volatile().accepts_null();
     library.scalar("siding.release(node text) -> bool", release).volatile();
     library.scalar("siding.settle(id text, commit bool) -> bool", settle).volatile();
@@ -103,6 +104,10 @@ fn invites(call: &Call, count: i64, first: usize) -> Result<Vec<String>> {
 
 fn revoke(call: &Call) -> Result<Value> {
     void(administrator(call)?.engine().network.membership().revoke(call.text(0)).map_err(from_members))
+}
+
+fn distrust(call: &Call) -> Result<Value> {
+    void(administrator(call)?.engine().network.membership().distrust(call.text(0)).map_err(from_members))
 }
 
 fn set_scopes(call: &Call) -> Result<Value> {

@@ -35,6 +35,7 @@ mod missing;
 mod system;
 mod unattended;
 
+pub use activity::Watch;
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};
 pub use engine::{Engine, Startup};
 pub use logins::{Login, Verifier};

@@ -166,16 +166,24 @@ impl Runner {
 
     /// Privileges on objects are not kept, and many drivers hide warnings. So a statement fails if it suggests that one
     /// of this node's roles may do more or less than it may. Only a dump, which cannot be asked to do otherwise, gets
-    /// away with a warning; it is known by its turning `check_function_bodies` off.
+    /// away with a warning; it is known by its turning `check_function_bodies` off and emptying `search_path`.
     pub fn grant(&self, grant: &ast::Grant) -> Result<()> {
         let names = Vec::from_iter(grant.grantees.iter().map(|role| self.role_name(role)));
         let is_public = grant.grantees.contains(&ast::Role::Public);
         let misleads = |role: &Role| match grant.revoke {
             true => names.contains(&role.name) || (is_public && role.can_login),
-            false => names.contains(&role.name) && !is_true_of(grant, role),
+            false => (names.contains(&role.name) || (is_public && is_on_tables(grant))) && !is_true_of(grant, role),
         };
-        let is_restoring = self.values().get("check_function_bodies") == Some("off");
-        if !is_restoring && self.roles().values().any(|role| !role.superuser && misleads(role)) {
+        let is_restoring = self.values().get("check_function_bodies") == Some("off")
+            && matches!(self.values().get("search_path"), Some("" | "\"\""));
+        let roles = self.roles();
+        let is_unknown =
+            |name: &&String| !roles.contains_key(*name) && !["public", READER, WRITER].contains(&name.as_str());
+        // A role of that name could be made later, and would have more than the statement gave it.
+        if let Some(name) = names.iter().find(is_unknown).filter(|_| !is_restoring && is_on_tables(grant)) {
+            return Err(undefined_role(name));
+        }
+        if !is_restoring && roles.values().any(|role| !role.superuser && misleads(role)) {
             return Err(Error::unsupported("a privilege on single objects").with_hint(rights_hint()));
         }
         self.warn(error!(WARNING, "privileges on single objects are not kept").with_hint(rights_hint()));
@@ -191,7 +199,14 @@ fn rights_hint() -> String {
 fn is_true_of(grant: &ast::Grant, role: &Role) -> bool {
     let reads = |(privilege, _): &(String, _)| ["select", "usage", "connect", "execute"].contains(&privilege.as_str());
     let only_reads = !grant.privileges.is_empty() && grant.privileges.iter().all(reads);
-    let names_tables = matches!(&grant.target, ast::GrantTarget::Objects(objects)
-        if objects.iter().any(|object| matches!(object, ast::Object::Relation(..))));
-    (only_reads || role.writes) && !names_tables
+    (only_reads || role.writes) && !names_tables(grant)
+}
+
+fn names_tables(grant: &ast::Grant) -> bool {
+    matches!(&grant.target, ast::GrantTarget::Objects(objects)
+        if objects.iter().any(|object| matches!(object, ast::Object::Relation(..))))
+}
+
+fn is_on_tables(grant: &ast::Grant) -> bool {
+    names_tables(grant) || matches!(grant.target, ast::GrantTarget::AllTablesIn(_))
 }

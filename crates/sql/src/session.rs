@@ -77,6 +77,11 @@ impl Session {
         (self.state.activity.process_id, self.state.activity.secret)
     }
 
+    /// For a connection whose client does not read.
+    pub fn watch(&self) -> crate::Watch {
+        crate::Watch(Arc::clone(&self.state.activity))
+    }
+
     /// Runs the statements of a Query message. [`Session::ready`] comes next, whatever the result.
     pub fn simple_query(&mut self, sql: &str, client: &mut dyn Client) -> Result<()> {
         self.state.statements.borrow_mut().remove("");

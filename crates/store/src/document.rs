@@ -36,7 +36,7 @@ pub struct Cell {
 
 impl Cell {
     /// The merge rule. Equal versions are one write, so the value only breaks ties between forms of a [`Location`].
-    pub(crate) fn compare_writes(&self, other: &Self) -> Ordering {
+    pub fn compare_writes(&self, other: &Self) -> Ordering {
         (self.version, self.erased, &self.value).cmp(&(other.version, other.erased, &other.value))
     }
 

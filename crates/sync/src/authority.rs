@@ -23,6 +23,11 @@ pub trait Authority: Send + Sync {
         self.rights(peer).is_some_and(|rights| rights.read == Holdings::Everything)
     }
 
+    /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this one may change.
+    fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The membership as it will be once these catalog items have been merged: a newcomer may be introduced by the very
     /// batch that holds its writes. Every cell has a good seal. Called for each publish, nearly always with no items.
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;
@@ -43,4 +48,9 @@ pub trait Review: Send + Sync {
     fn is_released_for(&self, _need: &Need, _peer: &NodeId) -> bool {
         false
     }
+}
+
+/// Whether the peer's word alone moves a row between scopes. That takes a node that may write everywhere.
+pub(crate) fn is_believed(authority: &dyn Authority, peer: &NodeId) -> bool {
+    authority.rights(peer).is_some_and(|rights| rights.write == Holdings::Everything)
 }

@@ -44,6 +44,7 @@ mod cache;
 mod inbox;
 mod piece;
 mod publication;
+mod quota;
 mod readiness;
 mod replica;
 mod staging;

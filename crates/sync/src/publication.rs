@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use siding_store::{Heads, Holdings, Item, NodeId};
+use siding_store::{Heads, Holdings, Item};
 
+use crate::authority::is_believed;
 use crate::error::{Error, Result};
 use crate::hand_over::HandOver;
 use crate::inbox::Stage;
@@ -20,8 +21,8 @@ pub(crate) struct Merge {
     pub pieces: Vec<Arc<Piece>>,
     pub gained: Option<Holdings>,
     pub is_small: bool,
-    /// The peers whose pieces are let through by a release that was made for them.
-    pub excused: Vec<NodeId>,
+    /// Whether a release lets pieces through without the proof of their moves.
+    pub is_excused: bool,
 }
 
 impl Task {
@@ -82,7 +83,10 @@ impl Publication {
         let catalog: Vec<&Item> = taken.iter().flat_map(|(_, contents)| &contents.catalog).map(Arc::as_ref).collect();
         let review = authority.review(&catalog);
         for (piece, contents) in &*taken {
-            let items = contents.catalog.iter().map(|item| review.check_item(item));
+            let items = contents
+                .catalog
+                .iter()
+                .map(|item| review.check_item(item).and_then(|()| authority.check_sender(&piece.peer, item)));
             let heads = contents.heads.iter().map(|((scope, _), head)| review.check_head(*scope, head));
             items.chain(heads).collect::<Result<(), _>>().map_err(|why| (vec![piece.number], Error::Forbidden(why)))?;
         }
@@ -92,9 +96,7 @@ impl Publication {
         publication.gained = merge.gained.clone();
         for (piece, contents) in &mut *taken {
             let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
-            // Only a node that may write everywhere is believed about moves, unless their proof was given up on.
-            let is_believed = authority.rights(&piece.peer).is_some_and(|rights| rights.write == Holdings::Everything);
-            if !is_believed && !merge.excused.contains(&piece.peer) {
+            if !is_believed(&**authority, &piece.peer) && !merge.is_excused {
                 batch.doubt();
             }
             publication.batches.push(batch);

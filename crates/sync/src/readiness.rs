@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use siding_store::{Holdings, Item, Need, NodeId, Position, Snapshot};
 
-use crate::authority::{Authority, Review};
+use crate::authority::{Authority, Review, is_believed};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
@@ -35,7 +35,7 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Group<'a> {
     pub entries: Vec<&'a Entry>,
     pub holdings: Holdings,
-    /// The peers whose pieces are let through by a release that was made for them.
+    /// The peers whose pieces are let through by a release, if it was made for them or they are believed anyway.
     pub excused: Vec<NodeId>,
 }
 
@@ -83,6 +83,18 @@ impl<'a> Judge<'a> {
             }
         }
         self.largest_group(all)
+    }
+
+    /// A group with excused pieces is not checked for invented moves, so others are left for later if they can be.
+    pub fn without_stowaways(&mut self, group: Group<'a>) -> Result<Group<'a>> {
+        if group.excused.is_empty() || group.holdings != *self.snapshot.holdings() {
+            return Ok(group);
+        }
+        let belongs = |entry: &&Entry| {
+            group.excused.contains(&entry.piece.peer) || is_believed(self.authority, &entry.piece.peer)
+        };
+        let narrower = self.largest_group(group.entries.iter().copied().filter(belongs).collect())?;
+        Ok(if narrower.excused.is_empty() { group } else { narrower })
     }
 
     /// The needs that no piece meets, among those of the pieces of `peer` and of the pieces that they count on.
@@ -135,7 +147,9 @@ impl<'a> Judge<'a> {
                     && let review = review.get_or_insert_with(|| self.review(&entries))
                     && review.is_released(&need)
                 {
-                    excused.extend(review.is_released_for(&need, &piece.peer).then_some(piece.peer));
+                    if review.is_released_for(&need, &piece.peer) || is_believed(self.authority, &piece.peer) {
+                        excused.push(piece.peer);
+                    }
                     unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
                 }
                 kept.extend(unmet.is_none().then_some(entry));

@@ -20,6 +20,7 @@ use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Manifest;
 use crate::piece::{Contents, Fate, Piece};
 use crate::publication::{Merge, Publication, Task};
+use crate::quota::Quotas;
 use crate::readiness::{Group, Judge};
 use crate::staging::StagingFile;
 
@@ -29,6 +30,8 @@ pub struct Config {
     pub staging_folder: PathBuf,
     /// What one peer's unpublished changes may take up. It must allow for a whole first copy.
     pub staging_bytes_per_peer: u64,
+    /// What a peer that is not a depot may send in a day, for each scope that it holds.
+    pub daily_bytes_per_scope: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
     /// The most rows in a chunk. More compress better; fewer lose less when a link breaks.
@@ -37,7 +40,13 @@ pub struct Config {
 
 impl Config {
     pub fn new(staging_folder: PathBuf) -> Self {
-        Self { staging_folder, staging_bytes_per_peer: 32 << 30, chunk_cache_bytes: 0, chunk_positions: 1 << 15 }
+        Self {
+            staging_folder,
+            staging_bytes_per_peer: 32 << 30,
+            daily_bytes_per_scope: 4 << 30,
+            chunk_cache_bytes: 0,
+            chunk_positions: 1 << 15,
+        }
     }
 
     /// The first chunk is small, so that the link does not wait for it. A batch that fits in it skips the disk.
@@ -56,6 +65,7 @@ pub struct Replica {
     pub(crate) store: Arc<Store>,
     pub(crate) authority: Arc<dyn Authority>,
     pub(crate) chunks: ChunkCache,
+    pub(crate) quotas: Quotas,
     /// Taken after a session's lock, and before a piece's.
     pub(crate) inbox: Mutex<Inbox>,
     /// Taken before the inbox's.
@@ -95,7 +105,8 @@ impl Replica {
             inbox.entries.extend(recover(&store, number, file, now).map(|entry| (number, entry)));
         }
         let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
-        Ok(Arc::new(Self { store, authority, chunks, inbox: Mutex::new(inbox), schedule, wake, config }))
+        let quotas = Quotas::new(config.daily_bytes_per_scope);
+        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox: Mutex::new(inbox), schedule, wake, config }))
     }
 
     pub(crate) fn config(&self) -> &Config {
@@ -160,13 +171,14 @@ impl Replica {
             (self.wake)();
         }
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
+        let group = judge.without_stowaways(group)?;
         let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
-        let excused = group.excused;
+        let is_excused = !group.excused.is_empty();
         let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
         for piece in &pieces {
             inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
         }
-        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, excused })))
+        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, is_excused })))
     }
 
     fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {

@@ -32,7 +32,7 @@ pub(crate) struct View {
     /// The scopes whose heads may be compared.
     pub scopes: Holdings,
     reads: Holdings,
-    peer_reads: Holdings,
+    pub peer_reads: Holdings,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
 }

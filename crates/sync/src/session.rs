@@ -138,6 +138,12 @@ impl Session {
         let is_over = addition.as_ref().is_none_or(|addition| addition.is_last);
         let items = addition.as_ref().map_or(0, |addition| addition.items);
         if let Some(addition) = addition {
+            // A first copy of a scope is as large as it is, and this node asked for it.
+            self.replica.quotas.charge(
+                piece.peer,
+                if piece.manifest.whole_in.is_none() { addition.bytes } else { 0 },
+                now,
+            );
             let mut inbox = self.replica.inbox.lock();
             inbox.record(piece.number, addition, now);
             inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
@@ -344,6 +350,7 @@ impl State {
             self.check_view(now)?;
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
             self.status.returns_own_writes.get_or_insert(manifest.returns_writes);
+            self.replica.quotas.check(self.peer, &round.setting.view.peer_reads, now)?;
             round.inflow.begin(manifest, now)?;
             self.give_way(now);
         }

@@ -1,7 +1,9 @@
 //! Cuts a socket's bytes into messages, and gathers replies so that a batch of them takes one write.
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes, BytesMut};
-use siding_sql::{Client, Reply};
+use siding_sql::{Client, Reply, Watch};
 use siding_values::{Error, Result, bail, error};
 
 use crate::reply::Output;
@@ -12,6 +14,8 @@ use crate::socket::{Interruption, Socket, Wait};
 const READ_SIZE: usize = 32 << 10;
 /// A long answer is sent whenever this much has gathered.
 const WRITE_SIZE: usize = 64 << 10;
+/// How soon a session whose client does not read notices a cancel, a time-out or its end.
+const BLOCKED_INTERVAL: Duration = Duration::from_millis(50);
 /// The most that a client may send in one message before it has logged in, as in PostgreSQL.
 const HANDSHAKE_MESSAGE_SIZE: usize = 10_000;
 /// PostgreSQL's limit. A greater length is taken for garbage.
@@ -30,6 +34,8 @@ pub(crate) enum Silence {
 pub(crate) struct Channel {
     pub(crate) socket: Socket,
     pub(crate) output: Output,
+    /// Of the session, once there is one.
+    pub(crate) watch: Option<Watch>,
     input: BytesMut,
     read_buffer: Box<[u8]>,
     /// The largest message allowed, once the client has logged in.
@@ -46,6 +52,7 @@ impl Channel {
         Self {
             socket,
             output: Output::default(),
+            watch: None,
             input: BytesMut::new(),
             read_buffer,
             message_size: None,
@@ -84,10 +91,35 @@ impl Channel {
     }
 
     pub(crate) fn flush(&mut self) -> Result<()> {
-        let sent = self.output.bytes.chunks(2 * WRITE_SIZE).try_for_each(|chunk| self.socket.write_all(chunk));
-        self.output.bytes.clear();
+        self.flush_unless(|_| Ok(()))?
+    }
+
+    /// While the client does not read, asks `check` whether to go on waiting. The inner error is its own, and leaves the
+    /// rest for the next flush. The outer one ends the connection.
+    fn flush_unless(&mut self, check: impl Fn(&Watch) -> Result<()>) -> Result<Result<()>> {
+        let (mut sent, mut verdict) = (0, Ok(()));
+        while verdict.is_ok() && (sent < self.output.bytes.len() || self.socket.has_unsent()) {
+            let rest = &self.output.bytes[sent..];
+            let written = self.socket.write(&rest[..rest.len().min(2 * WRITE_SIZE)]);
+            let count = written
+                .map_err(|cause| self.lose(error!(CONNECTION_FAILURE, "could not send data to client: {cause}")))?;
+            sent += count;
+            if count == 0 && (sent < self.output.bytes.len() || self.socket.has_unsent()) {
+                self.watch.iter().try_for_each(Watch::check_session).map_err(|error| self.lose(error))?;
+                verdict = self.watch.iter().try_for_each(&check);
+                self.socket.wait_for_room(if verdict.is_ok() { BLOCKED_INTERVAL } else { Duration::ZERO });
+            }
+        }
+        self.output.bytes.drain(..sent);
         self.output.bytes.shrink_to(2 * WRITE_SIZE);
-        sent.map_err(|cause| self.break_with(error!(CONNECTION_FAILURE, "could not send data to client: {cause}")))
+        Ok(verdict)
+    }
+
+    /// Gives up on a client that may have had part of a message, and so can be told nothing more.
+    fn lose(&mut self, error: Error) -> Error {
+        self.socket.close();
+        self.output.bytes.clear();
+        self.break_with(error)
     }
 
     pub(crate) fn flush_if_full(&mut self) -> Result<()> {
@@ -148,8 +180,14 @@ impl Client for Channel {
     fn send(&mut self, reply: Reply<'_>) -> Result<()> {
         // A notice may be the progress of long work, and a client sends no COPY data until it is asked.
         let urgent = matches!(reply, Reply::Notice(_) | Reply::CopyIn { .. });
+        let is_row = matches!(reply, Reply::DataRow(_) | Reply::CopyData(_));
         self.output.reply(reply);
-        if urgent { self.flush() } else { self.flush_if_full() }
+        if !urgent && self.output.bytes.len() < WRITE_SIZE {
+            return Ok(());
+        }
+        // Any other reply may follow a commit, which a cancel must not turn into an error.
+        let verdict = self.flush_unless(Watch::check_statement)?;
+        if is_row { verdict } else { Ok(()) }
     }
 
     fn receive_copy_data(&mut self) -> Result<Option<Bytes>> {

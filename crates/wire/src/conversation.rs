@@ -17,6 +17,7 @@ use crate::socket::{Interruption, Wait};
 /// Serves a session until its client leaves. An error is fatal, and has not been reported yet.
 pub(crate) fn converse(channel: &mut Channel, session: Session) -> Result<()> {
     channel.output.backend_key(session.cancel_key());
+    channel.watch = Some(session.watch());
     let mut conversation = Conversation { channel, session, skipping: false };
     conversation.ready()?;
     while let Some((tag, body)) = conversation.next_message()? {

@@ -1,12 +1,13 @@
 //! A blocking TCP connection, with or without TLS, whose wait for input can end at a deadline or a wake-up.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use rustix::net::SendFlags;
 use rustls::{ServerConfig, ServerConnection};
 
 /// Lets any thread interrupt a connection's wait. A wake-up that comes while it is busy ends its next wait.
@@ -100,11 +101,27 @@ impl Socket {
         }
     }
 
-    pub(crate) fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match &mut self.tls {
-            Some(tls) => tls.writer().write_all(bytes).and_then(|()| send_tls_records(tls, &self.stream)),
-            None => self.stream.as_ref().write_all(bytes),
-        }
+    /// Takes as much of `bytes` as it can without waiting, and says how much. TLS may then hold some of it back.
+    pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return unless_full(Impatient(&self.stream).write(bytes)) };
+        let taken = if tls.wants_write() { 0 } else { tls.writer().write(bytes)? };
+        unless_full(send_tls_records(tls, Impatient(&self.stream)).map(|()| 0))?;
+        Ok(taken)
+    }
+
+    pub(crate) fn close(&self) {
+        let _ = self.stream.shutdown(Shutdown::Both);
+    }
+
+    pub(crate) fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Waits until more can be written, but no longer than `patience`.
+    pub(crate) fn wait_for_room(&self, patience: Duration) {
+        // A failure shows in the next write.
+        let _ =
+            rustix::event::poll(&mut [PollFd::new(&self.stream, PollFlags::OUT)], patience.try_into().ok().as_ref());
     }
 
     fn receive_tls_records(&mut self) -> io::Result<()> {
@@ -112,7 +129,7 @@ impl Socket {
         tls.read_tls(&mut self.stream.as_ref())?;
         let processed = tls.process_new_packets();
         // Even after a failure, which the client is told of by an alert.
-        send_tls_records(tls, &self.stream)?;
+        send_tls_records(tls, self.stream.as_ref())?;
         processed.map(drop).map_err(io::Error::other)
     }
 
@@ -139,12 +156,29 @@ impl Drop for Socket {
     fn drop(&mut self) {
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
-            let _ = self.stream.set_nonblocking(true).and_then(|()| send_tls_records(tls, &self.stream));
+            let _ = send_tls_records(tls, Impatient(&self.stream));
         }
     }
 }
 
-fn send_tls_records(tls: &mut ServerConnection, mut stream: &TcpStream) -> io::Result<()> {
+/// Writes without waiting for room.
+struct Impatient<'a>(&'a TcpStream);
+
+impl Write for Impatient<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::net::send(self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn unless_full(written: io::Result<usize>) -> io::Result<usize> {
+    written.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+fn send_tls_records(tls: &mut ServerConnection, mut stream: impl Write) -> io::Result<()> {
     while tls.wants_write() {
         match tls.write_tls(&mut stream) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),

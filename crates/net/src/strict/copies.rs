@@ -16,6 +16,7 @@ use siding_store::{
     ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version,
     WriterId,
 };
+use siding_sync::Authority;
 
 use super::{Rows, malformed};
 use crate::error::Trouble;
@@ -124,7 +125,7 @@ pub(super) fn check_rows(node: &Node, writer: NodeId, rows: &Rows) -> Result<(),
     for (key, encoded) in rows {
         let cells = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?.into_cells();
         for cell in &cells {
-            if !member.ever_held.contains(cell.scope) {
+            if !member.writable(node.authority.now()).contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
             }
             let is_located = cell.column != ColumnId::LOCATION || Location::decode(&cell.value).is_some();
@@ -138,6 +139,7 @@ pub(super) fn check_rows(node: &Node, writer: NodeId, rows: &Rows) -> Result<(),
             let review = Review::new(fleet, siding_members::Roster::new(&snapshot), &[]);
             // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
             review.and_then(|review| review.check_item(&item)).map_err(|error| malformed(&error.to_string()))?;
+            node.authority.check_sender(&writer, &item).map_err(|why| malformed(&why))?;
         }
     }
     Ok(())
@@ -185,7 +187,7 @@ impl Node {
             while let Some((_, part)) = parts.advance()? {
                 for (key, change) in decode::<Rows>(part)? {
                     let change = Document::decode(&change)?;
-                    if !stays_within(&writer.ever_held, &snapshot.document(key)?, &change) {
+                    if !stays_within(writer.writable(self.authority.now()), &snapshot.document(key)?, &change) {
                         return Err(Error::Unsettled("it reaches a row outside its writer's scopes, so it is forged"));
                     }
                     draft.adopt(key, change)?;

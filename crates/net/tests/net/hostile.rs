@@ -3,6 +3,7 @@
 //! The thief has the tablet's folder and key and speaks the real protocol, with every check on its own side taken out.
 //! Each test also shows that the depot goes on syncing with an honest tablet.
 
+mod lapses;
 mod limits;
 
 use std::net::SocketAddr;

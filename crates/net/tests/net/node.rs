@@ -34,7 +34,12 @@ pub fn scope(name: &str) -> ScopeId {
 }
 
 pub fn open_store(folder: &Path) -> Arc<Store> {
-    let options = Options { cache_bytes: 16 << 20, threads: 2, ..Options::default() };
+    open_store_ahead(folder, Duration::ZERO)
+}
+
+fn open_store_ahead(folder: &Path, ahead: Duration) -> Arc<Store> {
+    let clock = Arc::new(move || siding_store::system_clock() + ahead.as_micros() as u64);
+    let options = Options { cache_bytes: 16 << 20, threads: 2, clock, ..Options::default() };
     Arc::new(Store::open(&folder.join("store"), options, Arc::new(Unindexed)).unwrap())
 }
 
@@ -69,17 +74,28 @@ pub struct Stopped {
     pub folder: TempDir,
     pub config: Config,
     port: Option<Arc<Port>>,
+    ahead: Duration,
 }
 
 impl Stopped {
     pub fn new(name: &str) -> Self {
-        Self { folder: TempDir::new().unwrap(), config: Config::new(name, PathBuf::new()), port: None }
+        Self {
+            folder: TempDir::new().unwrap(),
+            config: Config::new(name, PathBuf::new()),
+            port: None,
+            ahead: Duration::ZERO,
+        }
     }
 
     /// Its port stays the same over restarts.
     pub fn listening(mut self) -> Self {
         self.config.listen = Some(self.port.insert(Arc::new(Port::claim().unwrap())).address());
         self
+    }
+
+    /// Sets its clock forward.
+    pub fn ahead_by(self, ahead: Duration) -> Self {
+        Self { ahead, ..self }
     }
 
     pub fn joining(mut self, invite: String) -> Self {
@@ -95,12 +111,12 @@ impl Stopped {
     pub fn copy(&self) -> Self {
         let folder = TempDir::new().unwrap();
         copy_folder(self.folder.path(), folder.path());
-        Self { folder, config: self.config.clone(), port: self.port.clone() }
+        Self { folder, config: self.config.clone(), port: self.port.clone(), ahead: self.ahead }
     }
 
     pub fn try_start(mut self) -> siding_net::Result<Node> {
         self.config.staging_folder = self.folder.path().join("staging");
-        let store = open_store(self.folder.path());
+        let store = open_store_ahead(self.folder.path(), self.ahead);
         Ok(Node { network: Network::start(store.clone(), self.config.clone())?, store, stopped: self })
     }
 

@@ -1,5 +1,7 @@
 //! Scopes that change, and batches that wait for other scopes.
 
+use std::time::Duration;
+
 use siding_members::Scopes;
 
 use crate::node::{Node, eventually, write};
@@ -44,6 +46,33 @@ fn a_tablet_gives_a_scope_up_to_a_regional_depot_only_if_it_calls_no_other_depot
     assert!(near.has(1));
     link.heal();
     eventually("the other has given the old one to the depot", || !near.has(1));
+}
+
+#[test]
+fn the_last_writes_of_an_old_folder_are_taken_within_a_month_and_later_if_an_administrator_says_so() {
+    let depot = Node::founder();
+    let folder = depot.tablet("tablet", &["3"]).ready().stop();
+    let [early, late] = [1, 2].map(|number| {
+        let copy = folder.copy().peers(&[]).ready();
+        copy.put(number, "3", "written offline in an old copy");
+        copy.stop().peers(&[depot.address()])
+    });
+    let move_it = |depot: &Node| depot.network.membership().set_scopes("tablet", &Scopes::only(["4"])).unwrap();
+    move_it(&depot);
+    let tablet = folder.ready();
+    let member = || depot.network.membership().roster().member(tablet.store.node()).unwrap().unwrap();
+    eventually("it has said that it is done", || member().lapses_at.is_some());
+    drop(tablet);
+    let early = early.ready();
+    eventually("the first copy has handed over", || depot.has(1) && !early.has(1));
+    drop(early);
+
+    let month = Duration::from_secs(31 * 86_400);
+    let (depot, late) = (depot.stop().ahead_by(month).ready(), late.ahead_by(month).ready());
+    late.reports_error("lapsed");
+    assert!(late.has(2) && !depot.has(2));
+    move_it(&depot);
+    eventually("the second has too", || depot.has(2) && !late.has(2));
 }
 
 #[test]

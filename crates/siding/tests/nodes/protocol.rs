@@ -205,3 +205,28 @@ fn a_client_that_vanishes_or_idles_too_long_gives_up_its_locks() {
     assert_eq!(idling.answers(), "FATAL:25P03 closed");
     node.expect("UPDATE t SET n = n + 1 RETURNING n", &["2"]);
 }
+
+#[test]
+fn a_session_whose_client_does_not_read_can_be_cancelled_timed_out_and_terminated() {
+    let node = found(&fleet(), "CREATE TABLE t (a int)");
+    let flood = "TRUNCATE t; SELECT repeat('x', 10000) FROM generate_series(1, 100000)";
+    for (setting, call, ending) in [
+        ("", "pg_cancel_backend(pid)", "ERROR:57014 Z:I"),
+        ("SET statement_timeout = 2000;", "pid", "ERROR:57014 Z:I"),
+        ("", "pg_terminate_backend(pid)", ""),
+    ] {
+        let mut deaf = RawClient::log_in(&node);
+        deaf.query(&format!("{setting} {flood}"));
+        deaf.wait_until_clogged();
+        node.run(&format!(
+            "SELECT {call} FROM pg_stat_activity WHERE query LIKE '%repeat%' AND pid <> pg_backend_pid()"
+        ));
+        // This needs the lock, and the client has still read nothing.
+        node.run("SET lock_timeout = '60s'; INSERT INTO t VALUES (1)");
+        if !ending.is_empty() {
+            assert!(deaf.answers().ends_with(ending));
+            deaf.query("SELECT 1");
+            assert_eq!(deaf.answers(), "T D:1 C Z:I");
+        }
+    }
+}

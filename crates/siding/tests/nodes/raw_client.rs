@@ -65,6 +65,15 @@ impl RawClient {
         self.send(b'E', &[0, 0, 0, 0, max_rows]);
     }
 
+    /// Waits, without reading, until the node has sent much and then nothing for a while.
+    pub fn wait_until_clogged(&self) {
+        let (mut buffer, mut sizes) = (vec![0; 64 << 20], Vec::new());
+        while !matches!(sizes[..], [.., earlier, _, _, now] if now == earlier && now > 20_000) {
+            sizes.push(self.stream.peek(&mut buffer).unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    }
+
     /// The next message, or `None` once the connection is closed.
     pub fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
         let mut header = [0; 5];

@@ -43,10 +43,16 @@ pub struct Tuning {
     pub chunk_positions: u64,
     pub small_rows: usize,
     pub staging_bytes_per_peer: u64,
+    pub daily_bytes_per_scope: u64,
 }
 
 impl Tuning {
-    pub const REAL: Self = Self { chunk_positions: 1 << 15, small_rows: 512, staging_bytes_per_peer: 1 << 30 };
+    pub const REAL: Self = Self {
+        chunk_positions: 1 << 15,
+        small_rows: 512,
+        staging_bytes_per_peer: 1 << 30,
+        daily_bytes_per_scope: 1 << 30,
+    };
     /// Makes a thousand rows a large transfer.
     pub const SMALL: Self = Self { chunk_positions: 64, ..Self::REAL };
 }
@@ -103,14 +109,20 @@ impl Fleet {
     pub fn start(&mut self, node: usize) {
         self.serial += 1;
         let wall_clock = self.wall_clock.clone();
-        let Tuning { chunk_positions, small_rows, staging_bytes_per_peer } = self.tuning;
+        let Tuning { chunk_positions, small_rows, staging_bytes_per_peer, daily_bytes_per_scope } = self.tuning;
         // Clocks are wrong by up to a few seconds.
         let clock = Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
         let options = Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial) };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Unindexed)).unwrap());
         let membership = Arc::new(Membership { store: Arc::downgrade(&store), roll: Mutex::new(self.roll.clone()) });
         let staging_folder = self.folder(node).join("staging");
-        let config = Config { staging_folder, staging_bytes_per_peer, chunk_cache_bytes: 4 << 20, chunk_positions };
+        let config = Config {
+            staging_bytes_per_peer,
+            chunk_cache_bytes: 4 << 20,
+            chunk_positions,
+            daily_bytes_per_scope,
+            staging_folder,
+        };
         let replica = Replica::open(store.clone(), membership.clone(), config, Box::new(|| {}), self.now).unwrap();
         self.nodes.insert(node, Node { publications: Vec::new(), replica, membership, store });
         self.inform(node);

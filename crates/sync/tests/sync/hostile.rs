@@ -1,6 +1,8 @@
 //! Members whose software has been altered. They speak the real protocol, with frames that were made for an accomplice,
 //! stores that were tampered with, or bytes that were changed at random.
 
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use siding_store::{Head, Heads, Holdings, Place, Publication, WriterId};
@@ -135,6 +137,26 @@ fn a_peer_cannot_fill_the_disk() {
     fleet.connect(1, 0);
     assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
     assert!(fleet.rows(0) == 0 && fleet.staging_files(0).is_empty());
+}
+
+#[test]
+fn a_tablet_that_is_over_its_quota_waits_and_loses_nothing() {
+    let mut fleet = Fleet::new(Tuning { daily_bytes_per_scope: 100_000, ..Tuning::REAL }, &["all", "a", "a", "all"]);
+    fleet.insert(1, "a", 2000);
+    fleet.sync(1, 0);
+    fleet.insert(1, "a", 1);
+    fleet.connect(1, 0);
+    assert!(matches!(fleet.try_settle(), Err(Error::OverQuota(100_000))));
+    fleet.links.clear();
+    // Another tablet has an allowance of its own, and a depot needs none.
+    for node in [2, 3, 3] {
+        fleet.insert(node, "a", 500 * node);
+        fleet.sync(node, 0);
+    }
+    assert_eq!(fleet.rows(0), 6000);
+    fleet.pass(Duration::from_secs(24 * 3600));
+    fleet.sync(1, 0);
+    assert_eq!(fleet.rows(0), 6001);
 }
 
 #[test]

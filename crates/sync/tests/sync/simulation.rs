@@ -331,7 +331,7 @@ impl Simulation {
 }
 
 /// Each of these once failed.
-const OLD_FAILURES: [u64; 7] = [345, 617, 644, 1755, 7741, 8150, 32561];
+const OLD_FAILURES: [u64; 9] = [345, 617, 644, 1326, 1755, 1901, 7741, 8150, 32561];
 
 fn seeds() -> Vec<u64> {
     let Ok(range) = std::env::var("SIDING_SEEDS") else { return (0..48).chain(OLD_FAILURES).collect() };

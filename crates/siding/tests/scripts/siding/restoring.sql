@@ -2,6 +2,8 @@
 SELECT pg_catalog.set_config('search_path', '', false);
 > set_config text
 >
+SET check_function_bodies = false;
+> SET
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
 > WARNING 01000
 > CREATE EXTENSION

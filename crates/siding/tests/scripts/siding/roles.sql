@@ -92,10 +92,19 @@ REVOKE INSERT ON t FROM application;
 > ERROR 0A000
 REVOKE ALL ON t FROM PUBLIC;
 > ERROR 0A000
-SET check_function_bodies = false; GRANT SELECT ON t TO application;
+GRANT INSERT ON t TO PUBLIC;
+> ERROR 0A000
+REVOKE ALL ON t FROM not_yet_made;
+> ERROR 42704
+SET check_function_bodies = false;
+> SET
+GRANT SELECT ON t TO application;
+> ERROR 0A000
+SET search_path = ''; GRANT SELECT ON public.t TO application; RESET search_path;
 > SET
 > WARNING 01000
 > GRANT
+> RESET
 CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.t';
 > WARNING 01000
 > CREATE FUNCTION

@@ -1,0 +1,112 @@
+//! When the powers that a node has lost stop counting.
+//!
+//! A node that is revoked, or given less, may have work that it did in good faith and that is still on its way: on its
+//! own disk, on a tablet in the field, or in an old copy of its folder. Nobody can tell that work from a thief's. So the
+//! old powers *lapse* only after a month, or when an administrator distrusts the node.
+//!
+//! A lapse does not make anything that a node has accepted void, since the nodes would then have to agree on what came
+//! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
+
+use siding_store::{Cell, Holdings, Item, NodeId};
+
+use crate::certificate::{Certificate, InviteId};
+use crate::layout::{self, Kind, decode, invite_row, node_row};
+use crate::roster::History;
+use crate::{Member, Result, Rights, Roster};
+
+/// In seconds. Several times as long as a crew stays offline.
+const GRACE: u64 = 30 * 86_400;
+
+/// Names the terms that a node is on: its invite, and the latest change of its scopes. What is stated about them holds
+/// until they change.
+pub(crate) type Standing = (InviteId, Option<(u32, NodeId)>);
+
+impl Member {
+    /// `now` is in seconds since 1970, here and below.
+    pub fn has_lapsed(&self, now: u64) -> bool {
+        self.lapses_at.is_some_and(|at| at <= now)
+    }
+
+    /// The scopes in which writes are taken from this node.
+    pub fn writable(&self, now: u64) -> &Holdings {
+        if self.has_lapsed(now) { &self.holdings } else { &self.ever_held }
+    }
+
+    /// The rights that the node has now, which a revoked one does not.
+    pub fn present_rights(&self) -> Rights {
+        if self.shut_out.is_some() { Rights::NONE } else { self.rights }
+    }
+}
+
+impl History {
+    pub fn standing(&self, invite: InviteId) -> Standing {
+        (invite, self.latest_change(invite).map(|change| (change.number, change.signer)))
+    }
+}
+
+impl Roster {
+    /// `certificate` is the one that counts.
+    pub(crate) fn lapses_at(&self, history: &History, certificate: &Certificate, is_out: bool) -> Result<Option<u64>> {
+        let (invite, standing) = (certificate.claim.invite, history.standing(certificate.claim.invite));
+        if history.states(Kind::Distrusted.column(&standing)) {
+            return Ok(Some(0));
+        }
+        if !is_out && !history.states(Kind::Relinquished.column(&standing)) {
+            return Ok(None);
+        }
+        // The node's own word has no part in the time, since it could put any time on it.
+        let change = history.latest_change(invite).map(|change| Kind::Rescoping.column(change));
+        let changed_at = change.and_then(|column| history.stated_at(column));
+        let revoked = if is_out { self.document(invite_row(invite))?.cell(layout::REVOKED).map(seconds) } else { None };
+        let since = changed_at.into_iter().chain(revoked).fold(certificate.offer().issued_at, u64::max);
+        Ok(Some(since.saturating_add(GRACE)))
+    }
+
+    /// The node whose lapsed right some cell of this catalog item rests on, if that cell is news here and `sender` may
+    /// not bring it. `member` looks a node up in this roster.
+    ///
+    /// A depot takes such news only from a node that could have written it itself. A tablet may hear of everything
+    /// through a mate, and so refuses it only from its signer.
+    pub fn lapsed_signer<M: AsRef<Member>>(
+        &self,
+        item: &Item,
+        (receiver, sender): (&Member, &Member),
+        member: impl Fn(NodeId) -> Option<M>,
+        now: u64,
+    ) -> Result<Option<M>> {
+        let may_write = |member: &Member| match item.key.table.is_schema() {
+            true => member.present_rights().schema,
+            false => member.present_rights().members,
+        };
+        if may_write(sender) {
+            return Ok(None);
+        }
+        let is_watched = |node: &NodeId| receiver.holdings == Holdings::Everything || *node == sender.node;
+        for cell in &item.cells {
+            let Some(signer) = guarantor(item, cell).filter(is_watched).and_then(&member) else { continue };
+            if signer.as_ref().has_lapsed(now)
+                && !may_write(signer.as_ref())
+                && self.document(item.key)?.cell(cell.column).is_none_or(|known| cell.compare_writes(known).is_gt())
+            {
+                return Ok(Some(signer));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(crate) fn seconds(cell: &Cell) -> u64 {
+    cell.version.time.micros / 1_000_000
+}
+
+/// The node whose right a catalog cell rests on, if it needs any.
+fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
+    let signer = cell.seal.as_ref()?.signer;
+    match cell.column {
+        _ if item.key.table.is_schema() => Some(signer),
+        column if Kind::Witnessed.has(column) => Some(decode::<Certificate>(&cell.value)?.offer().issuer),
+        column if Kind::Relinquished.has(column) && item.key == node_row(signer) => None,
+        column if Kind::Claim.has(column) || !column.is_user() => None,
+        _ => Some(signer),
+    }
+}
