@@ -117,7 +117,7 @@ impl Plot {
                 bench::shift_end(options, &GroupOptions { tablets, link, stall: false, latecomer: false, hosts })
             }
             Self::Nodes => {
-                let phases = FleetOptions { connected: 60, split: 600, hosts };
+                let phases = FleetOptions { connected: 60, split: 600, haste: 1, hosts };
                 bench::fleet(&Options { scale: share_of(3040), ..options.clone() }, &phases)
             }
         }

@@ -127,6 +127,8 @@ impl Node {
         for connection in &connections {
             self.check_standing(connection.peer).unwrap_or_else(|refusal| connection.end(refusal));
         }
+        let has_one_dial = self.peers.lock().dials.len() == 1;
+        self.replica.set_alone(has_one_dial && connections.iter().all(|it| it.peer == connections[0].peer));
         self.review_catch_up()?;
         self.choose_partners(&connections);
         Ok(connections.len())

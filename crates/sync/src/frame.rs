@@ -6,6 +6,8 @@
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
+//! An *offer* is a first frame that has only the manifest. No more of its batch follows until the receiver has trimmed it.
+//!
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
@@ -17,10 +19,12 @@ use crate::manifest::{Cursor, Manifest};
 
 const BEGINS: u8 = 1;
 const ENDS: u8 = 2;
+const OFFERS: u8 = 4;
 
 pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
     pub beginning: Option<(u64, Manifest)>,
+    pub is_offer: bool,
     /// How far this frame takes the batch, or `None` if to its end.
     pub reach: Option<Cursor>,
     /// Their positions are not filled in.
@@ -46,9 +50,19 @@ impl<'a> Frame<'a> {
         seal(bytes)
     }
 
+    pub fn offer(round: u64, manifest: &Manifest) -> Bytes {
+        let mut bytes = vec![OFFERS];
+        bytes.put_varint(round);
+        manifest.encode(&mut bytes);
+        seal(bytes)
+    }
+
     pub fn decode(frame: &'a [u8]) -> Result<Self> {
         let mut reader = Reader::new(unseal(frame)?);
         let flags = reader.byte()?;
+        if flags == OFFERS {
+            return Self::decode_offer(reader);
+        }
         if flags > BEGINS | ENDS {
             return Err(Error::Malformed("it has unknown flags"));
         }
@@ -56,7 +70,16 @@ impl<'a> Frame<'a> {
             if flags & BEGINS == 0 { None } else { Some((reader.varint()?, Manifest::decode(&mut reader)?)) };
         let reach =
             if flags & ENDS == 0 { Some(Cursor { span: reader.narrow()?, positions: reader.varint()? }) } else { None };
-        Ok(Self { beginning, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
+        Ok(Self { beginning, is_offer: false, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
+    }
+
+    fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
+        let (round, manifest) = (reader.varint()?, Manifest::decode(&mut reader)?);
+        if manifest.spans.is_empty() || !reader.rest().is_empty() {
+            return Err(Error::Malformed("its offer makes no sense"));
+        }
+        let (beginning, reach) = (Some((round, manifest)), Some(Cursor::default()));
+        Ok(Self { beginning, is_offer: true, reach, heads: Vec::new(), chunk: &[] })
     }
 }
 

@@ -50,6 +50,11 @@ pub(crate) struct Entry {
     pub last_touched: Instant,
     /// The time between the last two frames.
     pub pace: Duration,
+    /// The pieces that bring what was trimmed from it, or from the batches before it, and those that they lean on.
+    pub leans_on: Vec<Arc<Piece>>,
+    /// How often it has been challenged, and when it may be again.
+    pub challenges: u32,
+    pub spared_until: Instant,
 }
 
 impl Entry {
@@ -70,6 +75,9 @@ impl Entry {
             began: now,
             last_touched: now,
             pace: Duration::ZERO,
+            leans_on: Vec::new(),
+            challenges: 0,
+            spared_until: now,
         }
     }
 
@@ -141,7 +149,7 @@ impl Inbox {
     /// No more of this piece will come. It stays if it is complete, or could be resumed.
     pub fn close(&mut self, number: u64) {
         let Some(entry) = self.entries.get_mut(&number).filter(|entry| entry.stage == Stage::Arriving) else { return };
-        entry.stage = Stage::Broken;
+        (entry.stage, self.has_changed) = (Stage::Broken, true);
         if !entry.is_claimed && (!entry.piece.is_on_disk || entry.positions_done == 0) {
             self.resolve(number, Fate::Discarded);
         }
@@ -223,21 +231,5 @@ impl Inbox {
             staged.push((entry.piece.clone(), Staged { basis, received }));
         }
         Ok(staged)
-    }
-
-    /// Another peer's running transfer that has still to bring most of what this piece lacks, and at least `least`.
-    pub fn rival(&self, number: u64, least: u64) -> Option<&Entry> {
-        let entry = self.entries.get(&number).filter(|entry| entry.positions - entry.positions_done >= least)?;
-        let manifest = &entry.piece.manifest;
-        let is_rival = |other: &&Entry| {
-            let shared = |(_, part): (usize, Span)| {
-                let theirs = other.piece.manifest.find(part.lane).map(|index| other.piece.manifest.spans[index]);
-                theirs.map_or(0, |theirs| part.to.min(theirs.to).saturating_sub(part.from))
-            };
-            let shared = manifest.between(entry.cursor, manifest.end()).map(shared).fold(0, u64::saturating_add);
-            shared >= least && shared > (entry.positions - entry.positions_done) / 2
-        };
-        let is_running = |other: &&Entry| other.stage == Stage::Arriving && other.piece.peer != entry.piece.peer;
-        self.entries.values().filter(is_running).find(is_rival)
     }
 }

@@ -3,7 +3,7 @@
 //! A node has one [`Replica`], and one [`Session`] for each connection. A session compares heads with its peer
 //! (`descent.rs`), sends what the peer lacks as a *batch* (`outflow.rs`), and then a further batch for each change.
 //! What arrives is staged (`inflow.rs`), and the replica publishes it once it can be shown without tearing a
-//! transaction (`readiness.rs`). `audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
+//! transaction (`readiness.rs`). `sharing.rs` keeps several peers from sending the same rows. `audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
 //! the whole story.
 //!
 //! # Driving it
@@ -47,6 +47,7 @@ mod publication;
 mod quota;
 mod readiness;
 mod replica;
+mod sharing;
 mod staging;
 
 pub use authority::{Authority, Review, Rights};

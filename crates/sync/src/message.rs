@@ -29,8 +29,10 @@ pub(crate) enum Body {
         batches: u64,
         holds_back: bool,
     },
-    /// Send no more in this round: another peer is sending the same.
-    Stop,
+    /// The answer to an offer: for each of its spans, how many positions I want, counted back from its end.
+    Take {
+        lengths: Vec<u64>,
+    },
     /// Once you show this many of my batches, tell me how many of yours bring all that you then have.
     Ask {
         ticket: u64,
@@ -72,6 +74,8 @@ pub(crate) struct Terms {
     pub reads: Holdings,
     /// Whether I want further batches after the first.
     pub follows: bool,
+    /// Whether I have no other peer. Neither of us then gains by offering a batch before sending it.
+    pub is_alone: bool,
     pub staged: Vec<Staged>,
 }
 

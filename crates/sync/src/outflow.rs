@@ -2,6 +2,9 @@
 //!
 //! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the
 //! batch before it and a new one, less what the peer itself has offered, so nothing is echoed back.
+//!
+//! A large batch is offered before it is sent, so that the peer can trim it (`sharing.rs`). So are those that follow it
+//! until it is shown, since the peer is then catching up, probably with several others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,6 +25,8 @@ use crate::upload::{Demand, Job, Source, Upload};
 
 /// With this many batches not yet shown, changes wait and go as one.
 const WINDOW: usize = 48;
+/// The same behind a large batch. They would be merged together in any case.
+const NARROW_WINDOW: usize = 6;
 /// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so they trickle on.
 const TRICKLE: Duration = Duration::from_secs(1);
 
@@ -38,6 +43,11 @@ pub(crate) struct Outflow {
     /// The peer's positions where the comparison found it behind, and what it has staged.
     owed: BTreeMap<Lane, Position>,
     staged: Vec<Staged>,
+    is_peer_alone: bool,
+    /// The batch that waits for the peer to say what it takes.
+    offer: Option<(Snapshot, Manifest)>,
+    /// The number of the latest large batch that was offered.
+    last_large: u64,
     upload: Option<Upload>,
     repair: Option<Upload>,
     started: u64,
@@ -46,9 +56,7 @@ pub(crate) struct Outflow {
     unshown: VecDeque<u64>,
     pub shown_sequence: Option<u64>,
     pub is_held_back: bool,
-    /// The peer is getting the same from elsewhere, and will open a new round.
-    pub is_stopped: bool,
-    /// For the frames of this round's batches. It ends when the peer says stop.
+    /// For the frames of this round's batches. It ends with the round.
     demand: Demand,
     /// The store has forgotten what changed since the basis, so it takes a new comparison.
     pub has_lost_track: bool,
@@ -58,6 +66,7 @@ pub(crate) struct Outflow {
 pub(crate) struct Opening {
     pub scopes: Holdings,
     pub is_followed: bool,
+    pub is_peer_alone: bool,
     pub compared: Snapshot,
     pub owed: BTreeMap<Lane, Position>,
     pub staged: Vec<Staged>,
@@ -65,7 +74,7 @@ pub(crate) struct Opening {
 
 impl Outflow {
     pub fn new(setting: &Setting, round: u64, opening: Opening) -> Self {
-        let Opening { scopes, is_followed, compared, owed, staged } = opening;
+        let Opening { scopes, is_followed, is_peer_alone, compared, owed, staged } = opening;
         Self {
             replica: setting.replica.clone(),
             peer: setting.peer,
@@ -76,6 +85,9 @@ impl Outflow {
             basis: Some(compared),
             owed,
             staged,
+            is_peer_alone,
+            offer: None,
+            last_large: 0,
             upload: None,
             repair: None,
             started: 0,
@@ -83,7 +95,6 @@ impl Outflow {
             unshown: VecDeque::new(),
             shown_sequence: None,
             is_held_back: false,
-            is_stopped: false,
             demand: Demand::default(),
             has_lost_track: false,
         }
@@ -91,20 +102,33 @@ impl Outflow {
 
     /// `offered` has the peer's positions where its own batches showed it to be ahead.
     pub fn next_job(&mut self, offered: &mut BTreeMap<Lane, Position>, now: Instant) -> Result<Option<Job>> {
-        if self.upload.is_none() {
+        if self.is_between_batches() {
             self.upload = self.repair.take();
         }
-        if self.upload.is_none() && (self.unshown.len() < WINDOW || self.deadline().is_some_and(|due| due <= now)) {
+        let window = if self.is_behind_large() { NARROW_WINDOW } else { WINDOW };
+        if self.is_between_batches() && (self.unshown.len() < window || self.deadline().is_some_and(|due| due <= now)) {
             self.start_batch(offered, now)?;
+            if let Some((snapshot, manifest)) = self.offer.clone() {
+                return Ok(Some(Job::offer(self.source(snapshot, manifest))));
+            }
         }
         let job = self.upload.as_mut().map(Upload::next_job);
         self.upload.take_if(|upload| upload.is_finished());
         Ok(job)
     }
 
+    fn is_between_batches(&self) -> bool {
+        self.upload.is_none() && self.offer.is_none()
+    }
+
+    fn is_behind_large(&self) -> bool {
+        self.started - (self.unshown.len() as u64) < self.last_large && !self.is_held_back
+    }
+
     /// When a batch that the window keeps back may go all the same.
     pub fn deadline(&self) -> Option<Instant> {
-        let is_waiting = self.is_held_back && self.unshown.len() >= WINDOW && self.upload.is_none() && self.has_news();
+        let is_waiting =
+            self.is_held_back && self.unshown.len() >= WINDOW && self.is_between_batches() && self.has_news();
         self.last_start.filter(|_| is_waiting).map(|last| last + TRICKLE)
     }
 
@@ -131,10 +155,32 @@ impl Outflow {
             }
             return Ok(());
         }
+        let may_offer = !self.is_peer_alone && !self.replica.is_alone() && manifest.positions() > 0;
+        let is_large = may_offer && manifest.positions() > self.replica.config().first_chunk_positions();
+        let is_offered = is_large || (may_offer && self.is_behind_large());
         self.started += 1;
         self.last_start = Some(now);
         self.unshown.push_back(snapshot.sequence());
-        self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()));
+        if is_large {
+            self.last_large = self.started;
+        }
+        if is_offered {
+            self.offer = Some((snapshot, manifest));
+        } else {
+            self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()));
+        }
+        Ok(())
+    }
+
+    /// Goes on with the batch that was offered.
+    pub fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
+        let (snapshot, mut manifest) = self.offer.take().ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        let fits = |(span, length): (&Span, &u64)| *length <= span.len();
+        if lengths.len() != manifest.spans.len() || !manifest.spans.iter().zip(lengths).all(fits) {
+            return Err(Error::Malformed("it takes what was not offered"));
+        }
+        manifest.spans.iter_mut().zip(lengths).for_each(|(span, length)| span.from = span.to - length);
+        self.upload = Some(Upload::taken(self.source(snapshot, manifest)));
         Ok(())
     }
 
@@ -193,8 +239,7 @@ impl Outflow {
 
     fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
-        let demand = if manifest.mends.is_some() { Demand::default() } else { self.demand.clone() };
-        Source { replica, snapshot, round: self.round, manifest, rows_sent, demand }
+        Source { replica, snapshot, round: self.round, manifest, rows_sent, demand: self.demand.clone() }
     }
 
     pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) {
@@ -213,11 +258,6 @@ impl Outflow {
         self.upload.take_if(|upload| still_unshown == 0 && !upload.is_repair());
         self.is_held_back = holds_back;
         Ok(())
-    }
-
-    pub fn stop(&mut self) {
-        (self.basis, self.upload, self.is_stopped) = (None, None, true);
-        self.demand.end();
     }
 
     /// Whether changes from now on will be sent in this round.
@@ -245,13 +285,18 @@ impl Outflow {
         self.started > 0 && self.unshown.is_empty() && !self.has_news() && !self.has_lost_track
     }
 
-    /// Whether a new round would lose nothing that is on its way. A stopped sender leaves the next round to the peer, or it
-    /// would start the unwanted batch all over again.
+    /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        !self.is_stopped && self.upload.is_none() && (self.shown_sequence.is_some() || self.is_held_back)
+        self.is_between_batches() && (self.shown_sequence.is_some() || self.is_held_back)
     }
 
     pub fn progress(&self) -> Option<Progress> {
         self.upload.as_ref().map(Upload::progress)
+    }
+}
+
+impl Drop for Outflow {
+    fn drop(&mut self) {
+        self.demand.end();
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use crate::piece::{Contents, Fate, Piece};
 use crate::publication::{Merge, Publication, Task};
 use crate::quota::Quotas;
 use crate::readiness::{Group, Judge};
+use crate::sharing::Offer;
 use crate::staging::StagingFile;
 
 #[derive(Clone, Debug)]
@@ -72,6 +73,7 @@ pub struct Replica {
     pub(crate) schedule: Mutex<Schedule>,
     pub(crate) wake: Box<dyn Fn() + Send + Sync>,
     config: Config,
+    is_alone: AtomicBool,
 }
 
 /// A small publication joins a group commit, so it runs beside a large one. Only one of each kind runs at a time, and
@@ -105,12 +107,23 @@ impl Replica {
             inbox.entries.extend(recover(&store, number, file, now).map(|entry| (number, entry)));
         }
         let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
-        let quotas = Quotas::new(config.daily_bytes_per_scope);
-        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox: Mutex::new(inbox), schedule, wake, config }))
+        let (quotas, inbox, is_alone) = (Quotas::new(config.daily_bytes_per_scope), Mutex::new(inbox), false.into());
+        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox, schedule, wake, config, is_alone }))
     }
 
     pub(crate) fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// Says whether this node has only one peer, which spares its large batches a round trip. At first it is not so.
+    pub fn set_alone(&self, is_alone: bool) {
+        if self.is_alone.swap(is_alone, Ordering::Relaxed) != is_alone {
+            (self.wake)();
+        }
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.is_alone.load(Ordering::Relaxed)
     }
 
     /// Received batches that can become visible. Run each on a thread of its own, and ask again at once.
@@ -231,7 +244,7 @@ impl Replica {
     pub(crate) fn admit<'a>(
         &self,
         (peer, epoch): (NodeId, u64),
-        manifest: Manifest,
+        (mut manifest, offer): (Manifest, Option<Offer>),
         unshown: impl DoubleEndedIterator<Item = &'a Arc<Piece>>,
         now: Instant,
     ) -> Result<Option<Arc<Piece>>> {
@@ -241,6 +254,14 @@ impl Replica {
         if epoch != inbox.epoch || inbox.is_dropping || unshown.iter().any(|piece| piece.fate.get().is_some()) {
             return Ok(None);
         }
+        // Under the lock, so that of two offers of the same rows one sees the other.
+        let trimmed = offer.map(|offer| inbox.trim(&mut manifest, (peer, offer), &self.store.snapshot(), now));
+        let mut leans_on = trimmed.transpose()?.unwrap_or_default();
+        let earlier = unshown.last().and_then(|piece| inbox.entries.get(&piece.number));
+        leans_on.extend(earlier.iter().flat_map(|entry| &entry.leans_on).cloned());
+        leans_on.retain(|piece| !piece.is_shown());
+        leans_on.sort_unstable_by_key(|piece| piece.number);
+        leans_on.dedup_by_key(|piece| piece.number);
         let (number, is_on_disk) = (inbox.next_number, manifest.positions() > self.config.first_chunk_positions());
         inbox.next_number += 1;
         let after = unshown.last().filter(|_| !is_on_disk).map(|piece| piece.number);
@@ -250,7 +271,7 @@ impl Replica {
         let (fate, is_held, arrival) = Default::default();
         let piece =
             Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, arrival, contents });
-        inbox.entries.insert(number, Entry::new(piece.clone(), now));
+        inbox.entries.entry(number).or_insert(Entry::new(piece.clone(), now)).leans_on = leans_on;
         Ok(Some(piece))
     }
 }
@@ -258,7 +279,8 @@ impl Replica {
 /// Says whether that changed anything.
 fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
     inbox.entries.values().fold(false, |changed, entry| {
-        let is_held = entry.stage == Stage::Complete && !hopeful.contains(entry) && !entry.is_claimed;
+        let is_waiting = || inbox.awaited_by(entry).next().is_some() && !inbox.is_let_down(entry);
+        let is_held = entry.stage == Stage::Complete && !hopeful.contains(entry) && !entry.is_claimed && !is_waiting();
         changed | (entry.piece.is_held.swap(is_held, Ordering::Relaxed) != is_held)
     })
 }

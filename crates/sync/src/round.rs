@@ -1,7 +1,7 @@
 //! A round: one comparison of heads, and all the batches that follow from it.
 //!
 //! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost
-//! piece, a peer that was stopped or is not followed. Nothing carries over but what is staged, so a new round on an old
+//! piece, a transfer that is challenged, a peer that is not followed. Nothing carries over but what is staged, so a new round on an old
 //! connection is no different from a new connection.
 
 use std::sync::Arc;
@@ -56,6 +56,7 @@ pub(crate) struct Setting {
     pub peer: NodeId,
     pub view: View,
     pub follows: bool,
+    pub is_alone: bool,
     /// The newest question so far. The round's first batches answer it, even if there are no later ones.
     pub ticket: Ticket,
     pub rows_sent: Arc<AtomicU64>,
@@ -84,7 +85,7 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn new(number: u64, setting: Setting, scopes: Holdings) -> Result<Self> {
-        let Setting { replica, peer, view, follows, .. } = &setting;
+        let Setting { replica, peer, view, follows, is_alone, .. } = &setting;
         let reads = view.reads.intersection(&scopes);
         replica.await_arrivals(*peer);
         // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
@@ -97,7 +98,7 @@ impl Round {
         inflow.counted_on = counted_on;
         Ok(Self {
             number,
-            our_terms: Some(Terms { scopes: scopes.clone(), reads, follows: *follows, staged }),
+            our_terms: Some(Terms { scopes: scopes.clone(), reads, follows: *follows, is_alone: *is_alone, staged }),
             peer_terms: None,
             comparison: Some(Descent::new(HeadSet(Shown::new(snapshot, &scopes)?), number)),
             outflow: None,
@@ -148,7 +149,7 @@ impl Round {
                 self.hand_over.as_mut().ok_or(OUT_OF_TURN)?.receive_differing(&indices, outflow)?;
             }
             (Body::Shown { batches, holds_back }, Some(outflow)) => outflow.acknowledge(batches, holds_back)?,
-            (Body::Stop, Some(outflow)) => outflow.stop(),
+            (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
             _ => return Err(OUT_OF_TURN),
@@ -165,11 +166,12 @@ impl Round {
         let comparison = self.comparison.as_mut().expect("there is no outflow until the comparison ends");
         let reply = comparison.receive(turn, || guesses(&self.setting.replica, &self.scopes))?;
         if let Some(comparison) = self.comparison.take_if(|comparison| comparison.is_finished()) {
-            let Terms { reads, follows, staged, .. } = self.peer_terms.take().expect("checked above");
+            let Terms { reads, follows, is_alone, staged, .. } = self.peer_terms.take().expect("checked above");
             let (HeadSet(shown), owed) = comparison.into_result();
             let opening = Opening {
                 scopes: reads.intersection(&self.setting.view.peer_reads).intersection(&self.scopes),
                 is_followed: follows,
+                is_peer_alone: is_alone,
                 compared: shown.snapshot,
                 owed: owed.into_iter().map(|(point, theirs)| ((point.scope, point.place.writer), theirs)).collect(),
                 staged,
@@ -236,7 +238,7 @@ impl Round {
 
     /// Whether both sides send each change as it happens.
     pub fn is_live(&self) -> bool {
-        self.setting.follows && !self.inflow.is_stopped() && self.outflow.as_ref().is_none_or(Outflow::is_live)
+        self.setting.follows && self.outflow.as_ref().is_none_or(Outflow::is_live)
     }
 
     /// Whether a new round would lose nothing that is on its way.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use siding_store::{Holdings, NodeId};
 
 use crate::error::{Error, Result};
 use crate::frame::Frame;
-use crate::inflow::PATIENCE;
+use crate::manifest::Span;
 use crate::message::{Body, Message};
 use crate::outflow::Outflow;
 use crate::piece::{Fate, Piece};
@@ -77,7 +77,6 @@ struct State {
     /// The newest question and the store's sequence at the time, and the newest that is answered.
     asked: (Ticket, u64),
     answered: Ticket,
-    patience: Duration,
     rows_sent: Arc<AtomicU64>,
     /// Only what outlasts a round is kept up here.
     status: Status,
@@ -87,17 +86,15 @@ impl Session {
     /// `peer` has proved who it is.
     pub fn new(replica: Arc<Replica>, peer: NodeId, role: Role) -> Session {
         let (round, unsent, asked, answered, rows_sent, status) = Default::default();
-        let (follows, patience) = (true, PATIENCE);
         let state = State {
             replica: replica.clone(),
             peer,
             role,
             round,
             unsent,
-            follows,
+            follows: true,
             asked,
             answered,
-            patience,
             rows_sent,
             status,
         };
@@ -122,8 +119,10 @@ impl Session {
     /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
     pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
         let staged = Frame::decode(bytes).and_then(|mut frame| {
-            let piece = self.state.lock().piece_for(&mut frame, now)?;
-            piece.map_or(Ok(()), |piece| self.stage(&piece, frame, bytes, now))
+            let Some(piece) = self.state.lock().piece_for(&mut frame, now)? else { return Ok(()) };
+            // It is the trimmed manifest that the later frames of a staging file fit.
+            let trimmed = frame.is_offer.then(|| Frame::offer(0, &piece.manifest));
+            self.stage(&piece, frame, trimmed.as_deref().unwrap_or(bytes), now)
         });
         staged.inspect_err(|error| {
             if let Some(piece) = self.state.lock().round.as_mut().and_then(|round| round.inflow.current.take()) {
@@ -153,8 +152,8 @@ impl Session {
         state.status.rows_received += items;
         if let Some(round) = &mut state.round {
             round.inflow.current.take_if(|current| is_over && Arc::ptr_eq(current, piece));
+            round.inflow.give_way(now);
         }
-        state.give_way(now);
         Ok(())
     }
 
@@ -177,8 +176,7 @@ impl Session {
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
         let round = state.round.as_ref()?;
-        let resumption = round.inflow.resumption(state.patience).map(|(due, _)| due);
-        [round.audit.due, resumption].into_iter().flatten().min()
+        [round.audit.due, round.inflow.challenge_due()].into_iter().flatten().min()
     }
 
     /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
@@ -245,8 +243,8 @@ impl State {
         self.unsent.clear();
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
-        let setting =
-            Setting { replica, peer: self.peer, view, follows: self.follows, ticket: self.asked.0, rows_sent };
+        let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
+        let setting = Setting { replica, peer, view, follows, is_alone, ticket: self.asked.0, rows_sent };
         let round = self.round.insert(Round::new(number, setting, scopes)?);
         round.audit.due = (self.role == Role::Dialler).then_some(now);
         Ok(round)
@@ -332,14 +330,13 @@ impl State {
             !round.inflow.collect()? || round.outflow.as_ref().is_some_and(|outflow| outflow.has_lost_track);
         // A round that is not live answers only what was asked before it began, and is left to do that first.
         let has_new_question = round.setting.ticket <= self.answered && self.answered < self.asked.0;
-        let is_outdated = round.setting.follows != self.follows || (has_new_question && !round.is_live());
-        let resumption = round.inflow.resumption(self.patience).filter(|(due, _)| *due <= now);
-        if is_broken || resumption.is_some() || (is_outdated && round.is_idle()) {
+        let has_company = round.setting.is_alone && !self.replica.is_alone();
+        let is_outdated =
+            round.setting.follows != self.follows || has_company || (has_new_question && !round.is_live());
+        let challenge = round.inflow.take_challenge(now);
+        if is_broken || challenge.is_some() || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
-        }
-        if let (Some((_, true)), Some(round)) = (resumption, &mut self.round) {
-            round.inflow.may_race = true;
-            self.patience = self.patience.saturating_mul(2).min(32 * PATIENCE);
+            self.round.iter_mut().for_each(|round| round.inflow.challenges = challenge);
         }
         Ok(())
     }
@@ -351,14 +348,11 @@ impl State {
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
             self.status.returns_own_writes.get_or_insert(manifest.returns_writes);
             self.replica.quotas.check(self.peer, &round.setting.view.peer_reads, now)?;
-            round.inflow.begin(manifest, now)?;
-            self.give_way(now);
+            round.inflow.begin(manifest, frame.is_offer, now)?;
+            let taken = round.inflow.current.as_ref().filter(|_| frame.is_offer);
+            let take = taken.map(|piece| Body::Take { lengths: piece.manifest.spans.iter().map(Span::len).collect() });
+            self.send(take);
         }
         Ok(self.round.as_ref().and_then(|round| round.inflow.current.clone()))
-    }
-
-    fn give_way(&mut self, now: Instant) {
-        let has_stopped = self.round.as_mut().is_some_and(|round| round.inflow.give_way(now));
-        self.send(has_stopped.then_some(Body::Stop));
     }
 }

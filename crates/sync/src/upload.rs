@@ -62,6 +62,11 @@ impl Upload {
         Self { source: Arc::new(source), points, cursor: Cursor::default(), has_begun: false, progress }
     }
 
+    /// A batch whose manifest has gone ahead as an offer.
+    pub fn taken(source: Source) -> Self {
+        Self { has_begun: true, ..Self::new(source, VecDeque::new()) }
+    }
+
     pub fn progress(&self) -> Progress {
         self.progress
     }
@@ -84,7 +89,15 @@ impl Upload {
         let start = self.cursor;
         self.progress.done += self.advance(size) + points.len() as u64;
         let begins = !std::mem::replace(&mut self.has_begun, true);
-        Job { source: self.source.clone(), begins, ends: self.is_finished(), start, end: self.cursor, points }
+        Job {
+            source: self.source.clone(),
+            is_offer: false,
+            begins,
+            ends: self.is_finished(),
+            start,
+            end: self.cursor,
+            points,
+        }
     }
 
     /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut
@@ -111,6 +124,7 @@ impl Upload {
 /// A frame of the bulk stream that is yet to be read and encoded. Jobs may run in parallel.
 pub struct Job {
     source: Arc<Source>,
+    is_offer: bool,
     begins: bool,
     ends: bool,
     start: Cursor,
@@ -119,6 +133,11 @@ pub struct Job {
 }
 
 impl Job {
+    pub(crate) fn offer(source: Source) -> Self {
+        let (start, end, points) = Default::default();
+        Self { source: Arc::new(source), is_offer: true, begins: true, ends: false, start, end, points }
+    }
+
     pub fn demand(&self) -> Demand {
         self.source.demand.clone()
     }
@@ -127,6 +146,9 @@ impl Job {
     pub fn run(mut self) -> Result<(Bytes, Option<Job>)> {
         let source = self.source.clone();
         let Source { replica, snapshot, manifest, .. } = &*source;
+        if self.is_offer {
+            return Ok((Frame::offer(source.round, manifest), None));
+        }
         let parts = Vec::from_iter(manifest.between(self.start, self.end).map(|(_, part)| part).take(2));
         let encoded = match parts[..] {
             _ if manifest.mends.is_some() => self.encode_points()?,

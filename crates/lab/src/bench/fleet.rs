@@ -33,6 +33,9 @@ pub struct FleetOptions {
     /// Seconds of writing while the depots are split in two and a third of the tablets are cut off.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     pub split: u64,
+    /// Make the same backlog this many times sooner, with transactions that many times as large during the split.
+    #[arg(long, value_name = "TIMES", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    pub haste: u64,
     /// The depots and the scopes are dealt out over the hosts.
     #[command(flatten)]
     pub hosts: HostOptions,
@@ -62,10 +65,10 @@ pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     let rate = options.scaled(TRANSACTIONS_A_SECOND) as f64 / hosts.count as f64;
     let traffic = Traffic::new(&dataset, &layout, rate)?;
     write_while_connected(&hosts, &layout, &traffic, Duration::from_secs(phases.connected), &mut report)?;
-    eprintln!("{}\nwriting for {} s while split ...", report.unchecked(), phases.split);
+    eprintln!("{}\nwriting for {} s while split ...", report.unchecked(), phases.split / phases.haste);
     let (split_at, written_before) = (Instant::now(), traffic.writes());
     layout.links_of_the_split().for_each(Link::cut);
-    traffic.run(Duration::from_secs(phases.split))?;
+    traffic.run(Duration::from_secs(phases.split / phases.haste), phases.haste)?;
     traffic.finish()?;
     let written = traffic.writes();
     let written = hosts.gather([[0, 1, 2].map(|side| written[side] - written_before[side])])?;

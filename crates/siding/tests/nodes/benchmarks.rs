@@ -95,7 +95,7 @@ fn tablets_whose_depot_is_killed_finish_at_their_second() {
 
 #[test]
 fn a_split_fleet_heals() {
-    on_two_hosts(|hosts| bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3, hosts }));
+    on_two_hosts(|hosts| bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3, haste: 1, hosts }));
 }
 
 #[test]

@@ -67,6 +67,8 @@ impl Simulation {
         let (chunk_positions, small_rows) =
             (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
         let fleet = Fleet::seeded(seed, Tuning { chunk_positions, small_rows, ..Tuning::REAL }, &NODES);
+        // Some say that they have one peer, so that batches are sent unoffered too.
+        fleet.nodes.iter().for_each(|(index, node)| node.replica.set_alone((seed + *index as u64).is_multiple_of(3)));
         let (ledger, backups, questions) = Default::default();
         Self { fleet, ledger, random, troubles, backups, questions, has_released: false, is_traced }
     }

@@ -7,7 +7,7 @@ use crate::ledger::{query, visible_rows};
 use crate::link::Step;
 
 const ROWS: u64 = 2000;
-/// What a sender may have on its way when it is stopped.
+/// What a sender may have on its way when it loses a race.
 const SLACK: u64 = 400;
 
 /// A tablet (0) and two depots (1 and 2) that have rows which it lacks.
@@ -92,8 +92,62 @@ fn two_depots_do_not_both_send_everything() {
     fleet.settle();
     assert_eq!(fleet.rows(0), ROWS + 1);
     let sent: u64 = links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum();
-    assert!(sent < ROWS + SLACK, "{sent}");
+    assert_eq!(sent, ROWS + 1);
     assert!(links.iter().all(|link| fleet.status(*link, 0).in_sync));
+}
+
+#[test]
+fn peers_whose_backlogs_overlap_in_part_send_each_row_once() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all"; 5]);
+    (1..5).for_each(|node| _ = fleet.insert(node, "ab", 100));
+    fleet.sync(1, 2);
+    fleet.insert(2, "a", 100);
+    fleet.sync(2, 3);
+    let links = [1, 2, 3, 4].map(|peer| fleet.connect(0, peer));
+    fleet.flights_until(|fleet| {
+        assert!(
+            links.iter().all(|link| !fleet.status(*link, 0).holding_back),
+            "waiting for a transfer is no hold-back"
+        );
+        fleet.rows(0) == 900
+    });
+    fleet.settle();
+    assert_eq!(links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>(), 900);
+    assert!(links.iter().all(|link| fleet.status(*link, 0).in_sync));
+}
+
+#[test]
+fn one_peer_of_many_takes_over_from_one_whose_connection_ends_or_stalls() {
+    for has_ended in [true, false] {
+        let mut fleet = Fleet::new(Tuning::SMALL, &["a", "all", "all", "all", "all"]);
+        fleet.insert(1, "a", ROWS as usize);
+        (2..5).for_each(|depot| _ = fleet.sync(depot, 1));
+        let (first, received) = fetch_half(&mut fleet, 1);
+        fleet.link(first).is_silent = true;
+        let others = [2, 3, 4].map(|depot| fleet.connect(0, depot));
+        fleet.settle();
+        let sent = |fleet: &Fleet| others.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>();
+        assert_eq!(sent(&fleet), 0);
+        match has_ended {
+            true => _ = fleet.links.remove(&first),
+            false => fleet.pass(Duration::from_secs(4)),
+        }
+        fleet.publish();
+        fleet.settle();
+        assert_eq!((fleet.rows(0), received + sent(&fleet)), (ROWS, ROWS));
+    }
+}
+
+#[test]
+fn a_transfer_that_was_trimmed_goes_on_after_a_crash() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    fleet.insert(2, "a", ROWS as usize);
+    let links = [1, 2].map(|depot| fleet.connect(0, depot));
+    let received = |fleet: &Fleet| links.iter().map(|link| fleet.status(*link, 0).rows_received).sum::<u64>();
+    fleet.flights_until(|fleet| received(fleet) >= ROWS);
+    let received = received(&fleet);
+    fleet.restart(0);
+    assert_eq!(received + fetch_rest(&mut fleet, 2), 2 * ROWS);
 }
 
 #[test]
@@ -180,6 +234,8 @@ fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["a", "all", "all"]);
     fleet.insert(1, "a", 60);
     fleet.sync(2, 1);
+    // So that the second depot sends it all, rather than offering it.
+    fleet.nodes[&0].replica.set_alone(true);
     let (link, now) = (fleet.connect(0, 1), fleet.now);
     fleet.link(link).ends[0].session.follow(false);
     for (from, step) in [(0, Step::SendControl), (0, Step::DeliverControl), (1, Step::SendControl)] {

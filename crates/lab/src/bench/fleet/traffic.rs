@@ -65,11 +65,12 @@ impl<'a> Traffic<'a> {
         Ok(Self { layout, depots, tablets: parallel::map(tablets, THREADS, writer)?, rate, started: AtomicU64::new(0) })
     }
 
-    pub(super) fn run(&self, time: Duration) -> Result<()> {
+    /// Each transaction is as large as `haste` usual ones.
+    pub(super) fn run(&self, time: Duration, haste: u64) -> Result<()> {
         let (start, total) = (Instant::now(), (time.as_secs_f64() * self.rate) as u64);
         parallel::map(0..total, THREADS, |number| {
             thread::sleep(Duration::from_secs_f64(number as f64 / self.rate).saturating_sub(start.elapsed()));
-            self.commit_one()
+            self.commit_one(haste)
         })?;
         Ok(())
     }
@@ -77,7 +78,7 @@ impl<'a> Traffic<'a> {
     /// Also returns how long commits took to show on a mate at another depot.
     pub(super) fn run_with_probe(&self, time: Duration) -> Result<Vec<Duration>> {
         thread::scope(|scope| {
-            let writing = scope.spawn(|| self.run(time));
+            let writing = scope.spawn(|| self.run(time, 1));
             let latencies = parallel::map(0..PROBES, PROBES, |probe| self.probe(probe, Instant::now() + time));
             writing.join().expect("the writers do not panic")?;
             Ok(latencies?.concat())
@@ -112,7 +113,7 @@ impl<'a> Traffic<'a> {
         crews.map(Crew::into_record).collect()
     }
 
-    fn commit_one(&self) -> Result<()> {
+    fn commit_one(&self, haste: u64) -> Result<()> {
         let number = self.started.fetch_add(1, Ordering::Relaxed) as usize;
         let (writer, crews) = match (number % 100, number % 1000) {
             (0, _) => (&self.depots[number / 100 % self.depots.len()], 0..2),
@@ -121,7 +122,7 @@ impl<'a> Traffic<'a> {
         };
         let Writer { client, crews: all } = &mut *writer.lock();
         let mut crews: Vec<_> = all[crews].iter_mut().collect();
-        let size = crews[0].usual_size().div_ceil(crews.len() as u64);
+        let size = (0..haste).map(|_| crews[0].usual_size()).sum::<u64>().div_ceil(crews.len() as u64);
         crews.iter_mut().for_each(|crew| crew.plan(size));
         Crew::commit_together(client, &mut crews)
     }

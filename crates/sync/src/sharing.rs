@@ -1,0 +1,150 @@
+//! Getting each row once, when several peers have it.
+//!
+//! A large batch is *offered* first: its manifest comes alone, and the receiver *trims* from it whatever is published, or
+//! staged, or on its way from another peer. The spans that are left out stay in the manifest as conditions, so the trimmed
+//! piece *leans on* those others, and is published with them or after them. None of this bears on safety, which is
+//! `readiness.rs`'s alone. It is about getting on:
+//!
+//! - If a piece that is leant on breaks, is thrown away or is held back, the leaning session opens a new round.
+//! - If it stalls or drags, one leaning session *challenges* it: it opens a round in which that piece does not count. The
+//!   two transfers race for a moment, and the loser opens a round in which it leans on the winner.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use siding_store::{NodeId, Snapshot};
+
+use crate::error::Result;
+use crate::inbox::{Entry, Inbox, Stage};
+use crate::manifest::{Manifest, Span};
+use crate::piece::{Fate, Piece};
+use crate::sets::position;
+
+/// A transfer that has brought no frame for this long counts as dead, unless its frames are always as slow.
+const STALL: Duration = Duration::from_secs(4);
+/// A transfer drags once it has taken this long, if it has as long to go. That doubles with each challenge.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long two transfers of the same rows run before their speeds are compared.
+const RACE: Duration = Duration::from_secs(3);
+/// How much quicker a challenger must be. Two that share one slow link would otherwise take turns for ever.
+const MARGIN: f64 = 1.5;
+
+/// How the batch that is beginning may be trimmed.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    /// The piece that does not count.
+    pub challenges: Option<u64>,
+}
+
+impl Inbox {
+    /// Leaves out of a manifest of `peer`'s what the node has or is getting. Returns the pieces that it then leans on.
+    pub fn trim(
+        &self,
+        manifest: &mut Manifest,
+        (peer, offer): (NodeId, Offer),
+        snapshot: &Snapshot,
+        now: Instant,
+    ) -> Result<Vec<Arc<Piece>>> {
+        // A peer sends one batch at a time, so another of its own is from a connection that has yet to time out.
+        let is_coming = |entry: &Entry| entry.piece.peer != peer && now < stalls_at(entry);
+        let is_sound = |piece: &Arc<Piece>| match self.entries.get(&piece.number) {
+            Some(entry) if entry.stage == Stage::Arriving => is_coming(entry) && offer.challenges != Some(piece.number),
+            _ => !self.has_failed(piece),
+        };
+        let sources = self.entries.values().filter(|it| is_sound(&it.piece) && it.leans_on.iter().all(is_sound));
+        let (sources, mut used) = (Vec::from_iter(sources), BTreeMap::new());
+        for span in &mut manifest.spans {
+            span.from = position(snapshot, span.lane)?.clamp(span.from, span.to);
+            let mut parts = Vec::from_iter(sources.iter().filter_map(|entry| Some((entry.promised(span)?, *entry))));
+            parts.sort_unstable_by_key(|(part, _)| *part);
+            for (part, entry) in parts {
+                if part.from <= span.from && span.from < part.to.min(span.to) {
+                    span.from = part.to.min(span.to);
+                    used.insert(entry.piece.number, entry);
+                }
+            }
+        }
+        Ok(used.values().flat_map(|entry| entry.leans_on.iter().chain([&entry.piece])).cloned().collect())
+    }
+
+    /// Whether a piece will not be published as things stand.
+    fn has_failed(&self, piece: &Piece) -> bool {
+        match self.entries.get(&piece.number) {
+            Some(entry) => entry.stage == Stage::Broken || piece.is_held.load(Ordering::Relaxed),
+            None => !matches!(piece.fate.get(), Some(Fate::Shown)),
+        }
+    }
+
+    /// Whether something that was left out of this piece must be asked for again.
+    pub fn is_let_down(&self, entry: &Entry) -> bool {
+        entry.leans_on.iter().any(|piece| self.has_failed(piece))
+    }
+
+    /// The running transfers that a piece leans on.
+    pub fn awaited_by<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a Entry> {
+        let entries = entry.leans_on.iter().filter_map(|piece| self.entries.get(&piece.number));
+        entries.filter(|entry| entry.stage == Stage::Arriving)
+    }
+
+    /// The first challenge that a complete piece has reason to make: when, and to which piece.
+    pub fn next_challenge(&self, number: u64) -> Option<(Instant, u64)> {
+        let entry = self.entries.get(&number).filter(|entry| entry.stage == Stage::Complete)?;
+        self.awaited_by(entry).map(|other| (may_be_challenged_at(other), other.piece.number)).min()
+    }
+
+    /// Keeps other sessions from challenging the piece for a while.
+    pub fn note_challenge(&mut self, number: u64, now: Instant) {
+        if let Some(entry) = self.entries.get_mut(&number) {
+            entry.spared_until = now + PATIENCE * (1 << entry.challenges.min(5));
+            entry.challenges += 1;
+        }
+    }
+
+    /// Whether another peer's transfer brings most of what this piece lacks, and at least `least`, and brings it sooner.
+    pub fn has_lost_race(&self, number: u64, least: u64, now: Instant) -> bool {
+        let Some(ours) = self.entries.get(&number) else { return false };
+        let (manifest, left) = (&ours.piece.manifest, ours.positions - ours.positions_done);
+        let is_quicker = |other: &Entry| {
+            let margin = if other.piece.number > number { MARGIN } else { 1.0 / MARGIN };
+            let is_running = other.stage == Stage::Arriving && now < stalls_at(other);
+            is_running && now >= ours.began.max(other.began) + RACE && speed(other, now) > margin * speed(ours, now)
+        };
+        let is_done = |other: &Entry| other.stage == Stage::Complete && !self.has_failed(&other.piece);
+        let brings_most = |other: &Entry| {
+            let shared = |(_, part): (usize, Span)| {
+                other.promised(&part).map_or(0, |theirs| part.to.min(theirs.to) - part.from.max(theirs.from))
+            };
+            let shared = manifest.between(ours.cursor, manifest.end()).map(shared).fold(0, u64::saturating_add);
+            shared >= least && shared > left / 2
+        };
+        let mut others =
+            self.entries.values().filter(|other| other.piece.peer != ours.piece.peer && other.piece.is_on_disk);
+        left >= least && others.any(|other| (is_done(other) || is_quicker(other)) && brings_most(other))
+    }
+}
+
+impl Entry {
+    /// The span of its manifest that overlaps `wanted`, if one does.
+    fn promised(&self, wanted: &Span) -> Option<Span> {
+        let span = self.piece.manifest.spans[self.piece.manifest.find(wanted.lane)?];
+        (span.from.max(wanted.from) < span.to.min(wanted.to)).then_some(span)
+    }
+}
+
+fn stalls_at(entry: &Entry) -> Instant {
+    entry.last_touched + STALL.max(5 * entry.pace)
+}
+
+fn may_be_challenged_at(entry: &Entry) -> Instant {
+    let left = (entry.positions - entry.positions_done) as f64;
+    let drags = entry.positions_done > 0 && left > speed(entry, entry.last_touched) * PATIENCE.as_secs_f64();
+    let due = if drags { stalls_at(entry).min(entry.began + PATIENCE) } else { stalls_at(entry) };
+    due.max(entry.spared_until)
+}
+
+/// Positions a second.
+fn speed(entry: &Entry, now: Instant) -> f64 {
+    entry.positions_done as f64 / now.saturating_duration_since(entry.began).as_secs_f64()
+}
