@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use siding_members::{Caller, Invite, Membership, Scopes, Terms};
 use siding_net::greeting::{Hello, Notice, Rejection, Run, decode_opening, encode_opening};
-use siding_net::strict::Message;
 use siding_store::{
     Document, Heads, Holdings, Item, Need, NodeId, Options, Place, Publication, RowId, RowKey, ScopeId, Store, TableId,
     Unindexed, WriterId,
 };
+use siding_sync::strict::Message;
 use siding_sync::{Authority, Replica, Review, Rights, Role, Session, inspect};
 
 use crate::{Specimen, Target, disk};

@@ -2,9 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
-use crate::{Error, Result};
+use crate::{Error, Result, Strict};
 
 /// It has no `Debug`, so that the invite stays out of logs.
 #[derive(Clone)]
@@ -57,20 +56,5 @@ impl Config {
             ))),
             _ => Ok(()),
         }
-    }
-}
-
-/// Strict mode: a write commits only if peers have it on disk.
-#[derive(Clone, Copy, Debug)]
-pub struct Strict {
-    /// How many of the configured peers must have it. `None` means all.
-    pub quorum: Option<usize>,
-    /// COMMIT answers within this time.
-    pub timeout: Duration,
-}
-
-impl Default for Strict {
-    fn default() -> Self {
-        Self { quorum: None, timeout: Duration::from_secs(5) }
     }
 }

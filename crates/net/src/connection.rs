@@ -64,7 +64,7 @@ pub(crate) struct Connection {
     pub clock_skew_micros: AtomicI64,
     pub line: Line,
     pub session: Session,
-    pub strict: strict::Channel,
+    pub strict: strict::Lane,
     /// What the peer has said, besides its batches, to find and confirm the difference.
     pub control_bytes_received: AtomicU64,
     started: Instant,
@@ -104,7 +104,7 @@ impl Connection {
             clock_skew_micros: clock_skew_micros.into(),
             line,
             session,
-            strict: strict::Channel::default(),
+            strict: strict::Lane::new(node.clerk.clone(), peer),
             control_bytes_received: AtomicU64::new(0),
             started,
             started_at: watch::Sender::new((node.store.options().clock)() as i64),

@@ -12,7 +12,7 @@
 //! 4. `connection` drives a sync session until something fails. Only that connection ends; then back to 1.
 //!
 //! `partners` keeps a mesh from sending everything many times, and `catching_up` decides when a node may answer queries.
-//! [`strict`] holds commits back until peers have them.
+//! `strict` holds commits back until peers have them.
 
 mod authority;
 mod barrier;
@@ -33,12 +33,13 @@ mod peers;
 mod report;
 mod sightings;
 mod signal;
-pub mod strict;
+mod strict;
 pub mod transport;
 
-pub use config::{Config, Strict};
+pub use config::Config;
 pub use error::{Error, Result};
 pub use network::Network;
 pub use pace::Transfer;
 pub use report::PeerReport;
+pub use siding_sync::strict::Strict;
 pub use strict::InDoubt;

@@ -6,7 +6,6 @@
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
-//! net/doubt/ | ...         strict writers' undecided transactions       see strict/copies.rs
 //! ```
 
 use serde::Serialize;
@@ -19,7 +18,6 @@ use crate::{Error, Result};
 pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
-pub(crate) const DOUBT: &[u8] = b"net/doubt/";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
     [b"net/run/", &node.0[..]].concat()

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use siding_members::{Invite, Member, Membership};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
+use siding_sync::strict::Clerk;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::authority::Authority;
@@ -16,7 +17,6 @@ use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::peers::Peers;
 use crate::signal::Signal;
-use crate::strict::Undecided;
 use crate::transport::Line;
 use crate::{Config, Error, Result, Strict, local, sightings};
 
@@ -52,8 +52,7 @@ pub(crate) struct Node {
     pub catch_up: CatchUp,
     pub listens: bool,
     pub strict: Option<Strict>,
-    pub undecided: Undecided,
-    pub staging_bytes_per_peer: u64,
+    pub clerk: Arc<Clerk>,
     pub wakers: Arc<Wakers>,
     /// Raised whenever a connection has come or got further.
     pub progress: Signal,
@@ -102,13 +101,12 @@ impl Node {
             id: store.node(),
             membership,
             authority,
+            clerk: Clerk::new(replica.clone()),
             replica,
             peers: Mutex::new(peers),
             catch_up,
             listens: config.listen.is_some(),
             strict: config.strict,
-            undecided: Undecided::default(),
-            staging_bytes_per_peer: config.staging_bytes_per_peer,
             wakers,
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),

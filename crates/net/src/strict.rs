@@ -1,133 +1,64 @@
-//! Strict mode: a commit waits until peers have it on disk.
-//!
-//! ```text
-//!  writer (gate.rs)                               peer (keeper.rs)
-//!    Part ... Prepare { after } ------------------>  stores a copy, which no query sees
-//!                                                    waits until it shows all that came before
-//!            <------------------------------ Stored
-//!    commits: this is the decision
-//!    the rows, by ordinary sync ------------------>  publishes
-//!    Confirm { reach } --------------------------->  waits until it shows the transaction; drops the copy
-//!            <------------------------------- Shown
-//! ```
-//!
-//! A copy never becomes visible by itself: only ordinary sync publishes, and it carries only what the writer committed. So
-//! a refusal is final wherever its messages have got to, and no crash leaves anything to be undone. The copy is there for
-//! one case, a writer that is destroyed between its decision and the sync. It is then listed as in doubt, and an
-//! administrator can [settle](crate::Network::settle) it.
-//!
-//! Transactions do not wait for each other at any step, and the copies that arrive together share an fsync.
+//! Drives [strict mode](siding_sync::strict): moves its frames, holds commits back, and lists what is in doubt.
 
-mod copies;
 mod gate;
-mod keeper;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use siding_store::{Need, ROW_BYTES_MAX, RowKey, Version};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use siding_store::{NodeId, ROW_BYTES_MAX};
+use siding_sync::strict::{Channel, Clerk, Keeper, KeptCopy, Request};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-pub use copies::InDoubt;
-pub(crate) use gate::{StrictGate, Undecided};
+pub(crate) use gate::StrictGate;
 
 use crate::connection::{Connection, Ending};
-use crate::error::Trouble;
-use crate::greeting::encode;
 use crate::node::Node;
 use crate::transport::{FrameReader, FrameWriter};
+use crate::{Error, Result};
 
-/// A part is closed once it has this much, so it can be larger by one row.
-const PART_BYTES: usize = 256 << 10;
 const LARGEST_FRAME: usize = 2 * ROW_BYTES_MAX;
-/// The most answers that may wait for a peer that does not read them.
-const MOST_QUEUED: usize = 1 << 16;
+/// How much may wait in memory for the disk.
+const MOST_BYTES: usize = 4 << 20;
+/// How soon a node that has caught up answers what it had put off.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Rows with the cells that a transaction writes to them, each an encoded [`Document`](siding_store::Document).
-pub type Rows = Vec<(RowKey, Vec<u8>)>;
-
-/// One frame of the strict lane. A transaction is named by its version.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Message {
-    /// From the writer. Parts are numbered from 0.
-    Part {
-        id: Version,
-        number: u32,
-        rows: Rows,
-    },
-    /// The parts are all sent. Answer when they are on disk and your heads meet `after`.
-    Prepare {
-        id: Version,
-        rows: u64,
-        after: Vec<Need>,
-    },
-    /// It is committed. Answer when your heads meet `reach`.
-    Confirm {
-        id: Version,
-        reach: Vec<Need>,
-    },
-    /// It was refused.
-    Discard {
-        id: Version,
-    },
-    /// It was refused or committed, some time ago. Sync with me, and you need its copy no more.
-    Decided {
-        id: Version,
-    },
-
-    /// From the peer.
-    Stored {
-        id: Version,
-    },
-    Shown {
-        id: Version,
-    },
-    /// I have a copy from an earlier connection. Tell me when it is decided.
-    Enquire {
-        id: Version,
-    },
+/// A strict writer's transaction that is stored here, unseen, and whose outcome this node has not heard.
+#[derive(Clone, Debug)]
+pub struct InDoubt {
+    /// For [`Network::settle`](crate::Network::settle).
+    pub id: String,
+    /// The name of the node that wrote it.
+    pub writer: String,
+    pub written_at: SystemTime,
+    pub rows: u64,
 }
 
-enum Outgoing {
-    Message(Message),
-    /// Encoded parts, which are not sent if their transaction has been given up by the time that their turn comes.
-    Parts(Weak<[Bytes]>),
-}
-
-/// One connection's queue of outgoing messages. Both ends of a connection can be writer and peer.
-pub(crate) struct Channel {
-    sender: mpsc::Sender<Outgoing>,
-    receiver: Mutex<Option<mpsc::Receiver<Outgoing>>>,
+/// A connection's channel, and what wakes the loops that serve it.
+pub(crate) struct Lane {
+    channel: Arc<Channel>,
+    has_frames: Arc<Notify>,
     /// Tells the keeper that the store or the session has moved on.
     woken: Notify,
 }
 
-impl Default for Channel {
-    fn default() -> Self {
-        let (sender, receiver) = mpsc::channel(MOST_QUEUED);
-        Self { sender, receiver: Mutex::new(Some(receiver)), woken: Notify::new() }
+impl Lane {
+    pub fn new(clerk: Arc<Clerk>, peer: NodeId) -> Self {
+        let has_frames = Arc::<Notify>::default();
+        let notified = has_frames.clone();
+        Self {
+            channel: Channel::new(clerk, peer, Box::new(move || notified.notify_one())),
+            has_frames,
+            woken: Notify::new(),
+        }
     }
-}
 
-impl Channel {
     pub fn wake(&self) {
         self.woken.notify_one();
     }
 }
 
-impl Connection {
-    fn send_strict(&self, message: Message) {
-        self.queue_strict(Outgoing::Message(message));
-    }
-
-    fn queue_strict(&self, outgoing: Outgoing) {
-        if let Err(mpsc::error::TrySendError::Full(_)) = self.strict.sender.try_send(outgoing) {
-            self.end(Trouble::Failed("the peer does not read strict mode's messages".to_owned()));
-        }
-    }
-}
+/// A request, and its share of [`MOST_BYTES`].
+type Queued = (Request, OwnedSemaphorePermit);
 
 /// Serves the strict lane of a connection, in both roles.
 pub(crate) async fn serve(
@@ -138,48 +69,79 @@ pub(crate) async fn serve(
 ) -> Ending {
     let (requests, inbox) = mpsc::unbounded_channel();
     tokio::select! {
-        ending = hear(node, connection, theirs, requests) => ending,
-        ending = keeper::keep(node, connection, inbox) => ending,
-        ending = speak(connection, ours) => ending,
+        ending = hear(connection, theirs, requests) => ending,
+        ending = keep(node, connection, inbox) => ending,
+        ending = speak(&connection.strict, ours) => ending,
     }
 }
 
-async fn hear(
-    node: &Node,
-    connection: &Arc<Connection>,
-    lane: &mut FrameReader,
-    keeper: mpsc::UnboundedSender<keeper::Request>,
-) -> Ending {
-    let room = Arc::new(Semaphore::new(keeper::MOST_BYTES));
+async fn hear(connection: &Connection, lane: &mut FrameReader, keeper: mpsc::UnboundedSender<Queued>) -> Ending {
+    let room = Arc::new(Semaphore::new(MOST_BYTES));
     loop {
         let (frame, _leave) = connection.read(lane, LARGEST_FRAME).await?;
-        match postcard::from_bytes(&frame).map_err(|_| malformed("it cannot be read"))? {
-            Message::Stored { id } => node.undecided.note_stored(id, connection.peer),
-            Message::Shown { id } => node.undecided.note_shown(id, connection.peer),
-            Message::Enquire { id } => node.undecided.answer_when_decided(id, connection),
-            request => {
-                let bytes = room.clone().acquire_many_owned(frame.len().min(keeper::MOST_BYTES) as u32).await;
-                _ = keeper.send((request, bytes.expect("the semaphore is never closed")));
-            }
+        if let Some(request) = connection.strict.channel.receive(&frame)? {
+            let bytes = room.clone().acquire_many_owned(frame.len().min(MOST_BYTES) as u32).await;
+            _ = keeper.send((request, bytes.expect("the semaphore is never closed")));
         }
     }
 }
 
-async fn speak(connection: &Connection, lane: &mut FrameWriter) -> Ending {
-    let mut queue = connection.strict.receiver.lock().take().expect("a connection is served once");
+async fn keep(node: &Arc<Node>, connection: &Arc<Connection>, mut inbox: mpsc::UnboundedReceiver<Queued>) -> Ending {
+    let (mut keeper, mut queued) = (Keeper::new(connection.strict.channel.clone()), Vec::new());
     loop {
-        match queue.recv().await.expect("the connection holds the sender") {
-            Outgoing::Message(message) => lane.write(encode(&message)).await?,
-            Outgoing::Parts(parts) => {
-                for number in 0.. {
-                    let Some(part) = parts.upgrade().and_then(|parts| parts.get(number).cloned()) else { break };
-                    lane.write(part).await?;
-                }
-            }
+        if !queued.is_empty() || keeper.is_waiting() {
+            let (connection, (requests, room)): (_, (_, Vec<_>)) = (connection.clone(), queued.drain(..).unzip());
+            let step = move |node: &Arc<Node>| {
+                let has_asked = keeper.step(requests, &connection.session, node.catch_up.waiting().is_none())?;
+                has_asked.then(|| connection.wake());
+                Ok::<_, Error>(keeper)
+            };
+            keeper = node.blocking(step).await?;
+            drop(room);
+        }
+        tokio::select! {
+            _ = inbox.recv_many(&mut queued, usize::MAX) => {}
+            () = connection.strict.woken.notified() => {}
+            () = tokio::time::sleep(RETRY_INTERVAL), if keeper.is_waiting() => {}
         }
     }
 }
 
-fn malformed(why: &str) -> Trouble {
-    Trouble::Failed(format!("the peer sent a strict transaction that cannot be used: {why}"))
+async fn speak(strict: &Lane, lane: &mut FrameWriter) -> Ending {
+    loop {
+        match strict.channel.next_frame()? {
+            Some(frame) => lane.write(frame).await?,
+            None => strict.has_frames.notified().await,
+        }
+    }
+}
+
+fn name_of(copy: &KeptCopy) -> String {
+    format!("{}-{}", copy.writer, copy.id.time.micros)
+}
+
+impl Node {
+    pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
+        let roster = self.membership.roster();
+        let describe = |copy: KeptCopy| {
+            let since_1970 = Duration::from_micros(copy.id.time.micros);
+            let written_at = SystemTime::UNIX_EPOCH.checked_add(since_1970).unwrap_or(SystemTime::UNIX_EPOCH);
+            Ok(InDoubt { id: name_of(&copy), writer: roster.name(copy.writer)?, written_at, rows: copy.rows })
+        };
+        self.clerk.copies()?.into_iter().map(describe).collect()
+    }
+
+    pub fn settle(&self, name: &str, commit: bool) -> Result<bool> {
+        let Some(copy) = self.clerk.copies()?.into_iter().find(|copy| name_of(copy) == name) else { return Ok(false) };
+        if self.peers.lock().connection_to(copy.writer).is_some_and(|connection| !connection.line.is_lost()) {
+            return Err(Error::Unsettled("its writer is connected, and will settle it by itself"));
+        }
+        if commit {
+            let writer = self.authority.member(copy.writer).ok_or(Error::Unsettled("its writer is unknown"))?;
+            self.clerk.commit_copy(&copy, writer.writable(self.authority.now()))?.map_err(Error::Unsettled)?;
+        }
+        // A crash just here leaves it listed. Committing it again changes nothing, since its cells keep their versions.
+        self.clerk.discard_copy(&copy)?;
+        Ok(true)
+    }
 }

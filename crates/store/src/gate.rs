@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 
 use crate::changes::{ChangeList, Chunk, stamp};
 use crate::run::{Merge, Run};
+use crate::store::Terms;
 use crate::{Document, Need, Result, RowKey, ScopeId, Version};
 
 pub trait Gate: Send + Sync {
     /// Called before a commit that writes rows. An error, which should be [`Error::Refused`](crate::Error::Refused),
     /// ends the commit with nothing written.
-    fn admit(&self, proposal: &Proposal<'_>) -> Result<Box<dyn Admission>>;
+    fn admit(&self, proposal: &Proposal) -> Result<Box<dyn Admission>>;
 }
 
 /// Leave to commit. If the commit then fails, this is dropped without being confirmed.
@@ -31,21 +32,25 @@ pub struct Receipt {
     pub sequence: u64,
 }
 
-/// A transaction that is about to commit.
-pub struct Proposal<'a> {
+/// A transaction that is about to commit. To drop it is to roll it back.
+pub struct Proposal {
     /// No other transaction has it.
     pub version: Version,
-    pub scopes: &'a BTreeSet<ScopeId>,
-    pub(crate) listed: &'a ChangeList,
-    pub(crate) runs: &'a [Run],
+    pub(crate) terms: Terms,
+    pub(crate) listed: ChangeList,
+    pub(crate) runs: Vec<Run>,
 }
 
-impl Proposal<'_> {
+impl Proposal {
+    pub fn scopes(&self) -> &BTreeSet<ScopeId> {
+        &self.terms.scopes
+    }
+
     /// Calls `visit` with each row and the cells written to it, in the form that [`Draft::adopt`](crate::Draft::adopt)
     /// takes.
     pub fn rows(&self, mut visit: impl FnMut(RowKey, &Document) -> Result<()>) -> Result<()> {
         self.listed.iter().try_for_each(|(key, change)| visit(*key, change))?;
-        for chunk in Chunk::cut(Merge::new(self.runs, &[], None)?) {
+        for chunk in Chunk::cut(Merge::new(&self.runs, &[], None)?) {
             for (key, mut change) in chunk?.decode()? {
                 stamp(&mut change, self.version);
                 visit(key, &change)?;

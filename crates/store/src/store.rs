@@ -45,7 +45,7 @@ pub(crate) struct CommitLock {
 #[derive(Default)]
 pub(crate) struct Terms {
     source: Source,
-    scopes: BTreeSet<ScopeId>,
+    pub(crate) scopes: BTreeSet<ScopeId>,
     /// The scopes in which a [doubted](Batch::doubt) batch has items.
     pub(crate) doubted: BTreeSet<ScopeId>,
     pub(crate) local: LocalWrites,
@@ -322,10 +322,20 @@ impl Store {
 
     /// Returns once the writes are on disk and visible, all at once.
     pub fn commit(&self, draft: Draft) -> Result<Receipt> {
-        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, .. } = draft;
-        if scopes.is_empty() && local.is_empty() {
+        if draft.scopes.is_empty() && draft.local.is_empty() {
             return Ok(Receipt { reach: Vec::new(), sequence: self.snapshot().sequence() });
         }
+        let gate = self.gate.read().clone().filter(|_| draft.is_gated && !draft.scopes.is_empty());
+        let proposal = self.propose(draft)?;
+        let admission = gate.map(|gate| gate.admit(&proposal)).transpose()?;
+        let receipt = self.decide(proposal)?;
+        admission.map_or(Ok(()), |admission| admission.confirm(&receipt))?;
+        Ok(receipt)
+    }
+
+    /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
+    pub fn propose(&self, draft: Draft) -> Result<Proposal> {
+        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, .. } = draft;
         let rows = changes.count + unsigned.len() + followers;
         let is_small = changes.are_small()
             && rows <= self.shared.options.small_rows
@@ -345,23 +355,19 @@ impl Store {
             (Vec::new(), changes.into_runs()?)
         };
         listed.iter_mut().for_each(|(_, change)| stamp(change, version));
-        let gate = self.gate.read().clone().filter(|_| is_gated && !scopes.is_empty());
-        let admission = gate
-            .map(|gate| gate.admit(&Proposal { version, scopes: &scopes, listed: &listed, runs: &runs }))
-            .transpose()?;
-
         let source = Source::Local { checked_at, is_clients: is_gated };
-        let terms = Terms { source, scopes, doubted: BTreeSet::new(), local };
-        let receipt = if runs.is_empty() {
-            self.queue.submit(&self.shared, listed, terms)?
-        } else {
-            let mut publisher = Publisher::begin(&self.shared);
-            publisher.merge(&runs, version)?;
-            drop(runs);
-            publisher.finish(terms, |_, _| Ok(()))?
-        };
-        admission.map_or(Ok(()), |admission| admission.confirm(&receipt))?;
-        Ok(receipt)
+        Ok(Proposal { version, terms: Terms { source, scopes, doubted: BTreeSet::new(), local }, listed, runs })
+    }
+
+    /// The second half.
+    pub fn decide(&self, Proposal { version, terms, listed, runs }: Proposal) -> Result<Receipt> {
+        if runs.is_empty() {
+            return self.queue.submit(&self.shared, listed, terms);
+        }
+        let mut publisher = Publisher::begin(&self.shared);
+        publisher.merge(&runs, version)?;
+        drop(runs);
+        publisher.finish(terms, |_, _| Ok(()))
     }
 
     pub fn batch(&self) -> Batch {

@@ -13,6 +13,8 @@ pub enum Error {
         "the peer speaks version {theirs} of the sync protocol and this node version {ours}; upgrade the older one"
     )]
     Version { ours: u8, theirs: u8 },
+    #[error("the peer sent a strict transaction that cannot be used: {0}")]
+    Strict(String),
     #[error("the peer's changes were refused: {0}")]
     Forbidden(String),
     #[error("the peer's unpublished changes need more than the {0} bytes of staging space that one peer may use")]

@@ -50,6 +50,9 @@ mod replica;
 mod sharing;
 mod staging;
 
+// Holding commits back until peers have them.
+pub mod strict;
+
 pub use authority::{Authority, Review, Rights};
 pub use codec::MAX_FRAME_BYTES;
 pub use error::{Error, Result};

@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use siding_members::{Credential, Refusal, Roster};
 use siding_net::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION, decode_opening, encode_opening};
-use siding_net::strict::Message;
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
     Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Origin, Place, Publication,
     RowId, RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
 };
+use siding_sync::strict::Message;
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
 use tokio::time::timeout;
 

@@ -1,38 +1,31 @@
 //! Copies of strict writers' transactions on this node's disk, and the settling of those that are in doubt.
 //!
 //! ```text
-//! key                                                                  value
-//! net/doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8 | part: 4   Rows
-//! net/doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8             Header, once all parts are in
+//! key                                                              value
+//! doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8 | part: 4   Rows
+//! doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8             Header, once all parts are in
 //! ```
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::Review;
-use siding_store::{
-    ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store, Time, Version,
-    WriterId,
-};
-use siding_sync::Authority;
+use siding_store::{ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store};
+use siding_store::{Time, Version, WriterId};
 
-use super::{Rows, malformed};
-use crate::error::Trouble;
-use crate::local::DOUBT;
-use crate::node::Node;
-use crate::{Error, Result};
+use super::{Clerk, Rows, malformed};
+use crate::error::Result;
+use crate::replica::Replica;
+
+const DOUBT: &[u8] = b"doubt/";
 
 /// A strict writer's transaction that is stored here, unseen, and whose outcome this node has not heard.
 #[derive(Clone, Debug)]
-pub struct InDoubt {
-    /// For [`Network::settle`](crate::Network::settle).
-    pub id: String,
-    /// The name of the node that wrote it.
-    pub writer: String,
-    pub written_at: SystemTime,
+pub struct KeptCopy {
+    pub writer: NodeId,
+    pub id: Version,
     pub rows: u64,
+    after: Vec<Need>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,10 +64,6 @@ impl CopyKey {
             Some((Self { writer: NodeId(*writer), id }, part.is_empty()))
         };
         parse().ok_or_else(damaged)
-    }
-
-    fn name(self) -> String {
-        format!("{}-{}", self.writer, self.id.time.micros)
     }
 }
 
@@ -119,13 +108,13 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
 }
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
-pub(super) fn check_rows(node: &Node, writer: NodeId, rows: &Rows) -> Result<(), Trouble> {
-    let member = node.authority.member(writer).ok_or_else(|| malformed("its writer is unknown"))?;
-    let (snapshot, fleet) = (node.store.snapshot(), node.store.fleet());
+pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<()> {
+    let (authority, fleet) = (&replica.authority, replica.store.fleet());
+    let rights = authority.rights(&writer).ok_or_else(|| malformed("its writer is unknown"))?;
     for (key, encoded) in rows {
         let cells = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?.into_cells();
         for cell in &cells {
-            if !member.writable(node.authority.now()).contains(cell.scope) {
+            if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
             }
             let is_located = cell.column != ColumnId::LOCATION || Location::decode(&cell.value).is_some();
@@ -136,10 +125,9 @@ pub(super) fn check_rows(node: &Node, writer: NodeId, rows: &Rows) -> Result<(),
         }
         if key.table.is_catalog() {
             let item = Item { key: *key, scope: ScopeId::GLOBAL, place: Place::MIN, cells };
-            let review = Review::new(fleet, siding_members::Roster::new(&snapshot), &[]);
             // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
-            review.and_then(|review| review.check_item(&item)).map_err(|error| malformed(&error.to_string()))?;
-            node.authority.check_sender(&writer, &item).map_err(|why| malformed(&why))?;
+            let verdict = authority.review(&[]).check_item(&item).and_then(|()| authority.check_sender(&writer, &item));
+            verdict.map_err(|why| malformed(&why))?;
         }
     }
     Ok(())
@@ -154,61 +142,48 @@ fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool
         && destinations.all(|location| scopes.contains(location.scope))
 }
 
-impl Node {
+impl Clerk {
     /// A copy is listed from the moment that it is whole, so those of a healthy writer pass through the list.
-    pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
-        let roster = self.membership.roster();
-        let describe = |(copy, header): (CopyKey, Header)| {
-            let since_1970 = Duration::from_micros(copy.id.time.micros);
-            let written_at = SystemTime::UNIX_EPOCH.checked_add(since_1970).unwrap_or(SystemTime::UNIX_EPOCH);
-            Ok(InDoubt { id: copy.name(), writer: roster.name(copy.writer)?, written_at, rows: header.rows })
-        };
-        headers(&self.store.snapshot())?.into_iter().map(describe).collect()
+    pub fn copies(&self) -> Result<Vec<KeptCopy>> {
+        let (mut copies, mut cursor) = (Vec::new(), self.replica.store.snapshot().locals(DOUBT));
+        while let Some((key, value)) = cursor.advance()? {
+            if let (CopyKey { writer, id }, true) = CopyKey::parse(key)? {
+                let Header { rows, after } = decode(value)?;
+                copies.push(KeptCopy { writer, id, rows, after });
+            }
+        }
+        Ok(copies)
     }
 
-    pub fn settle(&self, name: &str, commit: bool) -> Result<bool> {
-        let snapshot = self.store.snapshot();
-        let Some((copy, header)) = headers(&snapshot)?.into_iter().find(|(copy, _)| copy.name() == name) else {
-            return Ok(false);
-        };
-        if self.peers.lock().connection_to(copy.writer).is_some_and(|connection| !connection.line.is_lost()) {
-            return Err(Error::Unsettled("its writer is connected, and will settle it by itself"));
+    /// Commits a copy in its writer's stead, or says why that cannot be done. `writable` are the writer's scopes.
+    pub fn commit_copy(&self, copy: &KeptCopy, writable: &Holdings) -> Result<Result<(), &'static str>> {
+        let (store, snapshot) = (&self.replica.store, self.replica.store.snapshot());
+        if !is_met(&snapshot, &copy.after)? {
+            return Ok(Err("this node lacks writes that came before it, so it never acknowledged it"));
         }
-        if commit {
-            if !is_met(&snapshot, &header.after)? {
-                return Err(Error::Unsettled(
-                    "this node lacks writes that came before it, so it never acknowledged it",
-                ));
-            }
-            let mut draft = self.store.draft(&snapshot);
-            let writer = self.authority.member(copy.writer).ok_or(Error::Unsettled("its writer is unknown"))?;
-            let mut parts = snapshot.locals(&copy.header());
-            parts.advance()?;
-            while let Some((_, part)) = parts.advance()? {
-                for (key, change) in decode::<Rows>(part)? {
-                    let change = Document::decode(&change)?;
-                    if !stays_within(writer.writable(self.authority.now()), &snapshot.document(key)?, &change) {
-                        return Err(Error::Unsettled("it reaches a row outside its writer's scopes, so it is forged"));
-                    }
-                    draft.adopt(key, change)?;
+        let (mut draft, mut rows) = (store.draft(&snapshot), 0);
+        let mut parts = snapshot.locals(&CopyKey { writer: copy.writer, id: copy.id }.header());
+        parts.advance()?;
+        while let Some((_, part)) = parts.advance()? {
+            for (key, change) in decode::<Rows>(part)? {
+                let change = Document::decode(&change)?;
+                if !stays_within(writable, &snapshot.document(key)?, &change) {
+                    return Ok(Err("it reaches a row outside its writer's scopes, so it is forged"));
                 }
+                draft.adopt(key, change)?;
+                rows += 1;
             }
-            // The writer may well be one of this node's own required peers.
-            draft.skip_gate();
-            self.store.commit(draft)?;
         }
-        // A crash just here leaves it listed. Committing it again changes nothing, since its cells keep their versions.
-        remove(&self.store, copy.writer, &[copy.id])?;
-        Ok(true)
+        if rows != copy.rows {
+            return Ok(Err("this node lacks some of its rows"));
+        }
+        // The writer may well be one of this node's own required peers.
+        draft.skip_gate();
+        store.commit(draft)?;
+        Ok(Ok(()))
     }
-}
 
-fn headers(snapshot: &Snapshot) -> Result<Vec<(CopyKey, Header)>> {
-    let (mut headers, mut cursor) = (Vec::new(), snapshot.locals(DOUBT));
-    while let Some((key, value)) = cursor.advance()? {
-        if let (copy, true) = CopyKey::parse(key)? {
-            headers.push((copy, decode(value)?));
-        }
+    pub fn discard_copy(&self, copy: &KeptCopy) -> Result<()> {
+        remove(&self.replica.store, copy.writer, &[copy.id])
     }
-    Ok(headers)
 }

@@ -1,0 +1,145 @@
+//! Strict mode: a commit waits until peers have it on disk.
+//!
+//! ```text
+//!  writer (commit.rs)                             peer (keeper.rs)
+//!    Part ... Prepare { after } ------------------>  stores a copy, which no query sees
+//!                                                    waits until it shows all that came before
+//!            <------------------------------ Stored
+//!    commits: this is the decision
+//!    the rows, by ordinary sync ------------------>  publishes
+//!    Confirm { reach } --------------------------->  waits until it shows the transaction; drops the copy
+//!            <------------------------------- Shown
+//! ```
+//!
+//! A copy never becomes visible by itself: only ordinary sync publishes, and it carries only what the writer committed. So
+//! a refusal is final wherever its messages have got to, and no crash leaves anything to be undone. The copy is there for
+//! one case, a writer that is destroyed between its decision and the sync. It is then listed as in doubt, and an
+//! administrator can [commit](Clerk::commit_copy) it.
+//!
+//! Transactions do not wait for each other at any step, and the copies that arrive together share an fsync.
+//!
+//! A node has one [`Clerk`]. Each connection has a [`Channel`], over an ordered stream of its own, and a [`Keeper`]. Each
+//! transaction is a [`Commit`].
+
+mod channel;
+mod commit;
+mod copies;
+mod keeper;
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_store::{Need, NodeId, RowKey, Version};
+
+pub use channel::Channel;
+use channel::Channels;
+pub use commit::{Commit, Count, Required, Strict};
+pub use copies::KeptCopy;
+pub use keeper::Keeper;
+
+use crate::error::Error;
+use crate::replica::Replica;
+
+/// Rows with the cells that a transaction writes to them, each an encoded [`Document`](siding_store::Document).
+pub type Rows = Vec<(RowKey, Vec<u8>)>;
+
+/// One frame of the strict lane. A transaction is named by its version.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From the writer. Parts are numbered from 0.
+    Part {
+        id: Version,
+        number: u32,
+        rows: Rows,
+    },
+    /// The parts are all sent. Answer when they are on disk and your heads meet `after`.
+    Prepare {
+        id: Version,
+        rows: u64,
+        after: Vec<Need>,
+    },
+    /// It is committed. Answer when your heads meet `reach`.
+    Confirm {
+        id: Version,
+        reach: Vec<Need>,
+    },
+    /// It was refused.
+    Discard {
+        id: Version,
+    },
+    /// It was refused or committed, some time ago. Sync with me, and you need its copy no more.
+    Decided {
+        id: Version,
+    },
+
+    /// From the peer.
+    Stored {
+        id: Version,
+    },
+    Shown {
+        id: Version,
+    },
+    /// I have a copy from an earlier connection. Tell me when it is decided.
+    Enquire {
+        id: Version,
+    },
+}
+
+impl Message {
+    fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+}
+
+/// A message from a writer, on its way to the [`Keeper`].
+pub struct Request(Message);
+
+/// What a node's channels, keepers and commits share.
+pub struct Clerk {
+    replica: Arc<Replica>,
+    /// The commits that are at the gate.
+    undecided: Mutex<HashMap<Version, Votes>>,
+    /// How often a keeper has ended with copies in its care.
+    desertions: AtomicU64,
+}
+
+struct Votes {
+    stored: BTreeSet<NodeId>,
+    shown: BTreeSet<NodeId>,
+    /// Those that have asked to be told of the decision.
+    enquirers: Channels,
+    wake: Box<dyn Fn() + Send>,
+}
+
+impl Clerk {
+    pub fn new(replica: Arc<Replica>) -> Arc<Self> {
+        Arc::new(Self { replica, undecided: Mutex::default(), desertions: AtomicU64::new(0) })
+    }
+
+    fn note(&self, id: Version, vote: impl FnOnce(&mut Votes)) {
+        if let Some(votes) = self.undecided.lock().get_mut(&id) {
+            vote(votes);
+            (votes.wake)();
+        }
+    }
+
+    /// Whatever is not at the gate is decided, the transactions of earlier runs included.
+    fn answer_when_decided(&self, id: Version, channel: &Arc<Channel>) {
+        match self.undecided.lock().get_mut(&id) {
+            Some(votes) => _ = votes.enquirers.insert(channel),
+            None => channel.send(Message::Decided { id }),
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("strict mode's types serialise")
+}
+
+fn malformed(why: &str) -> Error {
+    Error::Strict(why.to_owned())
+}

@@ -1,0 +1,115 @@
+//! One connection's strict lane: what waits to be sent, and the sorting of what arrives. Both ends can be writer and peer.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use siding_store::NodeId;
+
+use super::{Clerk, Message, Request, malformed};
+use crate::error::Result;
+
+/// The most answers that may wait for a peer that does not read them.
+const MOST_QUEUED: usize = 1 << 16;
+
+enum Outgoing {
+    Message(Message),
+    /// Encoded parts, and the `Prepare` that says that they are all there. None of it is sent once the transaction has been
+    /// decided without this peer.
+    Copy {
+        parts: Weak<[Bytes]>,
+        sent: usize,
+        prepare: Message,
+    },
+}
+
+pub struct Channel {
+    pub(super) clerk: Arc<Clerk>,
+    pub(super) peer: NodeId,
+    queue: Mutex<VecDeque<Outgoing>>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Channel {
+    /// `wake` is called, from any thread, when there is a frame to send.
+    pub fn new(clerk: Arc<Clerk>, peer: NodeId, wake: Box<dyn Fn() + Send + Sync>) -> Arc<Self> {
+        Arc::new(Self { clerk, peer, queue: Mutex::default(), wake })
+    }
+
+    /// The next frame to send. It does not read the disk.
+    pub fn next_frame(&self) -> Result<Option<Bytes>> {
+        self.check_queue()?;
+        let mut queue = self.queue.lock();
+        while let Some(outgoing) = queue.pop_front() {
+            let (parts, sent, prepare) = match outgoing {
+                Outgoing::Message(message) => return Ok(Some(message.encode())),
+                Outgoing::Copy { parts, sent, prepare } => (parts, sent, prepare),
+            };
+            let Some(frames) = parts.upgrade() else { continue };
+            let Some(part) = frames.get(sent) else { return Ok(Some(prepare.encode())) };
+            queue.push_front(Outgoing::Copy { parts, sent: sent + 1, prepare });
+            return Ok(Some(part.clone()));
+        }
+        Ok(None)
+    }
+
+    /// Takes a frame from the peer, without reading the disk. What it returns is for the [`Keeper`](super::Keeper).
+    pub fn receive(self: &Arc<Self>, frame: &[u8]) -> Result<Option<Request>> {
+        self.check_queue()?;
+        match postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))? {
+            Message::Stored { id } => self.clerk.note(id, |votes| _ = votes.stored.insert(self.peer)),
+            Message::Shown { id } => self.clerk.note(id, |votes| _ = votes.shown.insert(self.peer)),
+            Message::Enquire { id } => self.clerk.answer_when_decided(id, self),
+            request => return Ok(Some(Request(request))),
+        }
+        Ok(None)
+    }
+
+    pub(super) fn send(&self, message: Message) {
+        self.push(Outgoing::Message(message));
+    }
+
+    pub(super) fn send_copy(&self, parts: &Arc<[Bytes]>, prepare: Message) {
+        self.push(Outgoing::Copy { parts: Arc::downgrade(parts), sent: 0, prepare });
+    }
+
+    fn push(&self, outgoing: Outgoing) {
+        let mut queue = self.queue.lock();
+        if queue.len() <= MOST_QUEUED {
+            queue.push_back(outgoing);
+        }
+        drop(queue);
+        (self.wake)();
+    }
+
+    /// A queue that has overflowed has lost messages, so it never gives another.
+    fn check_queue(&self) -> Result<()> {
+        if self.queue.lock().len() > MOST_QUEUED {
+            Err(malformed("its sender does not read the answers"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A set of channels that does not keep them alive.
+#[derive(Default)]
+pub(super) struct Channels(Vec<Weak<Channel>>);
+
+impl Channels {
+    pub fn contains(&self, channel: &Arc<Channel>) -> bool {
+        self.0.iter().any(|known| known.as_ptr() == Arc::as_ptr(channel))
+    }
+
+    /// Tells whether it is new.
+    pub fn insert(&mut self, channel: &Arc<Channel>) -> bool {
+        let is_new = !self.contains(channel);
+        self.0.extend(is_new.then(|| Arc::downgrade(channel)));
+        is_new
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Arc<Channel>> {
+        self.0.iter().filter_map(Weak::upgrade)
+    }
+}

@@ -1,0 +1,207 @@
+//! The writer's side of strict mode: one transaction, from its arrival at the gate until its client is answered.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use siding_store::{Error, Need, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version};
+
+use super::channel::Channels;
+use super::{Channel, Clerk, Message, Rows, Votes};
+
+/// The shares of the time-out by which the peers must have stored a transaction, and confirmed it. The gap between them
+/// is what makes "committed but unconfirmed" rare.
+const STORED_BY: f64 = 0.6;
+const SHOWN_BY: f64 = 0.94;
+/// A part is closed once it has this much, so it can be larger by one row.
+const PART_BYTES: usize = 256 << 10;
+/// A transaction is held in memory while it is sent, and no larger one could be sent within a time-out anyway.
+const LARGEST_TRANSACTION: usize = 1 << 30;
+/// A peer that lacks more heads than this is waited for, rather than told which.
+const MOST_CONDITIONS: usize = 1024;
+
+/// What a commit must reach before it is acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Strict {
+    /// How many of the configured peers must have it. `None` means all.
+    pub quorum: Option<usize>,
+    /// COMMIT answers within this time.
+    pub timeout: Duration,
+}
+
+impl Default for Strict {
+    fn default() -> Self {
+        Self { quorum: None, timeout: Duration::from_secs(5) }
+    }
+}
+
+/// One configured peer, as it stands at the moment.
+#[derive(Clone, Default)]
+pub struct Required {
+    /// Who answered at its address last.
+    pub node: Option<NodeId>,
+    pub channel: Option<Arc<Channel>>,
+    /// From the [`Status`](crate::Status) of that channel's session.
+    pub peer_shows: Option<u64>,
+}
+
+/// What [`Commit::poll`] came to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Count {
+    /// Poll again when woken or when the peers change, and at this time at the latest.
+    Waiting(Instant),
+    Enough,
+    /// The time is up. These are the indexes of the peers that have not answered.
+    Missed(Vec<usize>),
+}
+
+enum Phase {
+    /// `before` is all that the transaction can have seen.
+    Storing {
+        parts: Arc<[Bytes]>,
+        rows: u64,
+        before: Snapshot,
+    },
+    Confirming {
+        reach: Vec<Need>,
+    },
+}
+
+/// Poll it until enough peers have stored it, commit, say so, and poll it until they show it. To drop it sooner is to refuse it.
+pub struct Commit {
+    clerk: Arc<Clerk>,
+    strict: Strict,
+    id: Version,
+    scopes: BTreeSet<ScopeId>,
+    phase: Phase,
+    started: Instant,
+    deadline: Instant,
+    /// The channels that have been sent this phase's request.
+    asked: Channels,
+}
+
+impl Commit {
+    /// `wake` is called, from any thread, when a peer has answered.
+    pub fn begin(
+        clerk: &Arc<Clerk>,
+        strict: Strict,
+        proposal: &Proposal,
+        wake: Box<dyn Fn() + Send>,
+        now: Instant,
+    ) -> Result<Self> {
+        let ((parts, rows), id) = (encode_parts(proposal)?, proposal.version);
+        let (stored, shown, enquirers, asked) = Default::default();
+        clerk.undecided.lock().insert(id, Votes { stored, shown, enquirers, wake });
+        let phase = Phase::Storing { parts, rows, before: clerk.replica.store.snapshot() };
+        let (scopes, deadline) = (proposal.scopes().clone(), now + strict.timeout.mul_f64(STORED_BY));
+        Ok(Self { clerk: clerk.clone(), strict, id, scopes, phase, started: now, deadline, asked })
+    }
+
+    /// Asks those of `peers` that have not been asked on their present connection, and counts the answers.
+    pub fn poll(&mut self, peers: &[Required], now: Instant) -> Result<Count> {
+        for peer in peers {
+            if let Some(channel) = peer.channel.as_ref().filter(|it| !self.asked.contains(it) && self.fits(it.peer)) {
+                self.ask(channel, peer.peer_shows)?;
+            }
+        }
+        let undecided = self.clerk.undecided.lock();
+        let Votes { stored, shown, .. } = &undecided[&self.id];
+        let votes = if matches!(self.phase, Phase::Storing { .. }) { stored } else { shown };
+        let vote_of = |peer: &Required| peer.node.filter(|node| votes.contains(node));
+        let missed = Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
+        let distinct = BTreeSet::from_iter(peers.iter().filter_map(vote_of)).len();
+        let is_enough = self.strict.quorum.map_or(missed.is_empty() && distinct > 0, |quorum| distinct >= quorum);
+        Ok(match is_enough {
+            true => Count::Enough,
+            false if now < self.deadline => Count::Waiting(self.deadline),
+            false => Count::Missed(missed),
+        })
+    }
+
+    /// Takes in that the transaction is committed here.
+    pub fn committed(&mut self, receipt: &Receipt, now: Instant) {
+        self.phase = Phase::Confirming { reach: receipt.reach.clone() };
+        self.asked.iter().for_each(|channel| self.confirm(&channel, &receipt.reach));
+        // A commit that was slow here must still leave the peers their share of the time.
+        let share = |share| self.strict.timeout.mul_f64(share);
+        self.deadline = (self.started + share(SHOWN_BY)).max(now + share(SHOWN_BY - STORED_BY));
+    }
+
+    /// Whether a peer could keep the whole transaction alive if this node were destroyed.
+    pub fn fits(&self, peer: NodeId) -> bool {
+        let rights = self.clerk.replica.authority.rights(&peer);
+        rights.is_some_and(|rights| self.scopes.iter().all(|scope| rights.read.contains(*scope)))
+    }
+
+    fn ask(&mut self, channel: &Arc<Channel>, peer_shows: Option<u64>) -> Result<()> {
+        match &self.phase {
+            Phase::Storing { parts, rows, before } => {
+                let Some(after) = self.conditions(channel.peer, peer_shows, before)? else { return Ok(()) };
+                channel.send_copy(parts, Message::Prepare { id: self.id, rows: *rows, after });
+            }
+            Phase::Confirming { reach } => self.confirm(channel, reach),
+        }
+        self.asked.insert(channel);
+        Ok(())
+    }
+
+    fn confirm(&self, channel: &Channel, reach: &[Need]) {
+        let rights = self.clerk.replica.authority.rights(&channel.peer);
+        let is_wanted = |need: &&Need| {
+            self.scopes.contains(&need.scope) || rights.as_ref().is_none_or(|it| it.read.contains(need.scope))
+        };
+        channel.send(Message::Confirm { id: self.id, reach: reach.iter().filter(is_wanted).copied().collect() });
+    }
+
+    /// What the peer must come to show, to show all of `before`. `None` while that cannot be told.
+    fn conditions(&self, peer: NodeId, peer_shows: Option<u64>, before: &Snapshot) -> Result<Option<Vec<Need>>> {
+        let replica = &self.clerk.replica;
+        let Some((shown, rights)) = peer_shows.zip(replica.authority.rights(&peer)) else { return Ok(None) };
+        if shown >= before.sequence() {
+            return Ok(Some(Vec::new()));
+        }
+        let Some(changed) = replica.store.changed_heads(shown).filter(|heads| heads.len() <= MOST_CONDITIONS) else {
+            return Ok(None);
+        };
+        let mut needs = Vec::new();
+        for (scope, writer) in changed.into_iter().filter(|(scope, _)| rights.read.contains(*scope)) {
+            needs.extend(before.head(scope, writer)?.map(|head| Need { scope, writer, position: head.position }));
+        }
+        Ok(Some(needs))
+    }
+}
+
+impl Drop for Commit {
+    fn drop(&mut self) {
+        let (id, votes) = (self.id, self.clerk.undecided.lock().remove(&self.id));
+        if let Phase::Storing { .. } = self.phase {
+            self.asked.iter().for_each(|channel| channel.send(Message::Discard { id }));
+        }
+        votes.iter().flat_map(|votes| votes.enquirers.iter()).for_each(|channel| channel.send(Message::Decided { id }));
+    }
+}
+
+/// The transaction's rows as frames, and how many rows there are.
+fn encode_parts(proposal: &Proposal) -> Result<(Arc<[Bytes]>, u64)> {
+    let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
+    let (mut bytes, mut closed_bytes) = (0, 0);
+    let mut close =
+        |rows| parts.push(Message::Part { id: proposal.version, number: parts.len() as u32, rows }.encode());
+    proposal.rows(|key, change| {
+        if bytes - closed_bytes >= PART_BYTES {
+            close(std::mem::take(&mut open));
+            closed_bytes = bytes;
+        }
+        let mut encoded = Vec::new();
+        change.encode(&mut encoded);
+        (bytes, count) = (bytes + encoded.len(), count + 1);
+        open.push((key, encoded));
+        match bytes > LARGEST_TRANSACTION {
+            true => Err(Error::Refused("strict mode takes transactions of up to 1 GB; split this one".to_owned())),
+            false => Ok(()),
+        }
+    })?;
+    close(open);
+    Ok((parts.into(), count))
+}

@@ -1,0 +1,178 @@
+//! The peer's side of strict mode: keeps one writer's copies for the life of a connection, and answers for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use siding_store::{Draft, Need, Version};
+
+use super::copies::{self, CopyKey, Header, is_met};
+use super::{Channel, Message, Request, encode, malformed};
+use crate::error::Result;
+use crate::questions::Ticket;
+use crate::replica::Replica;
+use crate::session::Session;
+
+/// More than any node has sessions, each with one commit at a time.
+const MOST_OPEN: usize = 16_384;
+const MOST_CONDITIONS: usize = 1 << 20;
+
+/// What the keeper waits for before its next step with a transaction.
+enum Wait {
+    /// More parts, or word from the writer.
+    Writer,
+    /// These heads, to answer "stored".
+    Before(Vec<Need>),
+    /// These heads, to answer "shown".
+    Reach(Vec<Need>),
+    /// A sync with the writer, which brings the transaction if it was committed.
+    Sync(Ticket),
+}
+
+struct Open {
+    bytes: u64,
+    wait: Wait,
+}
+
+pub struct Keeper {
+    channel: Arc<Channel>,
+    open: BTreeMap<Version, Open>,
+    /// The clerk's count of desertions when the stored copies were last looked through.
+    adopted_at: Option<u64>,
+}
+
+impl Keeper {
+    pub fn new(channel: Arc<Channel>) -> Self {
+        Self { channel, open: BTreeMap::new(), adopted_at: None }
+    }
+
+    /// Whether a step may do something without any request, once the store or the session has moved on.
+    pub fn is_waiting(&self) -> bool {
+        self.adopted_at != Some(self.desertions()) || self.open.values().any(|open| !matches!(open.wait, Wait::Writer))
+    }
+
+    /// Takes in all that has arrived, with one fsync, and answers whatever can be answered. A node that is catching up may
+    /// not answer. Tells whether `session` was given something to say.
+    pub fn step(&mut self, requests: Vec<Request>, session: &Session, may_answer: bool) -> Result<bool> {
+        self.adopt()?;
+        let has_asked = requests.iter().any(|request| matches!(request.0, Message::Decided { .. }));
+        let store = self.replica().store.clone();
+        let (mut draft, mut ended) = (store.draft(&store.snapshot()), Vec::new());
+        for Request(request) in requests {
+            self.receive(request, session, &mut draft, &mut ended)?;
+        }
+        self.check_limits()?;
+        store.commit(draft)?;
+        if may_answer {
+            self.answer(session, &mut ended)?;
+        }
+        copies::remove(&store, self.channel.peer, &ended)?;
+        ended.iter().for_each(|id| _ = self.open.remove(id));
+        Ok(has_asked)
+    }
+
+    fn replica(&self) -> &Replica {
+        &self.channel.clerk.replica
+    }
+
+    fn desertions(&self) -> u64 {
+        self.channel.clerk.desertions.load(Ordering::SeqCst)
+    }
+
+    /// Asks the writer about the copies that its other connections have left. One of those can outlive the start of this.
+    fn adopt(&mut self) -> Result<()> {
+        let desertions = self.desertions();
+        if self.adopted_at.replace(desertions) == Some(desertions) {
+            return Ok(());
+        }
+        for (id, bytes) in copies::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
+            self.open.entry(id).or_insert_with(|| {
+                self.channel.send(Message::Enquire { id });
+                Open { bytes, wait: Wait::Writer }
+            });
+        }
+        Ok(())
+    }
+
+    fn receive(
+        &mut self,
+        request: Message,
+        session: &Session,
+        draft: &mut Draft,
+        ended: &mut Vec<Version>,
+    ) -> Result<()> {
+        let writer = self.channel.peer;
+        let (id, bytes, wait) = match request {
+            Message::Part { id, number, rows } => {
+                copies::check_rows(self.replica(), writer, &rows)?;
+                let encoded = encode(&rows);
+                draft.put_local(&CopyKey { writer, id }.part(number), &encoded);
+                (id, encoded.len(), Wait::Writer)
+            }
+            Message::Prepare { id, rows, after } => {
+                let encoded = encode(&Header { rows, after: after.clone() });
+                draft.put_local(&CopyKey { writer, id }.header(), &encoded);
+                (id, encoded.len(), Wait::Before(after))
+            }
+            Message::Confirm { id, reach } => (id, 0, Wait::Reach(reach)),
+            // A confirmation that is under way will remove the copy itself.
+            Message::Decided { id } if self.open.get(&id).is_some_and(|open| matches!(open.wait, Wait::Writer)) => {
+                (id, 0, Wait::Sync(session.ask()))
+            }
+            Message::Decided { .. } => return Ok(()),
+            Message::Discard { id } => {
+                ended.push(id);
+                (id, 0, Wait::Writer)
+            }
+            Message::Stored { .. } | Message::Shown { .. } | Message::Enquire { .. } => {
+                return Err(malformed("it is out of turn"));
+            }
+        };
+        let before = self.open.get(&id).map_or(0, |open| open.bytes);
+        self.open.insert(id, Open { bytes: before + bytes as u64, wait });
+        Ok(())
+    }
+
+    fn check_limits(&self) -> Result<()> {
+        let conditions = self.open.values().map(|open| match &open.wait {
+            Wait::Before(needs) | Wait::Reach(needs) => needs.len(),
+            Wait::Writer | Wait::Sync(_) => 0,
+        });
+        let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
+        if self.open.len() > MOST_OPEN
+            || conditions.sum::<usize>() > MOST_CONDITIONS
+            || bytes > self.replica().config().staging_bytes_per_peer
+        {
+            return Err(malformed("too much is undecided; see siding.in_doubt"));
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {
+        let snapshot = self.replica().store.snapshot();
+        for (&id, open) in &mut self.open {
+            match &open.wait {
+                Wait::Before(needs) if is_met(&snapshot, needs)? => {
+                    self.channel.send(Message::Stored { id });
+                    open.wait = Wait::Writer;
+                }
+                Wait::Reach(needs) if is_met(&snapshot, needs)? => {
+                    self.channel.send(Message::Shown { id });
+                    ended.push(id);
+                }
+                Wait::Sync(ticket) if session.is_answered(*ticket) => ended.push(id),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        if !self.open.is_empty() {
+            self.channel.clerk.desertions.fetch_add(1, Ordering::SeqCst);
+            (self.replica().wake)();
+        }
+    }
+}
