@@ -138,6 +138,10 @@ fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>)
 struct Open;
 
 impl Authority for Open {
+    fn members(&self) -> Vec<(NodeId, Holdings)> {
+        Vec::new()
+    }
+
     fn rights(&self, _: &NodeId) -> Option<Rights> {
         Some(Rights { read: Holdings::Everything, write: Holdings::Everything })
     }

@@ -86,7 +86,7 @@ impl Review {
         if cell.erased || cell.column == ColumnId::DELETED {
             return Ok(false);
         }
-        if cell.column == ColumnId::LOCATION {
+        if cell.column.is_location() {
             return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
         let is_about_itself = Kind::Relinquished.has(cell.column) && key == node_row(seal.signer);

@@ -104,6 +104,13 @@ impl siding_sync::Authority for Authority {
         })
     }
 
+    fn members(&self) -> Vec<(NodeId, Holdings)> {
+        let members = Roster::new(&self.store.snapshot()).members();
+        let members =
+            members.inspect_err(|error| tracing::error!(%error, "cannot read the members")).unwrap_or_default();
+        members.into_iter().filter(|it| it.shut_out.is_none()).map(|it| (it.node, it.holdings)).collect()
+    }
+
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
         Arc::new(Verdicts(Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), arriving)))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::changes::Changes;
 use crate::draft::LocalWrites;
-use crate::{ColumnId, Document, Error, Heads, Holdings, Item, Location, Result, ScopeId, keys};
+use crate::{Census, Document, Error, Heads, Holdings, Item, Location, Result, ScopeId, keys};
 
 /// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
 pub struct Batch {
@@ -34,7 +34,7 @@ impl Batch {
             if cell.version.time.micros == 0 {
                 return Err(Error::Malformed("a cell has no time"));
             }
-            if cell.column == ColumnId::LOCATION && Location::decode(&cell.value).is_none() {
+            if cell.column.is_location() && Location::decode(&cell.value).is_none() {
                 return Err(Error::Malformed("a row has no readable location"));
             }
         }
@@ -63,6 +63,10 @@ pub struct Publication {
     pub heads: Heads,
     /// Scopes that the node holds from now on, besides those that it has.
     pub gained: Option<Holdings>,
+    /// Those that came with the batches, in place of tombstones that their senders have collected.
+    pub censuses: Vec<Census>,
+    /// For a repair, the sequence of the snapshot whose heads the sender was found to have too.
+    pub mends: Option<u64>,
     pub(crate) local: LocalWrites,
 }
 

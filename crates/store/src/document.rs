@@ -40,6 +40,12 @@ impl Cell {
         (self.version, self.erased, &self.value).cmp(&(other.version, other.erased, &other.value))
     }
 
+    /// What a delete that saw this write announces in `scope`.
+    pub(crate) fn erasure(&self, scope: ScopeId, keep: &[ColumnId]) -> Self {
+        let value = if keep.contains(&self.column) { self.value.clone() } else { CellValue::new() };
+        Self { scope, place: Place::PENDING, erased: true, value, seal: None, ..*self }
+    }
+
     /// Two nodes may announce the same write; the place settles whose announcement everybody keeps.
     fn beats(&self, other: &Self) -> bool {
         self.compare_writes(other).then(self.place.cmp(&other.place)).is_gt()
@@ -140,16 +146,37 @@ impl Document {
 
     /// Where the row lives, which may be a scope that this node does not hold.
     pub fn location(&self) -> Option<Location> {
-        Location::decode(self.value(ColumnId::LOCATION)?)
+        Location::decode(&self.location_cell()?.value)
+    }
+
+    /// The cell that says where the row lives.
+    pub fn location_cell(&self) -> Option<&Cell> {
+        self.cell(ColumnId::RELOCATION).or_else(|| self.cell(ColumnId::LOCATION))
+    }
+
+    /// The scope in which the row lives or was deleted. Of a row that was collected, that of its late writes.
+    pub fn scope(&self) -> Option<ScopeId> {
+        self.location().map(|location| location.scope).or(self.cells.first().map(|cell| cell.scope))
+    }
+
+    /// Whether the insert's own [`ColumnId::LOCATION`] is here, or a copy if this node lacks the scope of the insert. Nothing
+    /// overwrites that cell, so cells without it are late writes to a row that was deleted and collected.
+    pub fn has_root(&self) -> bool {
+        let Some(cell) = self.cell(ColumnId::LOCATION) else { return false };
+        let birthplace = Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
+        cell.scope == birthplace
+            || self.cell_in(birthplace, ColumnId::LOCATION).is_some()
+            || self.cells.iter().all(|cell| cell.scope != birthplace)
     }
 
     /// Whether the row lives, or was deleted, in a scope that this node holds.
     pub fn is_here(&self) -> bool {
-        self.location().is_some_and(|location| self.cell_in(location.scope, ColumnId::LOCATION).is_some())
+        let Some(cell) = self.location_cell() else { return !self.is_empty() };
+        Location::decode(&cell.value).is_some_and(|location| self.cell_in(location.scope, cell.column).is_some())
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.cell(ColumnId::DELETED).is_some()
+        self.cell(ColumnId::DELETED).is_some() || !(self.is_empty() || self.has_root())
     }
 
     /// What a delete remembers of the writes that it saw.

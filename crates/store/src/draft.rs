@@ -55,13 +55,16 @@ pub struct Draft {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    /// The newest snapshot, if rows were collected while the transaction ran.
+    thinned: Option<Snapshot>,
 }
 
 impl Draft {
     pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
         let (local, unsigned, scopes, replaces) = Default::default();
+        let thinned = Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
-        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true }
+        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true, thinned }
     }
 
     /// Adds a row. A column that is not given has no cell, which is not the same as a NULL.
@@ -83,10 +86,13 @@ impl Draft {
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Result<()> {
+        self.delete_if_collected(key, seen)?;
         let (values, previous) = (values.into_iter(), seen.location());
         let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
         if previous != Some(location) {
-            cells.push(self.cell(seen, location.scope, ColumnId::LOCATION, location.encode()));
+            let column = if previous.is_some() { ColumnId::RELOCATION } else { ColumnId::LOCATION };
+            self.replaces = self.replaces.max(seen.location_cell().map_or(Time::default(), |cell| cell.version.time));
+            cells.push(self.cell(seen, location.scope, column, location.encode()));
         }
         for (column, value) in values {
             assert!(column.is_user(), "the other columns are the store's own");
@@ -102,15 +108,12 @@ impl Draft {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
-        let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
+        let Some(scope) = seen.scope() else { return Ok(()) };
         let mut cells = Vec::new();
-        if !seen.is_deleted() {
+        if seen.cell(ColumnId::DELETED).is_none() {
             cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
         }
-        for cell in seen.columns().filter(|cell| !cell.erased) {
-            let value = if keep.contains(&cell.column) { cell.value.clone() } else { CellValue::new() };
-            cells.push(Cell { scope, place: Place::PENDING, erased: true, value, seal: None, ..*cell });
-        }
+        cells.extend(seen.columns().filter(|cell| !cell.erased).map(|cell| cell.erasure(scope, keep)));
         self.add(key, Document::from_cells(cells))
     }
 
@@ -143,6 +146,17 @@ impl Draft {
     /// Commits without asking the [`Gate`](crate::Gate). For the node's own housekeeping, never for a client's write.
     pub fn skip_gate(&mut self) {
         self.is_gated = false;
+    }
+
+    /// The row may have been deleted and collected since the transaction saw it. Only `seen` then has the key under which
+    /// its update is to be listed.
+    fn delete_if_collected(&mut self, key: RowKey, seen: &Document) -> Result<()> {
+        match &self.thinned {
+            Some(now) if !seen.is_empty() && !now.document(key)?.has_root() => {
+                self.delete(key, seen, &now.schema().key_columns(key.table))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn cell(&mut self, seen: &Document, scope: ScopeId, column: ColumnId, value: CellValue) -> Cell {

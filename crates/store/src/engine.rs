@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, IngestExternalFileOptions};
-use rocksdb::{DBCompactionStyle, UniversalCompactOptions};
+use rocksdb::{CompactionDecision, DBCompactionStyle, UniversalCompactOptions};
 use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform, SstFileWriter, WriteBatch, WriteOptions};
 use tempfile::TempPath;
 
@@ -232,6 +232,7 @@ fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
     options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
 
     options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
+    options.set_compaction_filter("siding.void", drop_void_summaries);
     // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
     options.set_max_successive_merges(32);
 
@@ -249,6 +250,12 @@ pub(crate) fn reading_options() -> rocksdb::Options {
     options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
     options.set_paranoid_checks(false);
     options
+}
+
+/// A bucket whose items have all been overwritten or deleted would otherwise leave its key behind for ever.
+fn drop_void_summaries(_level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
+    let is_void = keys::is_additive(key) && value == Summary::EMPTY.encode();
+    if is_void { CompactionDecision::Remove } else { CompactionDecision::Keep }
 }
 
 fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {

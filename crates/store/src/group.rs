@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::census::Sieve;
 use crate::changes::ChangeList;
 use crate::engine::Writes;
 use crate::placer::Placer;
@@ -103,8 +104,9 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
         let tables = if terms.is_clients() { &mut by_clients } else { by_others.get_or_insert_default() };
         tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
+        let mut sieve = Sieve::new(&now, terms.mends);
         for (key, change) in changes {
-            round.admit(key, change, &terms.doubted, &mut placer)?;
+            round.admit(key, change, &terms.doubted, &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Receipt { reach: placer.end_transaction(&now, now.holdings())?, sequence: facts.sequence }));

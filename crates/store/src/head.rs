@@ -29,7 +29,7 @@ pub struct Head {
     pub position: Position,
     /// For all transactions up to `position`. Ordered, with one entry for each scope and writer.
     pub needs: Vec<Need>,
-    /// The writer's tombstones up to here may have been collected. Whoever collects moves it, so it is not signed.
+    /// Items up to here may have been collected as tombstones. It is each node's own, so it is neither signed nor compared.
     pub horizon: Position,
     pub origin: Origin,
     /// By the origin's node. That node signs when it offers the head, so its own stored heads have none.
@@ -43,13 +43,11 @@ impl Head {
 
     /// Merges another head of the same scope and writer in, and tells whether that changed anything.
     pub fn join(&mut self, other: &Self) -> bool {
-        let horizon = self.horizon.max(other.horizon);
-        let changed = other.position > self.position || horizon > self.horizon;
-        if other.position > self.position {
-            self.clone_from(other);
+        let is_newer = other.position > self.position;
+        if is_newer {
+            *self = Self { horizon: self.horizon.max(other.horizon), ..other.clone() };
         }
-        self.horizon = horizon;
-        changed
+        is_newer
     }
 
     /// Whether this is a head of `writer` in `scope` that the writer's own node signed.

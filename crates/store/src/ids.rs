@@ -103,16 +103,23 @@ impl RowKey {
 pub struct ColumnId(pub u32);
 
 impl ColumnId {
-    /// Where the row lives; its value is a [`Location`](crate::Location).
+    /// Where the row was inserted; its value is a [`Location`](crate::Location). Only an insert writes it.
     pub const LOCATION: Self = Self(0);
     /// Present once the row is deleted, and nothing undoes it. Its value is a digest of each write that the delete saw.
     pub const DELETED: Self = Self(1);
+    /// Where the row lives now, if that has ever changed.
+    pub const RELOCATION: Self = Self(2);
     pub const FIRST_USER: Self = Self(16);
     const FIRST_LINK: Self = Self(1 << 31);
 
     #[inline]
     pub fn is_user(self) -> bool {
         (Self::FIRST_USER..Self::FIRST_LINK).contains(&self)
+    }
+
+    /// Whether its value is a [`Location`](crate::Location).
+    pub fn is_location(self) -> bool {
+        self == Self::LOCATION || self == Self::RELOCATION
     }
 
     /// Says that the row has also lived in `scope`; see `smuggling.rs`.

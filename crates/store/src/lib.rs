@@ -40,6 +40,7 @@ mod wreck;
 
 // Writing.
 mod batch;
+mod census;
 mod changes;
 mod check;
 mod draft;
@@ -56,8 +57,10 @@ mod run;
 mod sorter;
 mod staged;
 mod tally;
+mod tombstone;
 
 pub use batch::{Batch, Publication};
+pub use census::Census;
 pub use check::Disagreement;
 pub use document::{Cell, CellValue, Document, Item};
 pub use draft::{Draft, ROW_BYTES_MAX};
@@ -81,3 +84,4 @@ pub use stamp::{Place, Position, Time, Version, system_clock};
 pub use store::Store;
 pub use summary::{BUCKET_POSITIONS, Summary};
 pub use tally::{Reached, Unsynced};
+pub use tombstone::Cutoff;

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use crate::smuggling::link;
 use crate::{Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeId, Version};
 
-/// The value of the [`ColumnId::LOCATION`] cell.
+/// The value of the [`ColumnId::LOCATION`] and [`ColumnId::RELOCATION`] cells.
 ///
 /// ```text
 /// no parent:  | scope: 8 |
@@ -84,8 +84,11 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
             continue;
         }
         let fragments = document.fragments().map(|fragment| fragment[0].scope);
-        let informed = fragments.filter(|scope| cell.column == ColumnId::LOCATION && *scope != home);
-        for scope in informed.chain(holdings.contains(home).then_some(home)) {
+        let informed = fragments.filter(|scope| cell.column == ColumnId::RELOCATION && *scope != home);
+        // A copy must not stand in for a root that was collected.
+        let is_root =
+            cell.column == ColumnId::LOCATION && Location::decode(&cell.value).is_some_and(|at| at.scope == home);
+        for scope in informed.chain((holdings.contains(home) && !is_root).then_some(home)) {
             if document.cell_in(scope, cell.column).is_none_or(|there| cell.compare_writes(there).is_gt()) {
                 copies.push(Cell { scope, place: Place::PENDING, ..cell.clone() });
                 if !sources.contains(&(cell.scope, cell.place)) {
@@ -116,14 +119,15 @@ pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
         return None;
     }
     // Otherwise naming any row as its parent would put a child into that row's scope.
-    if !child.fragments().any(|fragment| parent.cell_in(fragment[0].scope, ColumnId::LOCATION).is_some()) {
+    if !child.fragments().any(|fragment| parent.cells().iter().any(|cell| cell.scope == fragment[0].scope)) {
         return None;
     }
-    let (current, leader) = (child.cell(ColumnId::LOCATION)?, parent.cell(ColumnId::LOCATION)?);
+    let (current, leader) = (child.location_cell()?, parent.location_cell()?);
     let mut rank = rank_step(leader.version).to_vec();
     rank.extend_from_slice(leader.value.get(RowKey::LEN..leader.value.len().saturating_sub(9)).unwrap_or_default());
     let value = Location { scope: to.scope, ..from }.encode_ranked(&rank);
-    let dragged = Cell { scope: to.scope, place: Place::PENDING, value, ..current.clone() };
+    let dragged =
+        Cell { scope: to.scope, column: ColumnId::RELOCATION, place: Place::PENDING, value, ..current.clone() };
     (rank.len() <= RANK_STEPS_MAX * RANK_STEP_LEN && dragged.compare_writes(current).is_gt()).then_some(dragged)
 }
 

@@ -23,12 +23,13 @@ pub(crate) struct Placer {
     /// The scopes of the open transaction, and whether it has taken a position in each.
     touched: BTreeMap<ScopeId, bool>,
     copied_from: BTreeSet<(ScopeId, WriterId)>,
+    horizons: BTreeMap<(ScopeId, WriterId), Position>,
 }
 
 impl Placer {
     pub(crate) fn new(origin: Origin, snapshot: Snapshot) -> Self {
-        let (heads, touched, copied_from) = Default::default();
-        Self { origin, writer: origin.writer(), snapshot, heads, touched, copied_from }
+        let (heads, touched, copied_from, horizons) = Default::default();
+        Self { origin, writer: origin.writer(), snapshot, heads, touched, copied_from, horizons }
     }
 
     pub(crate) fn touch(&mut self, scope: ScopeId) {
@@ -58,6 +59,12 @@ impl Placer {
         }
     }
 
+    /// Records that the item at `place` may have been collected.
+    pub(crate) fn raise_horizon(&mut self, scope: ScopeId, place: Place) {
+        let horizon = self.horizons.entry((scope, place.writer)).or_default();
+        *horizon = place.position.max(*horizon);
+    }
+
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
     pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
         let mut reach = Vec::new();
@@ -81,19 +88,24 @@ impl Placer {
     }
 
     /// Writes the heads that are news to `now`, and lists them.
-    pub(crate) fn write(self, now: &Snapshot, out: &mut Rewriter<'_, impl Sink>) -> Result<Vec<(ScopeId, WriterId)>> {
+    pub(crate) fn write(
+        mut self,
+        now: &Snapshot,
+        out: &mut Rewriter<'_, impl Sink>,
+    ) -> Result<Vec<(ScopeId, WriterId)>> {
         assert!(self.touched.is_empty(), "the last transaction has ended");
         let mut changed = Vec::new();
-        for ((scope, writer), mut head) in self.heads {
-            let stored = now.head(scope, writer)?;
-            if let Some(mut joined) = stored.clone() {
-                if !joined.join(&head) {
-                    continue;
-                }
-                head = joined;
+        for lane @ (scope, writer) in BTreeSet::from_iter(self.heads.keys().chain(self.horizons.keys()).copied()) {
+            let (stored, arriving) = (now.head(scope, writer)?, self.heads.remove(&lane));
+            let Some(mut head) = stored.clone().or_else(|| arriving.clone()) else { continue };
+            if stored.is_none() || arriving.is_some_and(|arriving| head.join(&arriving)) {
+                changed.push(lane);
             }
-            out.head((scope, writer), stored.as_ref(), Some(&head), now.sequence() + 1);
-            changed.push((scope, writer));
+            head.horizon =
+                self.horizons.get(&lane).map_or(head.horizon, |new| head.position.min(*new).max(head.horizon));
+            if stored.as_ref() != Some(&head) {
+                out.head(lane, stored.as_ref(), Some(&head), now.sequence() + 1);
+            }
         }
         Ok(changed)
     }

@@ -19,6 +19,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempPath;
 
+use crate::census::Sieve;
 use crate::changes::{ChangeList, Chunk, stamp};
 use crate::engine::Writes;
 use crate::keys::{self, Sink};
@@ -31,7 +32,7 @@ use crate::run::{Merge, Run};
 use crate::smuggling::confiscate;
 use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
 use crate::store::{CommitLock, Shared, Terms};
-use crate::{ColumnId, Document, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
+use crate::{Document, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
 
 /// The last round, under the commit lock, waits until no more rows than this were written during the one before.
 const LAST_ROUND_ROWS: usize = 64;
@@ -145,6 +146,9 @@ impl<'a> Publisher<'a> {
         let (mut placer, mut out) = (self.placer.take().expect(UNFINISHED), rewriter(shared, &now));
         terms.begin(&mut placer);
         let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
+        for census in &self.staged.plan.censuses {
+            census.horizons().for_each(|place| placer.raise_horizon(census.scope(), place));
+        }
         let heads = placer.write(&now, &mut out)?;
         terms.write_local(shared, &now, &mut out.sink);
         last_word(&now, &mut out)?;
@@ -160,6 +164,9 @@ impl<'a> Publisher<'a> {
         facts.sequence += 1;
         if terms.is_merge() || self.changes_schema() {
             facts.last_merge = facts.sequence;
+        }
+        if !self.staged.plan.censuses.is_empty() {
+            facts.last_collection = facts.sequence;
         }
         (facts.schema, facts.holdings) = (self.staged.plan.schema.clone(), self.staged.plan.holdings.clone().into());
         self.staged.totals.apply(&mut facts);
@@ -280,7 +287,9 @@ fn merge_chunk(
 ) -> Result<()> {
     let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
     let mut merged: Vec<(RowKey, Document, Document, Sources)> = Vec::with_capacity(changes.len());
+    let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
+        sieve.sift(key, &old, &mut change)?;
         confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
         let mut new = old.clone();
         if new.join(change) | plan.strip(key, &mut new) {
@@ -295,7 +304,7 @@ fn merge_chunk(
 
     for (key, old, new, _) in &merged {
         out.row(&*plan.schema, *key, old, new);
-        if old.cell(ColumnId::LOCATION) != new.cell(ColumnId::LOCATION) {
+        if old.location_cell() != new.location_cell() {
             for follow in Follow::after_move(*key, new) {
                 // A parent that moves in this very publish looks for its children itself.
                 if matches!(follow, Follow::ChildrenOf(_)) || parent_has_wandered(basis, new)? {

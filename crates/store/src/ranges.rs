@@ -7,7 +7,7 @@ use crate::bytes::Reader;
 use crate::snapshot::row_key;
 use crate::summary::Set;
 use crate::{Cell, Cursor, Document, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot};
-use crate::{Summary, WriterId, keys};
+use crate::{Summary, WriterId, keys, tombstone};
 
 /// How many rows [`Items`] reads at once.
 const ITEMS_AT_ONCE: usize = 256;
@@ -53,7 +53,7 @@ impl Snapshot {
     /// The fingerprint of the items at `places`. That of the whole scope is one read.
     pub fn summary(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Result<Summary> {
         self.add_up(Set::Items, scope, places, |edge| {
-            self.items(scope, edge).map(|item| item.map(|item| item.summary(self.fleet()))).sum()
+            self.items(scope, edge).without_tombstones().map(|item| item.map(|item| item.summary(self.fleet()))).sum()
         })
     }
 
@@ -65,7 +65,7 @@ impl Snapshot {
     /// The items at `places`, in order.
     pub fn items(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Items {
         let cursor = self.item_cursor(scope, places);
-        Items { snapshot: self.clone(), scope, cursor: Some(cursor), ready: VecDeque::new() }
+        Items { snapshot: self.clone(), scope, cursor: Some(cursor), ready: VecDeque::new(), has_tombstones: true }
     }
 
     /// The places of the same items and their rows' keys, without reading the rows.
@@ -130,9 +130,15 @@ pub struct Items {
     scope: ScopeId,
     cursor: Option<Cursor>,
     ready: VecDeque<Item>,
+    has_tombstones: bool,
 }
 
 impl Items {
+    /// Only the items that summaries count.
+    pub fn without_tombstones(self) -> Self {
+        Self { has_tombstones: false, ..self }
+    }
+
     fn read_more(&mut self, mut cursor: Cursor) -> Result<()> {
         let (mut places, mut rows) = (Vec::new(), Vec::new());
         while rows.len() < ITEMS_AT_ONCE
@@ -143,6 +149,9 @@ impl Items {
             rows.push(row);
         }
         for ((document, &key), place) in self.snapshot.documents(&rows)?.into_iter().zip(&rows).zip(places) {
+            if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
+                continue;
+            }
             let mut cells = document.into_cells();
             cells.retain(|cell| cell.scope == self.scope && cell.place == place);
             // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.

@@ -11,7 +11,8 @@ use crate::keys::{self, Sink};
 use crate::location::has_wandered;
 use crate::ranges::encode_head;
 use crate::snapshot::Facts;
-use crate::summary::Set;
+use crate::summary::{Set, span};
+use crate::tombstone::{self, is_tombstone_in};
 use crate::{Derived, Document, FleetId, Head, Place, RowKey, Schema, ScopeId, Summary, TableId, WriterId};
 
 const NOTE_PAGE_BYTES: usize = 64 << 10;
@@ -31,8 +32,7 @@ pub(crate) struct Totals {
 
 impl Totals {
     fn add(&mut self, set: Set, scope: ScopeId, place: Place, difference: Summary) {
-        let level = set.levels()[0];
-        *self.buckets.entry((set, scope, place.to_number() >> level << level)).or_default() += difference;
+        *self.buckets.entry((set, scope, place.to_number() & !span(set.levels()[0]))).or_default() += difference;
     }
 
     /// Adds `difference` to the one stored sum at `key`.
@@ -131,14 +131,18 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         self.derive(|out| schema.derive(key, old, new, out));
     }
 
-    /// The range summaries and the table's count of rows.
+    /// The range summaries, which leave tombstones out, and the counts of tombstones and of the table's rows.
     pub(crate) fn sums(&mut self, key: RowKey, old: &Document, new: &Document) {
         for (document, other, is_added) in [(old, new, false), (new, old, true)] {
+            let signed = |summary: Summary| if is_added { summary } else { -summary };
+            if let Some(scope) = tombstone::scope_of(key, document) {
+                self.totals.add(Set::Tombstones, scope, Place::MIN, signed(Summary::ONE_ROW));
+            }
             for (scope, place) in document.places() {
-                let cells = document.cells_at(scope, place);
-                if !cells.clone().eq(other.cells_at(scope, place)) {
+                let (cells, is_left_out) = (document.cells_at(scope, place), |row| is_tombstone_in(key, row, scope));
+                if !is_left_out(document) && (is_left_out(other) || !cells.clone().eq(other.cells_at(scope, place))) {
                     let summary = Summary::of_item(self.fleet, (key, scope, place), cells, &mut self.buffer);
-                    self.totals.add(Set::Items, scope, place, if is_added { summary } else { -summary });
+                    self.totals.add(Set::Items, scope, place, signed(summary));
                 }
             }
         }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 
+use crate::census::Sieve;
 use crate::keys::{self, Sink};
 use crate::location::{drag, forward, has_wandered};
 use crate::placer::Placer;
@@ -13,7 +14,7 @@ use crate::rewrite::Rewriter;
 use crate::smuggling::confiscate;
 use crate::snapshot::row_key;
 use crate::staged::{Prepared, Staged};
-use crate::{ColumnId, Document, Holdings, Result, RowKey, ScopeId, Snapshot};
+use crate::{Document, Holdings, Result, RowKey, ScopeId, Snapshot};
 
 /// A parent and child that may be in different scopes.
 #[derive(Clone, Copy)]
@@ -59,10 +60,12 @@ impl<'a> Round<'a> {
         key: RowKey,
         mut change: Document,
         doubted: &BTreeSet<ScopeId>,
+        sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
-        let holdings = self.holdings();
-        confiscate(key, &self.load(key)?.new, &mut change, doubted, holdings);
+        let (holdings, stored) = (self.holdings(), &self.load(key)?.new);
+        sieve.sift(key, stored, &mut change)?;
+        confiscate(key, stored, &mut change, doubted, holdings);
         self.merge(key, change, placer)
     }
 
@@ -70,11 +73,11 @@ impl<'a> Round<'a> {
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
         let holdings = self.holdings();
         let document = &mut self.load(key)?.new;
-        let location = document.cell(ColumnId::LOCATION).map(|cell| (cell.version, cell.value.clone()));
+        let location = document.location_cell().map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         let sources = forward(document, holdings);
         placer.place(document, &sources)?;
-        if location != document.cell(ColumnId::LOCATION).map(|cell| (cell.version, cell.value.clone())) {
+        if location != document.location_cell().map(|cell| (cell.version, cell.value.clone())) {
             self.look_into(key);
         }
         Ok(())
@@ -182,8 +185,8 @@ fn read(now: &Snapshot, staged: Option<&Staged>, key: RowKey) -> Result<Row> {
     let stored = now.document(key)?;
     let prepared = staged.map(|staged| staged.prepared(key)).transpose()?.flatten();
     let mut new = stored.clone();
-    if let Some((staged, prepared)) = staged.zip(prepared.as_ref()) {
-        new.join(prepared.document.clone());
+    if let Some(staged) = staged {
+        new.join(prepared.as_ref().map_or_else(Document::default, |prepared| prepared.document.clone()));
         staged.plan.strip(key, &mut new);
     }
     Ok(Row { stored, prepared, new })

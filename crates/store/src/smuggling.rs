@@ -43,8 +43,7 @@ pub(crate) fn confiscate(
     let (believed, len) = (believed_scopes(stored, change, doubted, holdings), change.cells().len());
     let leads_nowhere = |cell: &Cell| {
         let destination = Location::decode(&cell.value).map(|location| location.scope);
-        cell.column == ColumnId::LOCATION
-            && destination.is_some_and(|to| holdings.contains(to) && !believed.contains(&to))
+        cell.column.is_location() && destination.is_some_and(|to| holdings.contains(to) && !believed.contains(&to))
     };
     change.retain(|cell| believed.contains(&cell.scope) && !(doubted.contains(&cell.scope) && leads_nowhere(cell)));
     if change.cells().len() < len {
@@ -63,7 +62,7 @@ fn believed_scopes(
     believed.extend(arriving.iter().filter(|scope| !doubted.contains(scope)));
     // A row that nobody trusted has placed is new, or was lost here with its links. There is then nothing to reach
     // into, and to believe only one of its fragments could throw away the only copy of an edit in another.
-    let is_placed = |cell: &Cell| cell.column == ColumnId::LOCATION && !doubted.contains(&cell.scope);
+    let is_placed = |cell: &Cell| cell.column.is_location() && !doubted.contains(&cell.scope);
     if stored.location().is_none() && !change.cells().iter().any(is_placed) {
         believed.extend(&arriving);
     }

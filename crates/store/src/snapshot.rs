@@ -21,6 +21,8 @@ pub(crate) struct Facts {
     pub(crate) sequence: u64,
     /// The sequence of the last change that may have broken a constraint behind a transaction's back.
     pub(crate) last_merge: u64,
+    /// The sequence of the last change in this run that collected rows.
+    pub(crate) last_collection: u64,
     pub(crate) schema: Arc<dyn Schema>,
     pub(crate) holdings: Arc<Holdings>,
     pub(crate) row_counts: Arc<BTreeMap<TableId, u64>>,

@@ -16,7 +16,7 @@ use crate::run::{Merge, Run, split_keys};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId, prefix_end};
+use crate::{Census, Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId, prefix_end};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 16 << 20;
@@ -32,6 +32,9 @@ pub(crate) struct Plan {
     pub(crate) lost: BTreeSet<RowKey>,
     /// The scopes in which moves need proof.
     pub(crate) doubted: BTreeSet<ScopeId>,
+    /// As in a [`Publication`](crate::Publication).
+    pub(crate) censuses: Vec<Census>,
+    pub(crate) mends: Option<u64>,
 }
 
 /// The tables whose every row has its keys written anew.
@@ -44,14 +47,16 @@ impl Plan {
     /// The plan that changes nothing.
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
-        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost: BTreeSet::new(), doubted: BTreeSet::new() }
+        let (lost, doubted, censuses, mends) = Default::default();
+        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost, doubted, censuses, mends }
     }
 
     /// Takes from `document` what the node is not to keep, and tells whether there was any.
     pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
         let (len, is_lost) = (document.cells().len(), self.lost.contains(&key));
         document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
-        document.cells().len() < len
+        let has_shrunk = document.cells().len() < len;
+        self.censuses.iter().fold(has_shrunk, |changed, census| census.apply(key, document, &*self.schema) | changed)
     }
 }
 

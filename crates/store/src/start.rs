@@ -33,8 +33,17 @@ pub(crate) fn load(
 ) -> Result<Loaded> {
     let (fresh_seed, fleet) = (random.random(), FleetId(random.random()));
     let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
-    let mut facts =
-        Facts { fleet, sequence: 0, last_merge: 0, schema, holdings, row_counts, has_wanderers: false, merged };
+    let mut facts = Facts {
+        fleet,
+        sequence: 0,
+        last_merge: 0,
+        last_collection: 0,
+        schema,
+        holdings,
+        row_counts,
+        has_wanderers: false,
+        merged,
+    };
     let stored = Snapshot::new(engine, facts.clone());
 
     facts.fleet = setting(&stored, keys::FLEET)?.unwrap_or(fleet);

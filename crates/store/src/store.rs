@@ -48,6 +48,8 @@ pub(crate) struct Terms {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// The scopes in which a [doubted](Batch::doubt) batch has items.
     pub(crate) doubted: BTreeSet<ScopeId>,
+    /// As in a [`Publication`].
+    pub(crate) mends: Option<u64>,
     pub(crate) local: LocalWrites,
 }
 
@@ -356,7 +358,7 @@ impl Store {
         };
         listed.iter_mut().for_each(|(_, change)| stamp(change, version));
         let source = Source::Local { checked_at, is_clients: is_gated };
-        Ok(Proposal { version, terms: Terms { source, scopes, doubted: BTreeSet::new(), local }, listed, runs })
+        Ok(Proposal { version, terms: Terms { source, scopes, local, ..Terms::default() }, listed, runs })
     }
 
     /// The second half.
@@ -384,7 +386,7 @@ impl Store {
     }
 
     fn merge(&self, publication: Publication) -> Result<()> {
-        let Publication { batches, mut heads, gained, local } = publication;
+        let Publication { batches, mut heads, gained, censuses, mends, local } = publication;
         let own = self.writers();
         heads.retain(|(_, writer), _| !own.contains(writer));
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
@@ -392,10 +394,11 @@ impl Store {
         let size = heads.len().max(batches.iter().map(Batch::len).sum());
         let doubted =
             batches.iter().filter(|batch| batch.is_doubted).flat_map(|batch| &batch.scopes).copied().collect();
-        let terms = Terms { source: Source::Peer { heads }, scopes, doubted, local };
+        let terms = Terms { source: Source::Peer { heads }, scopes, doubted, mends, local };
 
         let changes = batches.into_iter().map(|batch| batch.changes).collect::<Vec<_>>();
-        if gained.is_none() && size <= self.shared.options.small_rows && changes.iter().all(Changes::are_small) {
+        let is_plain = gained.is_none() && censuses.is_empty();
+        if is_plain && size <= self.shared.options.small_rows && changes.iter().all(Changes::are_small) {
             let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
             return self.queue.submit(&self.shared, listed, terms).map(drop);
         }
@@ -407,7 +410,11 @@ impl Store {
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }
+        for census in &censuses {
+            runs.extend(census.absentees(&self.shared, &publisher.staged.basis)?);
+        }
         publisher.staged.plan.doubted.clone_from(&terms.doubted);
+        (publisher.staged.plan.censuses, publisher.staged.plan.mends) = (censuses, mends);
         publisher.merge(&runs, Version::PENDING)?;
         drop(runs);
         publisher.finish(terms, |_, _| Ok(())).map(drop)

@@ -57,8 +57,8 @@ impl Summary {
 
     /// The summary of one head. The position determines the needs, and the signature may not be there yet.
     pub fn of_head(fleet: FleetId, scope: ScopeId, writer: WriterId, head: &Head) -> Self {
-        let parts = [scope.0, writer.0, head.position, head.horizon].map(u64::to_be_bytes);
-        Self::of_bytes(fleet, &keys::join::<33>(keys::HEAD, &[parts.as_flattened()]))
+        let parts = [scope.0, writer.0, head.position].map(u64::to_be_bytes);
+        Self::of_bytes(fleet, &keys::join::<25>(keys::HEAD, &[parts.as_flattened()]))
     }
 
     fn of_bytes(fleet: FleetId, bytes: &[u8]) -> Self {
@@ -118,12 +118,14 @@ impl Sum for Summary {
     }
 }
 
-/// The two sets that each scope keeps summaries of. Members of both are points on the line of [`Place::to_number`];
+/// The sets that each scope keeps summaries of. Their members are points on the line of [`Place::to_number`];
 /// a head stands at its writer's position 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Set {
     Heads,
     Items,
+    /// Only counted.
+    Tombstones,
 }
 
 /// The positions in the finest stored bucket of items. Ranges that are cut at multiples of this read no rows.
@@ -136,6 +138,7 @@ impl Set {
         match self {
             Self::Heads => &[116, 128],
             Self::Items => &[BUCKET_LEVEL, 14, 20, 116, 128],
+            Self::Tombstones => &[128],
         }
     }
 
@@ -154,7 +157,7 @@ impl Set {
 }
 
 /// The distance from a bucket's first point to its last.
-fn span(level: u8) -> u128 {
+pub(crate) fn span(level: u8) -> u128 {
     u128::MAX >> (128 - level)
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Audit {
     pub due: Option<Instant>,
     sent: u64,
     descent: Option<Descent<ItemSet>>,
+    /// The sequence of the snapshot of the last descent.
+    compared: u64,
     /// The descents that have ended. Each is followed by a batch in each direction.
     repairs: u64,
     pub repairs_shown: u64,
@@ -33,6 +35,11 @@ pub(crate) struct Audit {
 impl Audit {
     pub fn is_repairing(&self) -> bool {
         self.descent.is_some() || self.repairs_shown.min(self.repairs_acknowledged) < self.repairs
+    }
+
+    /// While a repair runs, the sequence of the snapshot whose heads the peer has too.
+    pub fn compared(&self) -> Option<u64> {
+        self.is_repairing().then_some(self.compared)
     }
 
     pub fn postpone(&mut self, now: Instant) {
@@ -82,7 +89,7 @@ impl Audit {
         tracing::warn!("a peer has the same heads and other rows; repairing");
         let Fingerprints { heads, .. } = fingerprints(&shown.snapshot, &shown.scopes)?;
         let subject = Some((shown.scopes.clone(), heads));
-        let turn = self.descent.insert(descent(shown, heads)).open(Vec::new())?;
+        let turn = self.descend(shown, heads).open(Vec::new())?;
         Ok(Some(Body::Repair { subject, turn: turn.encode() }))
     }
 
@@ -100,7 +107,7 @@ impl Audit {
         let mut shown = Shown::new(snapshot, scopes)?;
         shown.scopes.retain(|scope| damaged.binary_search(scope).is_ok());
         let is_still = fingerprints(&shown.snapshot, &shown.scopes)?.heads == heads;
-        self.descent = Some(descent(shown, heads));
+        self.descend(shown, heads);
         Ok(is_still)
     }
 
@@ -109,15 +116,16 @@ impl Audit {
         let descent = self.descent.as_mut().ok_or(Error::Malformed("it answers nothing that was sent"))?;
         let reply = descent.receive(turn, Vec::new)?;
         if let Some((set, owed)) = self.descent.take_if(|descent| descent.is_finished()).map(Descent::into_result) {
-            outflow.send_repair(set.shown.snapshot, owed.into_keys());
+            outflow.send_repair(set.shown.snapshot, owed.into_keys())?;
             self.repairs += 1;
         }
         Ok(reply)
     }
-}
 
-fn descent(shown: Shown, salt: u64) -> Descent<ItemSet> {
-    Descent::new(ItemSet { shown, salt }, salt)
+    fn descend(&mut self, shown: Shown, salt: u64) -> &mut Descent<ItemSet> {
+        self.compared = shown.snapshot.sequence();
+        self.descent.insert(Descent::new(ItemSet { shown, salt }, salt))
+    }
 }
 
 fn fingerprints(snapshot: &Snapshot, scopes: &[ScopeId]) -> Result<Fingerprints> {

@@ -28,6 +28,9 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
+    fn members(&self) -> Vec<(NodeId, Holdings)>;
+
     /// The membership as it will be once these catalog items have been merged: a newcomer may be introduced by the very
     /// batch that holds its writes. Every cell has a good seal. Called for each publish, nearly always with no items.
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;

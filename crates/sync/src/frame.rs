@@ -1,8 +1,8 @@
 //! What is said on the bulk stream. A batch is a run of frames; a live commit fits in one.
 //!
 //! ```text
-//! frame: | flags | round, manifest: if it begins | cursor: unless it ends | count | head ... | chunk |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | horizon | count | need ... |
+//! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
@@ -11,7 +11,7 @@
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
-use siding_store::{Head, Need, NodeId, Origin, ScopeId, Signature, WriterId};
+use siding_store::{Census, Head, Need, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::codec::{Put, Reader, seal, unseal};
 use crate::error::{Error, Result};
@@ -20,11 +20,14 @@ use crate::manifest::{Cursor, Manifest};
 const BEGINS: u8 = 1;
 const ENDS: u8 = 2;
 const OFFERS: u8 = 4;
+const HAS_CENSUSES: u8 = 8;
 
 pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
     pub beginning: Option<(u64, Manifest)>,
     pub is_offer: bool,
+    /// They come with the first rows, since even a part of the batch lacks the tombstones that they stand for.
+    pub censuses: Vec<Census>,
     /// How far this frame takes the batch, or `None` if to its end.
     pub reach: Option<Cursor>,
     /// Their positions are not filled in.
@@ -34,11 +37,22 @@ pub(crate) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
-    pub fn encode(beginning: Option<(u64, &Manifest)>, reach: Option<Cursor>, heads: &[Head], chunk: &[u8]) -> Bytes {
+    pub fn encode(
+        beginning: Option<(u64, &Manifest)>,
+        censuses: &[Census],
+        reach: Option<Cursor>,
+        heads: &[Head],
+        chunk: &[u8],
+    ) -> Bytes {
         let mut bytes = vec![if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 }];
         if let Some((round, manifest)) = beginning {
             bytes.put_varint(round);
             manifest.encode(&mut bytes);
+        }
+        if !censuses.is_empty() {
+            bytes[0] |= HAS_CENSUSES;
+            bytes.put_varint(censuses.len() as u64);
+            censuses.iter().for_each(|census| bytes.put_bytes(&census.encode()));
         }
         if let Some(cursor) = reach {
             bytes.put_varint(cursor.span as u64);
@@ -63,14 +77,17 @@ impl<'a> Frame<'a> {
         if flags == OFFERS {
             return Self::decode_offer(reader);
         }
-        if flags > BEGINS | ENDS {
+        if flags & !(BEGINS | ENDS | HAS_CENSUSES) != 0 {
             return Err(Error::Malformed("it has unknown flags"));
         }
         let beginning =
             if flags & BEGINS == 0 { None } else { Some((reader.varint()?, Manifest::decode(&mut reader)?)) };
+        let census =
+            |reader: &mut Reader| Census::decode(reader.bytes()?).ok_or(Error::Malformed("its census is unreadable"));
+        let censuses = if flags & HAS_CENSUSES == 0 { Vec::new() } else { reader.list(census)? };
         let reach =
             if flags & ENDS == 0 { Some(Cursor { span: reader.narrow()?, positions: reader.varint()? }) } else { None };
-        Ok(Self { beginning, is_offer: false, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
+        Ok(Self { beginning, is_offer: false, censuses, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
     }
 
     fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
@@ -79,7 +96,7 @@ impl<'a> Frame<'a> {
             return Err(Error::Malformed("its offer makes no sense"));
         }
         let (beginning, reach) = (Some((round, manifest)), Some(Cursor::default()));
-        Ok(Self { beginning, is_offer: true, reach, heads: Vec::new(), chunk: &[] })
+        Ok(Self { beginning, is_offer: true, censuses: Vec::new(), reach, heads: Vec::new(), chunk: &[] })
     }
 }
 
@@ -87,7 +104,6 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     bytes.extend_from_slice(&head.origin.node.0);
     bytes.put_u64(head.origin.nonce);
     bytes.extend_from_slice(head.signature.as_ref().map_or(&[0; 64], Signature::as_bytes));
-    bytes.put_varint(head.horizon);
     bytes.put_varint(head.needs.len() as u64);
     for need in &head.needs {
         let is_another = need.writer != head.origin.writer();
@@ -101,11 +117,11 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
 
 fn read_head(reader: &mut Reader) -> Result<Head> {
     let origin = Origin { node: NodeId(reader.array()?), nonce: reader.u64()? };
-    let (signature, horizon) = (Some(Signature::from_bytes(reader.array()?)), reader.varint()?);
+    let signature = Some(Signature::from_bytes(reader.array()?));
     let needs = reader.list(|reader| {
         let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
         let writer = if position & 1 == 1 { WriterId(reader.u64()?) } else { origin.writer() };
         Ok(Need { scope, writer, position: position >> 1 })
     })?;
-    Ok(Head { position: 0, needs, horizon, origin, signature })
+    Ok(Head { position: 0, needs, horizon: 0, origin, signature })
 }

@@ -145,8 +145,7 @@ impl HandOver {
                 points.push(Point { scope, place: item?.0 });
             }
         }
-        outflow.send_repair(self.delivered.clone(), points.into_iter());
-        Ok(())
+        outflow.send_repair(self.delivered.clone(), points.into_iter())
     }
 
     pub fn receive_mended(&mut self) -> Result<()> {

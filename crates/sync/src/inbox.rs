@@ -22,6 +22,8 @@ const MAX_PIECES_PER_PEER: usize = 192;
 const PIECES_KEPT: usize = 32;
 /// For one peer's manifests, heads and catalog rows. It is enough for a first copy with three million heads.
 const MAX_MEMORY_PER_PEER: usize = 1 << 30;
+/// A census has the whole scope looked through, so its piece counts as at least this many rows.
+const CENSUS_SIZE: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -42,6 +44,7 @@ pub(crate) struct Entry {
     pub catalog: Vec<Arc<Item>>,
     /// Whether a publication has it.
     pub is_claimed: bool,
+    has_census: bool,
     pub positions_done: u64,
     pub positions: u64,
     bytes: u64,
@@ -70,6 +73,7 @@ impl Entry {
             needs: Vec::new(),
             catalog: Vec::new(),
             is_claimed: false,
+            has_census: false,
             positions_done: 0,
             bytes: 0,
             began: now,
@@ -83,6 +87,7 @@ impl Entry {
 
     pub fn add(&mut self, addition: Addition, now: Instant) {
         self.cursor = addition.cursor;
+        self.has_census |= addition.has_census;
         self.needs.extend(addition.needs);
         self.catalog.extend(addition.catalog);
         self.positions_done = self.positions_done.saturating_add(addition.positions);
@@ -104,7 +109,7 @@ impl Entry {
 
     /// About how many rows or heads publishing it writes.
     pub fn size(&self) -> u64 {
-        self.positions.max(self.piece.manifest.spans.len() as u64)
+        self.positions.max(self.piece.manifest.spans.len() as u64).max(if self.has_census { CENSUS_SIZE } else { 0 })
     }
 }
 

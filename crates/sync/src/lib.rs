@@ -41,12 +41,14 @@ mod upload;
 mod authority;
 mod backlog;
 mod cache;
+mod collector;
 mod inbox;
 mod piece;
 mod publication;
 mod quota;
 mod readiness;
 mod replica;
+mod roll_call;
 mod sharing;
 mod staging;
 
@@ -55,6 +57,7 @@ pub mod strict;
 
 pub use authority::{Authority, Review, Rights};
 pub use codec::MAX_FRAME_BYTES;
+pub use collector::Collection;
 pub use error::{Error, Result};
 pub use publication::Publication;
 pub use questions::Ticket;

@@ -50,6 +50,10 @@ pub(crate) struct Manifest {
     /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
     /// was.
     pub returns_writes: bool,
+    /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would have had.
+    pub collected_in: Vec<ScopeId>,
+    /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
+    pub compared: Option<u64>,
 }
 
 /// More positions than any writer can take, and few enough that adding them up cannot overflow.
@@ -145,6 +149,7 @@ impl Manifest {
         let is_sound = flags < 8
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
-        if is_sound { Ok(Self { spans, whole_in, mends, returns_writes: flags & 4 != 0 }) } else { Err(BAD) }
+        let manifest = Self { spans, whole_in, mends, returns_writes: flags & 4 != 0, ..Self::default() };
+        if is_sound { Ok(manifest) } else { Err(BAD) }
     }
 }

@@ -8,6 +8,7 @@ use crate::codec::{seal, unseal};
 use crate::error::{Error, Result};
 use crate::hand_over::Block;
 use crate::manifest::Span;
+use crate::roll_call::News;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -62,6 +63,10 @@ pub(crate) enum Body {
     /// Which of those blocks, in order, are not the same here.
     Differing {
         indices: Vec<u16>,
+    },
+    /// How the roll calls of some scopes stood in a snapshot that you show.
+    RollCalls {
+        news: Vec<News>,
     },
 }
 

@@ -6,7 +6,7 @@
 //! A large batch is offered before it is sent, so that the peer can trim it (`sharing.rs`). So are those that follow it
 //! until it is shown, since the peer is then catching up, probably with several others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -200,7 +200,7 @@ impl Outflow {
         }
         let mut manifest = Manifest::default();
         for (lane, from) in owed.into_iter().filter(|(lane, _)| self.scopes.contains(lane.0)) {
-            let Some(Head { position: to, origin, .. }) = snapshot.head(lane.0, lane.1)? else { continue };
+            let Some(Head { position: to, origin, horizon, .. }) = snapshot.head(lane.0, lane.1)? else { continue };
             let theirs = offered.get(&lane).copied().unwrap_or(0);
             if theirs <= to {
                 offered.remove(&lane);
@@ -208,8 +208,10 @@ impl Outflow {
             if from.max(theirs) < to {
                 manifest.spans.push(Span { lane, from: from.max(theirs), to });
                 manifest.returns_writes |= origin.node == self.peer;
+                manifest.collected_in.extend((from.max(theirs) < horizon).then_some(lane.0));
             }
         }
+        manifest.collected_in.dedup();
         self.skip_staged(snapshot, &mut manifest.spans)?;
         Ok(Some(manifest))
     }
@@ -242,10 +244,21 @@ impl Outflow {
         Source { replica, snapshot, round: self.round, manifest, rows_sent, demand: self.demand.clone() }
     }
 
-    pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) {
-        let points = points.filter(|point| self.scopes.contains(point.scope)).collect();
+    /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
+    /// whether it is deleted, or one that it has collected.
+    pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) -> Result<()> {
+        let mut whole = BTreeSet::new();
+        for point @ Point { scope, place } in points.filter(|point| self.scopes.contains(point.scope)) {
+            if !whole.contains(&point)
+                && let Some((_, key)) = snapshot.item_keys(scope, place..=place).next().transpose()?
+            {
+                let cells = snapshot.document(key)?.into_cells().into_iter().filter(|cell| cell.scope == scope);
+                whole.extend(cells.map(|cell| Point { scope, place: cell.place }));
+            }
+        }
         let manifest = Manifest { mends: Some(self.scopes.clone()), ..Manifest::default() };
-        self.repair = Some(Upload::new(self.source(snapshot, manifest), points));
+        self.repair = Some(Upload::new(self.source(snapshot, manifest), whole.into_iter().collect()));
+        Ok(())
     }
 
     pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {

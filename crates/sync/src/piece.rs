@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use siding_store::{Batch, Head, Heads, Item, Need, NodeId, Store};
+use siding_store::{Batch, Census, Head, Heads, Item, Need, NodeId, Store};
 
 use crate::chunk;
 use crate::error::{Error, Result};
@@ -52,6 +52,7 @@ pub(crate) struct Contents {
     cursor: Cursor,
     pub heads: Heads,
     pub catalog: Vec<Arc<Item>>,
+    pub censuses: Vec<Census>,
     /// `None` while the items are only in the file.
     items: Option<Batch>,
     pub file: Option<StagingFile>,
@@ -64,6 +65,7 @@ pub(crate) struct Addition {
     pub is_last: bool,
     pub positions: u64,
     pub items: u64,
+    pub has_census: bool,
     pub needs: Vec<Need>,
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
@@ -164,6 +166,14 @@ impl Contents {
         }
         let positions = manifest.between(start, end).fold(0, |sum: u64, (_, part)| sum.saturating_add(part.len()));
         let mut addition = Addition { cursor: end, is_last: frame.reach.is_none(), positions, ..Addition::default() };
+        for census in frame.censuses {
+            let is_next = self.censuses.last().is_none_or(|last| last.scope() < census.scope());
+            if !is_next || manifest.spans.binary_search_by_key(&census.scope(), |span| span.lane.0).is_err() {
+                return Err(Error::Malformed("it has a census that is no part of its batch"));
+            }
+            (addition.has_census, addition.memory) = (true, addition.memory + census.bytes());
+            self.censuses.push(census);
+        }
         for (span, head) in manifest.begun_between(start, end).zip(frame.heads) {
             let head = Head { position: span.to, ..head };
             if trust == Trust::None {
@@ -205,10 +215,6 @@ impl Contents {
 fn check_head(store: &Store, Span { lane: (scope, writer), .. }: Span, head: &Head) -> Result<()> {
     if !head.is_authentic(store.fleet(), scope, writer) {
         return Err(Error::Forbidden("a head is not signed by its writer".into()));
-    }
-    // To merge without knowing what a horizon asks for would bring deleted rows back.
-    if head.horizon > 0 {
-        return Err(Error::Malformed("it comes from a version of Siding that collects tombstones; upgrade this node"));
     }
     Ok(())
 }

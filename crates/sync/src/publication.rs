@@ -94,19 +94,31 @@ impl Publication {
         let numbers = Vec::from_iter(taken.iter().map(|(piece, _)| piece.number));
         let mut publication = siding_store::Publication::new(Vec::new(), Heads::new());
         publication.gained = merge.gained.clone();
+        // Each repair has been compared with a snapshot of its own, and no batch counts on one.
+        let mut repairs = Vec::new();
         for (piece, contents) in &mut *taken {
             let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
             if !is_believed(&**authority, &piece.peer) && !merge.is_excused {
                 batch.doubt();
             }
+            if piece.manifest.mends.is_some() {
+                let mut repair = siding_store::Publication::new(vec![batch], Heads::new());
+                repair.mends = piece.manifest.compared;
+                repairs.push(repair);
+                continue;
+            }
             publication.batches.push(batch);
+            publication.censuses.append(&mut contents.censuses);
             for (lane, head) in std::mem::take(&mut contents.heads) {
                 publication.heads.entry(lane).and_modify(|known| _ = known.join(&head)).or_insert(head);
             }
         }
-        store.publish(publication).map_err(|error| (numbers.clone(), error.into()))?;
-        if taken.iter().any(|(piece, _)| piece.manifest.mends.is_some()) {
-            chunks.clear(store.snapshot().sequence());
+        for publication in (!publication.batches.is_empty()).then_some(publication).into_iter().chain(repairs) {
+            let is_behind_heads = publication.heads.is_empty() || !publication.censuses.is_empty();
+            store.publish(publication).map_err(|error| (numbers.clone(), error.into()))?;
+            if is_behind_heads {
+                chunks.clear(store.snapshot().sequence());
+            }
         }
         Ok(numbers)
     }

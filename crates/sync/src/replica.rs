@@ -13,6 +13,7 @@ use crate::authority::Authority;
 use crate::backlog::Backlog;
 use crate::cache::ChunkCache;
 use crate::chunk::MAX_ITEMS;
+use crate::collector::Collector;
 use crate::error::Result;
 use crate::frame::Frame;
 use crate::hand_over::{Bookmark, HandOver};
@@ -71,6 +72,8 @@ pub struct Replica {
     pub(crate) inbox: Mutex<Inbox>,
     /// Taken before the inbox's.
     pub(crate) schedule: Mutex<Schedule>,
+    /// No other lock of sync's is taken while it is held.
+    pub(crate) collector: Mutex<Collector>,
     pub(crate) wake: Box<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
@@ -108,7 +111,8 @@ impl Replica {
         }
         let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
         let (quotas, inbox, is_alone) = (Quotas::new(config.daily_bytes_per_scope), Mutex::new(inbox), false.into());
-        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox, schedule, wake, config, is_alone }))
+        let collector = Mutex::new(Collector::load(&store.snapshot())?);
+        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox, schedule, collector, wake, config, is_alone }))
     }
 
     pub(crate) fn config(&self) -> &Config {

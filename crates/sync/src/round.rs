@@ -11,6 +11,7 @@ use std::time::Instant;
 use siding_store::{Holdings, NodeId};
 
 use crate::audit::Audit;
+use crate::collector::Herald;
 use crate::descent::{Descent, Point, Turn};
 use crate::error::{Error, Result};
 use crate::hand_over::{self, HandOver};
@@ -76,6 +77,7 @@ pub(crate) struct Round {
     pub inflow: Inflow,
     pub questions: Questions,
     pub audit: Audit,
+    herald: Herald,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
     has_settled: bool,
@@ -105,6 +107,7 @@ impl Round {
             inflow,
             questions: Questions::default(),
             audit: Audit::default(),
+            herald: Herald::default(),
             acknowledged: (0, false),
             has_settled: false,
             hand_over: None,
@@ -150,6 +153,7 @@ impl Round {
             }
             (Body::Shown { batches, holds_back }, Some(outflow)) => outflow.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
+            (Body::RollCalls { news }, _) => self.setting.replica.hear_roll_calls(&self.setting.peer, &mutual, news)?,
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
             _ => return Err(OUT_OF_TURN),
@@ -203,6 +207,10 @@ impl Round {
             return Ok(None);
         }
         self.audit.start(self.setting.replica.store.snapshot(), self.mutual_scopes(), now)
+    }
+
+    pub fn next_roll_calls(&mut self) -> Option<Body> {
+        self.herald.next_message(&self.setting.replica, &self.setting.peer, self.outflow.as_ref()?)
     }
 
     /// What the peer has yet to hear of its batches.

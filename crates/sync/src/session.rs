@@ -307,6 +307,7 @@ impl State {
         let Some(round) = &mut self.round else { return Ok(()) };
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_audit(now)?);
+        bodies.extend(std::iter::from_fn(|| round.next_roll_calls()));
         self.status.caught_up |= round.inflow.has_caught_up();
         round.questions.note(&round.inflow, self.replica.store.snapshot().sequence());
         bodies.extend(round.hand_over()?);
@@ -343,11 +344,12 @@ impl State {
 
     /// The piece that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.
     fn piece_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Arc<Piece>>> {
-        if let Some((number, manifest)) = frame.beginning.take() {
+        if let Some((number, mut manifest)) = frame.beginning.take() {
             self.check_view(now)?;
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
             self.status.returns_own_writes.get_or_insert(manifest.returns_writes);
             self.replica.quotas.check(self.peer, &round.setting.view.peer_reads, now)?;
+            manifest.compared = manifest.mends.as_ref().and(round.audit.compared());
             round.inflow.begin(manifest, frame.is_offer, now)?;
             let taken = round.inflow.current.as_ref().filter(|_| frame.is_offer);
             let take = taken.map(|piece| Body::Take { lengths: piece.manifest.spans.iter().map(Span::len).collect() });

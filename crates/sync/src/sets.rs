@@ -165,7 +165,8 @@ impl Set for ItemSet {
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
         let snapshot = &self.shown.snapshot;
-        let items = self.shown.parts(range).flat_map(|(scope, places)| snapshot.items(scope, places));
+        let items =
+            self.shown.parts(range).flat_map(|(scope, places)| snapshot.items(scope, places).without_tombstones());
         let member = |item: siding_store::Item| {
             (Point { scope: item.scope, place: item.place }, shorten(item.summary(snapshot.fleet()), self.salt))
         };
@@ -182,8 +183,9 @@ impl Set for ItemSet {
         self.shown.cuts(range, Self::FAN_OUT, |scope, places| self.cuts_within(scope, places))
     }
 
-    /// Where both have an item and they differ, both send it, and the merge rule decides.
+    /// Where both have an item and they differ, both send it, and the merge rule decides. A side that seems to
+    /// have none may have a tombstone, which the other must hear of.
     fn is_owed(one: u64, other: u64) -> bool {
-        one != 0 && one != other
+        one != other
     }
 }

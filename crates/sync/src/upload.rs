@@ -53,13 +53,21 @@ pub(crate) struct Upload {
     points: VecDeque<Point>,
     cursor: Cursor,
     has_begun: bool,
+    has_jobs_out: bool,
     progress: Progress,
 }
 
 impl Upload {
     pub fn new(source: Source, points: VecDeque<Point>) -> Self {
         let progress = Progress { done: 0, total: source.manifest.positions() + points.len() as u64 };
-        Self { source: Arc::new(source), points, cursor: Cursor::default(), has_begun: false, progress }
+        Self {
+            source: Arc::new(source),
+            points,
+            cursor: Cursor::default(),
+            has_begun: false,
+            has_jobs_out: false,
+            progress,
+        }
     }
 
     /// A batch whose manifest has gone ahead as an offer.
@@ -93,6 +101,7 @@ impl Upload {
             source: self.source.clone(),
             is_offer: false,
             begins,
+            is_first: !std::mem::replace(&mut self.has_jobs_out, true),
             ends: self.is_finished(),
             start,
             end: self.cursor,
@@ -126,6 +135,8 @@ pub struct Job {
     source: Arc<Source>,
     is_offer: bool,
     begins: bool,
+    /// Whether no frame but an offer comes before it.
+    is_first: bool,
     ends: bool,
     start: Cursor,
     end: Cursor,
@@ -135,7 +146,16 @@ pub struct Job {
 impl Job {
     pub(crate) fn offer(source: Source) -> Self {
         let (start, end, points) = Default::default();
-        Self { source: Arc::new(source), is_offer: true, begins: true, ends: false, start, end, points }
+        Self {
+            source: Arc::new(source),
+            is_offer: true,
+            begins: true,
+            is_first: false,
+            ends: false,
+            start,
+            end,
+            points,
+        }
     }
 
     pub fn demand(&self) -> Demand {
@@ -163,8 +183,11 @@ impl Job {
         let heads =
             manifest.begun_between(self.start, reach).map(|span| self.head(span)).collect::<Result<Vec<_>>>()?;
         let beginning = self.begins.then_some((source.round, manifest));
-        let frame = Frame::encode(beginning, (!(is_done && self.ends)).then_some(reach), &heads, &encoded.chunk);
-        Ok((frame, (!is_done).then_some(Job { begins: false, start: reach, ..self })))
+        let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
+        let censuses = collected_in.map(|scope| snapshot.census(*scope)).collect::<Result<Vec<_>, _>>()?;
+        let frame =
+            Frame::encode(beginning, &censuses, (!(is_done && self.ends)).then_some(reach), &heads, &encoded.chunk);
+        Ok((frame, (!is_done).then_some(Job { begins: false, is_first: false, start: reach, ..self })))
     }
 
     fn head(&self, Span { lane: (scope, writer), .. }: Span) -> Result<Head> {

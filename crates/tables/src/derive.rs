@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Derived, Document, RowKey, TableId};
+use siding_store::{ColumnId, Derived, Document, RowKey, TableId};
 use siding_values::Value;
 
 use crate::catalog::identity::stable_hash;
@@ -78,6 +78,10 @@ impl siding_store::Schema for StoredSchema {
 
     fn rederive(&self, earlier: &dyn siding_store::Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
         self.derive_change(key, (Self::catalog_of(earlier), document), document, out);
+    }
+
+    fn key_columns(&self, table: TableId) -> Vec<ColumnId> {
+        self.catalog.table(table.0).map(|table| table.key_cells()).unwrap_or_default()
     }
 
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn siding_store::Schema>> {

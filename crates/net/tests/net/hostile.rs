@@ -86,6 +86,10 @@ impl Scene {
 struct Anarchy(NodeId, Holdings);
 
 impl Authority for Anarchy {
+    fn members(&self) -> Vec<(NodeId, Holdings)> {
+        Vec::new()
+    }
+
     fn rights(&self, node: &NodeId) -> Option<Rights> {
         let scopes = if *node == self.0 { self.1.clone() } else { Holdings::Everything };
         Some(Rights { read: scopes.clone(), write: scopes })

@@ -316,6 +316,6 @@ impl Column {
 
 /// The location that `cell` holds, if the cell can be rebuilt from that and its own scope.
 fn plain_location(cell: &Cell) -> Option<Location> {
-    let location = (cell.column == ColumnId::LOCATION).then(|| Location::decode(&cell.value))??;
+    let location = cell.column.is_location().then(|| Location::decode(&cell.value))??;
     (location.scope == cell.scope && location.encode() == cell.value).then_some(location)
 }

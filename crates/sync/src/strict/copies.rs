@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_store::{ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store};
+use siding_store::{Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store};
 use siding_store::{Time, Version, WriterId};
 
 use super::{Clerk, Rows, malformed};
@@ -117,7 +117,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
             }
-            let is_located = cell.column != ColumnId::LOCATION || Location::decode(&cell.value).is_some();
+            let is_located = !cell.column.is_location() || Location::decode(&cell.value).is_some();
             let is_signed = !key.table.is_catalog() || cell.verified_signer(fleet, *key).is_some();
             if cell.version.time.micros == 0 || !is_located || !is_signed {
                 return Err(malformed("a cell lacks its time, its location or its signature"));
@@ -136,7 +136,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
 /// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
 /// everywhere, so it would get past the store's own guard against invented moves.
 fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool {
-    let locations = change.cells().iter().filter(|cell| cell.column == ColumnId::LOCATION);
+    let locations = change.cells().iter().filter(|cell| cell.column.is_location());
     let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
     (stored.is_empty() || stored.cells().iter().any(|cell| scopes.contains(cell.scope)))
         && destinations.all(|location| scopes.contains(location.scope))

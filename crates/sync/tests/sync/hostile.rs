@@ -165,9 +165,9 @@ fn another_version_of_the_protocol_is_named_as_such() {
     let (link, now) = (fleet.connect(1, 0), fleet.now);
     let mut frame = fleet.link(link).ends[0].session.next_control(now).unwrap().unwrap().to_vec();
     let version = frame.len() - 5;
-    frame[version] = 2;
+    frame[version] = 200;
     let error = fleet.link(link).ends[1].session.receive_control(&reseal(frame), now).unwrap_err();
-    assert!(matches!(error, Error::Version { ours: 1, theirs: 2 }), "{error}");
+    assert!(matches!(error, Error::Version { theirs: 200, .. }), "{error}");
 }
 
 /// One frame of each connection is altered, and has a good checksum. `SIDING_FUZZ_RUNS` sets how many connections.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use siding_store::{ColumnId, Document, Holdings, Location, RowKey, ScopeId, Snapshot, Store, Version};
+use siding_store::{Cell, ColumnId, Document, Holdings, Location, RowKey, ScopeId, Snapshot, Store, Version};
 
 use crate::fleet::{TABLE, scope};
 
@@ -27,6 +27,12 @@ pub struct Ledger {
     transactions: BTreeMap<Version, (u64, Vec<Write>)>,
     /// Rows that some node has lost behind its heads. Until repair, they may be missing anywhere.
     pub damaged: BTreeSet<RowKey>,
+    /// The transactions that deleted each row.
+    deleters: BTreeMap<RowKey, Vec<Version>>,
+    /// The writes that a delete or a dismissal saw.
+    erased: BTreeSet<(RowKey, ColumnId, Version)>,
+    /// Whether a fifth of the writes are deletes, and deleted rows may be collected.
+    pub is_collecting: bool,
 }
 
 type Values = Vec<Option<Vec<u8>>>;
@@ -72,13 +78,14 @@ impl Ledger {
                 continue;
             };
             let location = seen.location().unwrap();
-            if dice == 4 {
+            if dice == 4 || (self.is_collecting && dice >= 17) {
+                self.erased.extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
                 draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
                 record(*key, location.scope, &[ColumnId::DELETED]);
             } else if dice < 9 && with_moves && location.parent.is_none() && location.scope != elsewhere {
                 draft.update(*key, seen, Location::of(elsewhere), values(&[])).unwrap();
-                record(*key, location.scope, &[ColumnId::LOCATION]);
-                record(*key, elsewhere, &[ColumnId::LOCATION]);
+                record(*key, location.scope, &[ColumnId::RELOCATION]);
+                record(*key, elsewhere, &[ColumnId::RELOCATION]);
             } else {
                 let columns = &COLUMNS[dice % 3..=dice % 3 + usize::from(dice % 6 == 0)];
                 draft.update(*key, seen, location, values(columns)).unwrap();
@@ -87,7 +94,28 @@ impl Ledger {
         }
         store.commit(draft).unwrap();
         let version = store.snapshot().document(writes[0].key).unwrap().cell(writes[0].column).unwrap().version;
+        for write in writes.iter().filter(|write| write.column == ColumnId::DELETED) {
+            self.deleters.entry(write.key).or_default().push(version);
+        }
         assert!(self.transactions.insert(version, (number, writes)).is_none(), "a version is used twice");
+    }
+
+    /// Dismisses an update that lost to a delete, if there is one in `writable`.
+    pub fn dismiss(&mut self, store: &Store, writable: &Holdings, random: &mut StdRng) {
+        let snapshot = store.snapshot();
+        let mut rows = Vec::from_iter(all_rows(&snapshot));
+        rows.retain(|(key, row)| {
+            lost_updates(row).next().is_some() && writable.contains(row.scope().unwrap()) && !self.damaged.contains(key)
+        });
+        let Some((key, seen)) = rows.choose(random) else { return };
+        self.erased.extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
+        let mut draft = store.draft(&snapshot);
+        draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
+        store.commit(draft).unwrap();
+    }
+
+    pub fn was_deleted(&self, key: &RowKey) -> bool {
+        self.deleters.contains_key(key)
     }
 
     /// A node that shows one write of a transaction in its scopes shows every other, or a later write of the same cell.
@@ -95,9 +123,18 @@ impl Ledger {
         let rows = all_rows(snapshot);
         let counts = |write: &&Write| snapshot.holdings().contains(write.scope) && !self.damaged.contains(&write.key);
         let cell = |write: &Write| rows.get(&write.key)?.cell(write.column);
+        let is_behind = |write: &Write, version: &Version| cell(write).is_none_or(|cell| cell.version < *version);
+        let is_gone = |key: &RowKey| {
+            self.is_collecting && self.was_deleted(key) && !rows.get(key).is_some_and(Document::has_root)
+        };
+        // The lack of a row shows its delete, so the rest of that transaction must show too.
+        let is_whole = |version: &Version| {
+            self.transactions[version].1.iter().filter(counts).all(|it| !is_behind(it, version) || is_gone(&it.key))
+        };
+        let is_collected = |key: &RowKey| is_gone(key) && self.deleters[key].iter().any(is_whole);
         for (version, (number, writes)) in &self.transactions {
             let is_shown = |write: &&Write| cell(write).is_some_and(|cell| cell.version == *version && !cell.erased);
-            let is_missing = |write: &&Write| cell(write).is_none_or(|cell| cell.version < *version);
+            let is_missing = |write: &&Write| is_behind(write, version) && !is_collected(&write.key);
             if let Some(shown) = writes.iter().filter(counts).find(is_shown)
                 && let Some(missing) = writes.iter().filter(counts).find(is_missing)
             {
@@ -125,11 +162,32 @@ impl Ledger {
                 assert_eq!(rows[&key].value(column), Some(&cells[&column].0.to_be_bytes()[..]), "{key:?} {column:?}");
             }
             let location = rows[&key].location().unwrap();
-            let parents = location.parent.map(|parent| snapshot.document(parent).unwrap().location().unwrap().scope);
-            let moved_to = cells.get(&ColumnId::LOCATION).map(|(_, scope)| *scope);
+            let parent = location.parent.map(|parent| snapshot.document(parent).unwrap());
+            let parents =
+                parent.filter(|row| row.has_root() || !self.is_collecting).map(|row| row.location().unwrap().scope);
+            let moved_to = cells.get(&ColumnId::RELOCATION).map(|(_, scope)| *scope);
             assert_eq!(location.scope, parents.or(moved_to).unwrap_or(location.scope), "{key:?} is in the wrong scope");
         }
     }
+
+    /// The last write of a deleted row's cell is listed with its value, unless a delete or a dismissal saw it.
+    pub fn assert_lost_updates_are_listed(&self, snapshot: &Snapshot) {
+        let mut last = BTreeMap::new();
+        for (version, (number, writes)) in &self.transactions {
+            let updates = writes.iter().filter(|write| write.column.is_user() && self.was_deleted(&write.key));
+            last.extend(updates.map(|write| ((write.key, write.column), (*version, number.to_be_bytes()))));
+        }
+        for ((key, column), (version, value)) in last.into_iter().filter(|((key, _), _)| !self.damaged.contains(key)) {
+            let row = snapshot.document(key).unwrap();
+            let is_listed = lost_updates(&row).any(|cell| cell.column == column && *cell.value == value);
+            assert!(is_listed || self.erased.contains(&(key, column, version)), "{key:?} has lost {column:?}: {row:?}");
+        }
+    }
+}
+
+/// What `siding.conflicts` would list of a row.
+pub fn lost_updates(row: &Document) -> impl Iterator<Item = &Cell> {
+    row.columns().filter(|cell| row.is_here() && row.is_deleted() && !cell.erased)
 }
 
 /// What queries would return on a node that holds `scopes`.

@@ -9,3 +9,4 @@ mod link;
 mod membership;
 mod simulation;
 mod transfers;
+mod undertaker;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Head, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId};
+use siding_store::{ColumnId, Head, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId};
 use siding_sync::{Authority, Review, Rights};
 
 pub const RELEASES: TableId = TableId(12);
@@ -27,6 +27,10 @@ impl Authority for Membership {
         self.roll.lock().get(node).cloned()
     }
 
+    fn members(&self) -> Vec<(NodeId, Holdings)> {
+        self.roll.lock().iter().map(|(node, rights)| (*node, rights.read.clone())).collect()
+    }
+
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {
         let stored = self.store.upgrade().unwrap().snapshot().rows(RELEASES).documents();
         let cells = stored
@@ -40,8 +44,7 @@ impl Authority for Membership {
 
 impl Review for View {
     fn check_item(&self, item: &Item) -> Result<(), String> {
-        let is_depot =
-            |node| self.roll.get(node).is_some_and(|rights| rights.write == siding_store::Holdings::Everything);
+        let is_depot = |node| self.roll.get(node).is_some_and(|rights| rights.write == Holdings::Everything);
         let is_allowed = item.cells.iter().all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
         if is_allowed { Ok(()) } else { Err("only a depot may change the membership".into()) }
     }

@@ -19,6 +19,7 @@ use crate::fleet::{Fleet, Tuning, scope};
 use crate::ledger::{Ledger, SCOPES, differences, query, visible_rows};
 use crate::link::Step;
 use crate::membership::release;
+use crate::undertaker::{Undertaker, tombstones};
 
 /// The first never loses anything.
 const NODES: [&str; 7] = ["all", "all", "a", "a", "b", "ab", "bc"];
@@ -54,6 +55,7 @@ struct Simulation {
     backups: BTreeSet<usize>,
     questions: Vec<Question>,
     has_released: bool,
+    undertaker: Option<Undertaker>,
     is_traced: bool,
 }
 
@@ -70,7 +72,14 @@ impl Simulation {
         // Some say that they have one peer, so that batches are sent unoffered too.
         fleet.nodes.iter().for_each(|(index, node)| node.replica.set_alone((seed + *index as u64).is_multiple_of(3)));
         let (ledger, backups, questions) = Default::default();
-        Self { fleet, ledger, random, troubles, backups, questions, has_released: false, is_traced }
+        Self { fleet, ledger, random, troubles, backups, questions, has_released: false, undertaker: None, is_traced }
+    }
+
+    fn collecting(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = Self::new(seed, is_traced);
+        simulation.undertaker = Some(Undertaker::new(seed, !simulation.troubles.lost_rows));
+        simulation.ledger.is_collecting = true;
+        simulation
     }
 
     fn trace(&self, what: impl FnOnce() -> String) {
@@ -94,9 +103,57 @@ impl Simulation {
                 _ => self.work_link(),
             }
             self.check_answers();
+            self.undertake();
         }
         self.heal();
         self.assert_converged();
+        if self.undertaker.is_some() {
+            self.collect_everything();
+            self.assert_converged();
+        }
+    }
+
+    fn undertake(&mut self) {
+        let Some(Undertaker { random, .. }) = &mut self.undertaker else { return };
+        let node = random.random_range(0..NODES.len());
+        match random.random_range(0..400) {
+            0..80 => self.collect(node),
+            80..86 => {
+                let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
+                self.ledger.dismiss(self.fleet.store(node), &writable, random);
+            }
+            // Roll calls need everybody, which chance alone seldom brings about.
+            86..89 => {
+                let calls = random.random_range(1..6);
+                let links = Vec::from_iter((1..NODES.len()).map(|node| self.fleet.connect(node, 0)));
+                (0..calls).for_each(|_| self.settle_and_collect());
+                self.fleet.links.retain(|number, _| !links.contains(number));
+            }
+            _ => {}
+        }
+    }
+
+    fn collect(&mut self, node: usize) {
+        let is_orderly = !self.troubles.restores && !self.troubles.scope_changes;
+        let count = self.undertaker.as_mut().unwrap().collect(&self.fleet, node, is_orderly);
+        if count > 0 {
+            self.trace(|| format!("node {node} collected {count}"));
+            self.check_whole(node);
+        }
+    }
+
+    fn settle_and_collect(&mut self) {
+        self.settle();
+        (0..NODES.len()).for_each(|node| self.collect(node));
+    }
+
+    fn collect_everything(&mut self) {
+        for _ in 0..16 {
+            self.fleet.pass(Duration::from_secs(5));
+            self.settle_and_collect();
+        }
+        self.settle();
+        assert_eq!(tombstones(&self.fleet), 0, "tombstones are left");
     }
 
     fn commit(&mut self, node: usize) {
@@ -209,6 +266,7 @@ impl Simulation {
         }
         self.trace(|| format!("node {node} restored"));
         self.fleet.restore(node);
+        self.undertaker.iter_mut().for_each(|undertaker| undertaker.forget(node));
     }
 
     fn heads(&self, node: usize) -> BTreeMap<(ScopeId, WriterId), Position> {
@@ -249,7 +307,10 @@ impl Simulation {
         }
     }
 
-    fn check_whole(&self, node: usize) {
+    fn check_whole(&mut self, node: usize) {
+        if let Some(undertaker) = &mut self.undertaker {
+            undertaker.check(node, &self.fleet.store(node).snapshot(), &self.ledger);
+        }
         let torn = self.ledger.find_torn(&self.fleet.store(node).snapshot()).filter(|_| !self.has_released);
         assert_eq!(torn, None, "on node {node}");
     }
@@ -259,9 +320,11 @@ impl Simulation {
             assert!(flights < 5000, "the nodes never stop talking");
             let sequences = Vec::from_iter(self.fleet.nodes.values().map(|node| node.store.snapshot().sequence()));
             let has_moved = self.fleet.flight().unwrap();
-            let changed =
-                (0..NODES.len()).filter(|node| self.fleet.store(*node).snapshot().sequence() != sequences[*node]);
-            changed.for_each(|node| self.check_whole(node));
+            for (node, sequence) in sequences.into_iter().enumerate() {
+                if self.fleet.store(node).snapshot().sequence() != sequence {
+                    self.check_whole(node);
+                }
+            }
             self.check_answers();
             if !has_moved {
                 break;
@@ -324,6 +387,7 @@ impl Simulation {
         }
         if !self.troubles.losses {
             self.ledger.assert_complete(&depot);
+            self.ledger.assert_lost_updates_are_listed(&depot);
         }
         for (number, link) in &self.fleet.links {
             assert!(link.ends.iter().all(|end| end.session.status().in_sync), "link {number} is not in sync");
@@ -343,10 +407,19 @@ fn seeds() -> Vec<u64> {
 
 #[test]
 fn no_node_shows_a_torn_transaction_and_all_agree_in_the_end() {
+    run_seeds(Simulation::new);
+}
+
+#[test]
+fn collecting_tombstones_brings_no_row_back_and_loses_no_write() {
+    run_seeds(Simulation::collecting);
+}
+
+fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
     let (is_traced, seeds, failed) = (seeds().len() == 1, Mutex::new(seeds().into_iter()), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            if catch_unwind(|| Simulation::new(seed, is_traced).run()).is_err() {
+            if catch_unwind(|| simulation(seed, is_traced).run()).is_err() {
                 eprintln!("that was seed {seed}");
                 failed.lock().push(seed);
             }

@@ -156,7 +156,7 @@ impl<'a> Describer<'a> {
     ) -> Result<()> {
         let Subject { key, document, data } = subject;
         let newest = cells.iter().filter_map(|cell| document.cell(*cell)).max_by_key(|cell| cell.version);
-        let cell = newest.or(document.cell(ColumnId::LOCATION));
+        let cell = newest.or(document.location_cell());
         let written_by = cell.map(|cell| self.author(document, cell)).transpose()?.flatten();
         self.conflicts.push(Conflict {
             kind,

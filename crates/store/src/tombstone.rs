@@ -1,0 +1,132 @@
+//! Tombstones, and collecting them.
+//!
+//! A *tombstone* is a deleted row with nothing left to tell but that it is deleted. It is in no fingerprint, so each node can
+//! collect its own whenever it likes. What stays is a number in each head, the *horizon*: items of that writer up to there
+//! may have been collected. A peer that does not cover it may have missed a delete, and is sent a census (`census.rs`).
+//!
+//! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only saves the
+//! cost of a census.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::engine::Writes;
+use crate::placer::Placer;
+use crate::rewrite::Rewriter;
+use crate::snapshot::row_key;
+use crate::summary::Set;
+use crate::{Cell, ColumnId, Document, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, Summary};
+use crate::{TableId, WriterId, keys};
+
+/// How many tombstones are collected in one turn at the commit lock.
+const AT_ONCE: usize = 256;
+
+/// Marks off the tombstones that one scope had at some moment: those with no item past these positions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cutoff(BTreeMap<WriterId, Position>);
+
+impl Cutoff {
+    fn extend(&mut self, Place { writer, position }: Place) {
+        let known = self.0.entry(writer).or_default();
+        *known = position.max(*known);
+    }
+
+    fn includes(&self, Place { writer, position }: Place) -> bool {
+        self.0.get(&writer).is_some_and(|last| position <= *last)
+    }
+}
+
+/// The scope of the row, if it is a tombstone.
+pub(crate) fn scope_of(key: RowKey, document: &Document) -> Option<ScopeId> {
+    let scope = document.cells().first()?.scope;
+    (!document.has_fragments() && is_tombstone_in(key, document, scope)).then_some(scope)
+}
+
+/// Whether the row's cells in `scope` are left out of its fingerprint, which must not depend on any other scope.
+pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) -> bool {
+    let must_stay = |cell: &Cell| match cell.column {
+        // An insert that another node has announced for its author can come again from the author, at a place of its own.
+        ColumnId::LOCATION => cell.version.author != cell.place.writer,
+        // A row that has moved can be moved again by a node that missed the delete, into a scope that cannot tell.
+        column if column.is_link() => true,
+        // An update that lost to the delete is listed until it is dismissed.
+        column => column.is_user() && !cell.erased,
+    };
+    key.table >= TableId::FIRST_USER
+        && document.cell_in(scope, ColumnId::DELETED).is_some()
+        && !document.cells().iter().any(|cell| cell.scope == scope && must_stay(cell))
+}
+
+impl Snapshot {
+    /// The exact number of tombstones in `scope`.
+    pub fn tombstone_count(&self, scope: ScopeId) -> Result<u64> {
+        let stored = self.read(&Set::Tombstones.key(scope, 128, 0), Summary::decode)?.transpose()?;
+        Ok(stored.unwrap_or_default().count)
+    }
+
+    /// For each scope with tombstones, what marks off those that it has now. It reads every grave.
+    pub fn cutoffs(&self) -> Result<BTreeMap<ScopeId, Cutoff>> {
+        let mut cutoffs = BTreeMap::<_, Cutoff>::new();
+        for grave in self.all_graves() {
+            let (key, document) = grave?;
+            if let Some(scope) = scope_of(key, &document) {
+                let cutoff = cutoffs.entry(scope).or_default();
+                document.cells().iter().for_each(|cell| cutoff.extend(cell.place));
+            }
+        }
+        Ok(cutoffs)
+    }
+
+    fn all_graves(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + use<> {
+        self.scan_prefix(&[keys::GRAVE], 0).decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
+    }
+}
+
+fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document) -> bool {
+    let cutoff = scope_of(key, document).and_then(|scope| cutoffs.get(&scope));
+    cutoff.is_some_and(|cutoff| document.cells().iter().all(|cell| cutoff.includes(cell.place)))
+}
+
+impl Store {
+    /// Removes the tombstones that `cutoffs` mark off, while commits go on, and says how many they were.
+    pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
+        let graves = self.snapshot().all_graves();
+        let mut due = graves.filter(|grave| grave.as_ref().map_or(true, |(key, row)| is_due(cutoffs, *key, row)));
+        let mut count = 0;
+        loop {
+            let rows = due.by_ref().take(AT_ONCE).map(|grave| Ok(grave?.0)).collect::<Result<Vec<_>>>()?;
+            if rows.is_empty() {
+                return Ok(count);
+            }
+            count += self.collect_rows(&rows, cutoffs)?;
+            self.shared.announce();
+        }
+    }
+
+    /// A large publish can only take in that a row has grown, so this waits for its turn too.
+    fn collect_rows(&self, rows: &[RowKey], cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
+        let shared = &self.shared;
+        let (_turn, lock) = (shared.publish_turn.lock(), shared.commit_lock.lock());
+        let now = shared.snapshot();
+        let mut placer = Placer::new(shared.writers.read().group, now.clone());
+        let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
+        // They are read again, since a late update may have come.
+        for (key, document) in rows.iter().zip(now.documents(rows)?) {
+            if is_due(cutoffs, *key, &document) {
+                out.row(&**now.schema(), *key, &document, Document::EMPTY);
+                document.places().into_iter().for_each(|(scope, place)| placer.raise_horizon(scope, place));
+                count += 1;
+            }
+        }
+        let heads = placer.write(&now, &mut out)?;
+        let (mut writes, totals) = out.finish();
+        totals.write(&mut writes);
+        shared.engine.write(writes)?;
+        let mut facts = now.facts().clone();
+        facts.sequence += 1;
+        facts.last_collection = facts.sequence;
+        shared.install(&lock, facts, heads);
+        Ok(count)
+    }
+}
