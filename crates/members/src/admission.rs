@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{FleetId, NodeId};
+use siding_store::{FleetId, NodeId, NodeKey};
 
 use crate::certificate::{Certificate, Warrant, Witness, fleet_of};
-use crate::{Error, Member, Result, Roster};
+use crate::{Error, Invite, Member, Result, Roster};
 
 /// Bounds the signatures that a stranger can make a node check.
 const LONGEST_CHAIN: usize = 64;
@@ -45,6 +45,13 @@ pub struct Credential {
     enrolment: Enrolment,
     /// From the certificate's issuer back to the founder, as far as the bearer knows it.
     chain: Vec<Warrant>,
+}
+
+impl Invite {
+    /// What the holder of `key` would show at its first call, if it joined under this name.
+    pub fn credential(&self, key: &NodeKey, name: &str) -> Result<Credential> {
+        Ok(Credential { enrolment: Enrolment { certificate: self.certify(key, name)?, witness: None }, chain: Vec::new() })
+    }
 }
 
 impl Credential {

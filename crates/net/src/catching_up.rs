@@ -119,6 +119,13 @@ impl CatchUp {
     }
 }
 
+/// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
+/// is given its number, by which the peers that met it know that this folder is old.
+pub fn note_restored(store: &Store) -> Result<()> {
+    let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+    local::write(store, local::SELF, &Saved { runs: saved.runs.saturating_sub(1), ..saved })
+}
+
 impl State {
     /// Whether this folder is known to lack something that it once had and that `connection` is bringing.
     fn is_source(&self, connection: &Connection) -> bool {

@@ -36,6 +36,7 @@ mod signal;
 mod strict;
 pub mod transport;
 
+pub use catching_up::note_restored;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use network::Network;

@@ -181,6 +181,9 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
         (None, None) if store.needs_salvage() => {
             refuse("this folder's database is damaged, and its enrolment with it; give --join a new invite")
         }
+        (None, None) if !store.snapshot().scopes()?.is_empty() => refuse(
+            "this folder was seeded, and is in no fleet yet; give --join an invite from siding.create_invite(), and a --peer",
+        ),
         (None, None) if config.peers.is_empty() => Ok(membership.found(&config.name)?),
         (None, None) => refuse(
             "this folder is in no fleet yet; give --join an invite from siding.create_invite(), \

@@ -1,11 +1,15 @@
 //! The `siding` binary: reads the command line, and wires the other crates together.
 
 mod allocator;
+mod backup;
+mod control;
 mod damage;
 mod fleet;
+mod import;
 mod logging;
 mod lose_rows;
 mod past_writers;
+mod progress;
 mod serve;
 mod settings;
 mod status;
@@ -19,6 +23,16 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 enum Command {
     /// Run a node.
     Serve(Box<settings::Settings>),
+    /// Show how a running node stands: its peers, transfers, unsynced commits and conflicts.
+    Status(status::Options),
+    /// Copy a running PostgreSQL database into a running depot.
+    Import(import::Options),
+    /// Write all of a running node to one file.
+    Backup(backup::Backup),
+    /// Write a running node's rows to a file, from which new tablets or depots can start.
+    Seed(backup::Seed),
+    /// Make a node's folder from a backup or a seed.
+    Restore(backup::Restore),
     /// Run a whole fleet of nodes on this machine, with emulated links between them.
     Fleet(fleet::Options),
     /// Cut, heal or change a link of a running `siding fleet`.
@@ -51,6 +65,11 @@ fn run() -> Result<()> {
     let _ = siding_fleet::raise_open_file_limit();
     match Command::from_arg_matches(&matches)? {
         Command::Serve(settings) => serve::run(&settings),
+        Command::Status(options) => status::run(&options),
+        Command::Import(options) => import::run(options),
+        Command::Backup(command) => command.run(),
+        Command::Seed(command) => command.run(),
+        Command::Restore(command) => command.run(),
         Command::Fleet(options) => fleet::run(&options),
         Command::Link(request) => request.send(),
         Command::Salvage(options) => damage::salvage(&options),

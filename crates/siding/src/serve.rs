@@ -2,6 +2,7 @@
 //!
 //! Every commit is on disk before it is acknowledged, so stopping has nothing to save. It only tells clients and peers.
 
+use std::io::Write;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +14,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rustix::fs::Mode;
 use siding_net::{Network, Strict};
 use siding_sql::Engine;
+use siding_status::{Sources, Watcher};
 use siding_store::Store;
 use siding_tables::Database;
 use siding_wire::{Limits, Server, Tls};
@@ -21,7 +23,8 @@ use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
 use crate::settings::{Settings, TlsMode, host_name};
-use crate::{damage, logging, status};
+use crate::control::{self, Request};
+use crate::{backup, damage, logging};
 
 pub fn run(settings: &Settings) -> Result<()> {
     logging::start(settings);
@@ -49,12 +52,13 @@ pub fn run(settings: &Settings) -> Result<()> {
     let should_restart = damage::watch(&store, &network, signals.handle())?;
 
     let sql_address = sql_listener.local_addr()?;
-    let server = Server::start(sql_listener, engine, tls, limits(settings))?;
+    let server = Server::start(sql_listener, engine.clone(), tls.clone(), limits(settings))?;
+    let watcher = Watcher::new(Sources { store: store.clone(), network: network.clone(), engine, server: server.clone() });
     if let Some(listener) = http_listener {
         tracing::info!(address = %listener.local_addr()?, "serving the status page");
-        let name = settings.name.clone();
-        status::start(listener, status::Sources { name, network: network.clone(), server: server.clone() })?;
+        siding_status::serve(listener, watcher.clone(), tls)?;
     }
+    take_commands(store.clone(), network.clone(), watcher);
     let sync = network.local_address().filter(|_| settings.sync_listen.is_some()).map(tracing::field::display);
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(version, name = settings.name, data = %settings.data.display(), sql = %sql_address, sync, "started");
@@ -88,11 +92,29 @@ fn start(
     Ok((database, network, engine))
 }
 
+/// Answers `siding status`, `backup` and `seed`. A node can do its work without them.
+fn take_commands(store: Arc<Store>, network: Arc<Network>, watcher: Arc<Watcher>) {
+    let folder = store.folder().to_owned();
+    let listening = control::listen(&folder, move |request, mut answer| match request {
+        Request::Status { selection, json } => Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?),
+        Request::Backup => backup::answer(&store, &network, None, answer),
+        Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), answer),
+    });
+    if let Err(error) = listening {
+        tracing::warn!(%error, "`siding status` and `siding backup` cannot reach this node; restart it to try again");
+    }
+}
+
 pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
-    // The folder may have been made by someone else, and open to all. The logins are among its rows.
-    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    ensure!(!siding_backup::is_unfinished(folder), "the restore into {} did not finish; run it again", folder.display());
+    keep_files_private();
     let options = siding_store::Options { cache_bytes, ..Default::default() };
     Ok(Arc::new(Store::open(folder, options, Database::empty_schema())?))
+}
+
+/// A node's folder may have been made by someone else, and open to all. The logins are among its rows.
+pub fn keep_files_private() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 fn megabytes(count: impl Into<u64>) -> usize {

@@ -100,6 +100,14 @@ pub struct Settings {
     pub log_format: LogFormat,
 }
 
+/// For the commands that talk to a running node.
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The folder of the running node.
+    #[arg(long, env = "SIDING_DATA", value_name = "DIR", default_value = "/var/lib/siding")]
+    pub data: PathBuf,
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum TlsMode {
     Off,

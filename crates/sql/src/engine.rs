@@ -12,7 +12,7 @@ use siding_values::{Result, bail, error, timestamp_now};
 use crate::activity::Activity;
 use crate::logins::Logins;
 use crate::unattended::Unattended;
-use crate::{Login, Notification, Session};
+use crate::{Login, Notification, Session, Verifier};
 
 /// The SQL side of one node.
 pub struct Engine {
@@ -68,6 +68,21 @@ impl Engine {
     /// The login with this name.
     pub fn login(&self, name: &str) -> Result<Option<Login>> {
         Ok(self.logins.roles().get(name).map(|role| role.login()))
+    }
+
+    /// The login with this name, if this is its password. It takes as long for a name that is unknown.
+    pub fn check_password(&self, name: &str, password: &str) -> Option<Login> {
+        let login = self.logins.roles().get(name).map(|role| role.login());
+        Verifier::fits(login.as_ref().and_then(|login| login.verifier.as_ref()), password).then_some(login?)
+    }
+
+    /// Some superuser, for the node's own queries.
+    pub fn administrator(&self) -> Login {
+        self.logins.roles().values().find(|role| role.superuser).cloned().unwrap_or_default().login()
+    }
+
+    pub fn database_name(&self) -> &str {
+        &self.database_name
     }
 
     /// Whether any login was ever created.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use aws_lc_rs::{digest, hmac, pbkdf2};
+use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -95,15 +95,22 @@ impl std::fmt::Debug for Verifier {
 impl Verifier {
     /// From a password, or from a verifier that the client has worked out itself, as psql's `\password` does.
     pub(crate) fn new(password: &str) -> Self {
-        Self::parse(password).unwrap_or_else(|| Self::derive(password, rand::random::<[u8; 16]>().to_vec()))
+        Self::parse(password).unwrap_or_else(|| Self::derive(password, rand::random::<[u8; 16]>().to_vec(), ITERATIONS))
     }
 
-    fn derive(password: &str, salt: Vec<u8>) -> Self {
+    /// Whether `password` is the one of `verifier`. With none, the same work is done for nothing.
+    pub(crate) fn fits(verifier: Option<&Self>, password: &str) -> bool {
+        let iterations = verifier.and_then(|verifier| NonZeroU32::new(verifier.iterations)).unwrap_or(ITERATIONS);
+        let given = Self::derive(password, verifier.map(|verifier| verifier.salt.clone()).unwrap_or_default(), iterations);
+        verifier.is_some_and(|it| constant_time::verify_slices_are_equal(&it.stored_key, &given.stored_key).is_ok())
+    }
+
+    fn derive(password: &str, salt: Vec<u8>, iterations: NonZeroU32) -> Self {
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted = [0; 32];
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password.as_bytes(), &mut salted);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iterations, &salt, password.as_bytes(), &mut salted);
         let sign = |label: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salted), label);
-        let mut verifier = Self { iterations: ITERATIONS.get(), salt, stored_key: [0; 32], server_key: [0; 32] };
+        let mut verifier = Self { iterations: iterations.get(), salt, stored_key: [0; 32], server_key: [0; 32] };
         verifier.stored_key.copy_from_slice(digest::digest(&digest::SHA256, sign(b"Client Key").as_ref()).as_ref());
         verifier.server_key.copy_from_slice(sign(b"Server Key").as_ref());
         verifier

@@ -26,10 +26,10 @@ pub struct Unattended(pub Weak<Engine>);
 impl Unattended {
     fn session(&self, is_read_only: bool) -> Result<Rc<SessionState>> {
         let engine = self.0.upgrade().ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
-        let administrator = engine.logins.roles().values().find(|role| role.superuser).cloned().unwrap_or_default();
-        let (connection, mut values) = (engine.database.connect(), Values::new(&administrator.name, true));
+        let login = engine.administrator();
+        let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_read_only, Some(LOCK_PATIENCE));
-        let (login, database) = (administrator.login(), engine.database_name.clone());
+        let database = engine.database_name.clone();
         let startup = Startup { login, database, parameters: Vec::new(), address: None, wake: Box::new(|| ()) };
         let activity = Arc::new(Activity::new(0, startup, &connection));
         Ok(Rc::new(SessionState::new(engine, connection, activity, values)))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::changes::Changes;
 use crate::draft::LocalWrites;
-use crate::{Census, Document, Error, Heads, Holdings, Item, Location, Result, ScopeId, keys};
+use crate::{Census, Document, Error, Heads, Holdings, Item, Location, Place, Result, RowKey, ScopeId, keys};
 
 /// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
 pub struct Batch {
@@ -40,6 +40,15 @@ impl Batch {
         }
         self.scopes.insert(scope);
         self.changes.add(key, Document::from_cells(cells))
+    }
+
+    /// Adds all the items of a row at once, as another store had them.
+    pub fn add_row(&mut self, key: RowKey, document: Document) -> Result<()> {
+        if document.cells().iter().any(|cell| cell.place.position == 0 || cell.place == Place::PENDING) {
+            return Err(Error::Malformed("an item has no position"));
+        }
+        self.scopes.extend(document.fragments().map(|fragment| fragment[0].scope));
+        self.changes.add(key, document)
     }
 
     /// The number of items added.

@@ -16,12 +16,14 @@ pub struct Options {
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// For simulations: makes keys and writers from this rather than at random. It must differ at every opening.
     pub seed: Option<u64>,
+    /// The [secret](crate::NodeKey::secret) of the key for a new store, if it is to stand in for an old one.
+    pub key: Option<[u8; 32]>,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(16);
-        Self { cache_bytes: 256 << 20, threads, small_rows: 512, clock: Arc::new(system_clock), seed: None }
+        Self { cache_bytes: 256 << 20, threads, small_rows: 512, clock: Arc::new(system_clock), seed: None, key: None }
     }
 }
 

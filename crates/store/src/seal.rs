@@ -40,6 +40,11 @@ impl NodeKey {
         Ok(Self { seed, pair, id })
     }
 
+    /// What [`NodeKey::from_seed`] takes.
+    pub fn secret(&self) -> [u8; 32] {
+        self.seed
+    }
+
     pub fn id(&self) -> NodeId {
         self.id
     }

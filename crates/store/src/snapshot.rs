@@ -148,9 +148,9 @@ impl Snapshot {
         [keys::DOCUMENT, keys::GRAVE].map(|space| Rows(self.scan_prefix(&[space], 0)).documents()).into_iter().flatten()
     }
 
-    /// The exact number of visible rows in all tables, the node's own included.
-    pub fn total_rows(&self) -> u64 {
-        self.facts().row_counts.values().sum()
+    /// The exact number of visible rows in all of the users' tables.
+    pub fn user_rows(&self) -> u64 {
+        self.facts().row_counts.range(TableId::FIRST_USER..).map(|(_, count)| count).sum()
     }
 
     /// The value of one derived entry.

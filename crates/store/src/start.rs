@@ -13,7 +13,7 @@ use crate::keys::{self, Sink};
 use crate::ranges::{decode_head, head_key};
 use crate::recent::Recent;
 use crate::snapshot::Facts;
-use crate::{Direction, Error, FleetId, Holdings, NodeKey, Result, Schema, Snapshot, Summary, TableId};
+use crate::{Direction, Error, FleetId, Holdings, NodeKey, Options, Result, Schema, Snapshot, Summary, TableId};
 
 pub(crate) struct Loaded {
     pub(crate) key: NodeKey,
@@ -29,9 +29,9 @@ pub(crate) fn load(
     engine: &Arc<Engine>,
     schema: Arc<dyn Schema>,
     random: &mut StdRng,
-    now_micros: u64,
+    options: &Options,
 ) -> Result<Loaded> {
-    let (fresh_seed, fleet) = (random.random(), FleetId(random.random()));
+    let (fresh_seed, fleet) = (options.key.unwrap_or(random.random()), FleetId(random.random()));
     let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
     let mut facts = Facts {
         fleet,
@@ -72,7 +72,7 @@ pub(crate) fn load(
 
     // Later than the last run's even if the clock is not, so that new rows sort after old ones.
     let last_epoch: u32 = setting(&stored, keys::EPOCH)?.unwrap_or(0);
-    let epoch = u32::try_from(now_micros / 1_000_000).unwrap_or(u32::MAX).max(last_epoch.saturating_add(1));
+    let epoch = u32::try_from((options.clock)() / 1_000_000).unwrap_or(u32::MAX).max(last_epoch.saturating_add(1));
     let mut writes = Writes::default();
     writes.put(keys::EPOCH, &postcard::to_stdvec(&epoch).expect("numbers serialise"));
     writes.put(keys::FLEET, &facts.fleet.0);

@@ -44,6 +44,11 @@ impl Database {
         StoredSchema::catalog_of(&**snapshot.schema())
     }
 
+    /// For a store that was restored from a backup of a running node, before it is used.
+    pub fn note_restored(store: &Store) -> Result<()> {
+        Sequences::note_restored(store)
+    }
+
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             locks: Locks::default(),

@@ -6,7 +6,8 @@
 //! - **A crash.** The count is saved in a local key, some values ahead.
 //! - **A folder put back from a copy, or cloned.** With 64 bits, each run of a node begins with a random leap. With
 //!   fewer there is no room for that, so the node leaves a *mark* with its peers, again some values ahead, and a
-//!   folder that has caught up goes on from its newest mark.
+//!   folder that has caught up goes on from its newest mark. A backup is taken in the middle of a run, so after a
+//!   restore the later marks of that very run count too.
 //!
 //! Marks and `setval` travel in the next commit, so `nextval` never waits for a peer. RESTART is transactional: it works
 //! on a copy of the counter, which nothing saves but its transaction's commit.
@@ -38,6 +39,9 @@ const ANCHORS: TableId = TableId(17);
 /// The store's table of marks, by sequence, slot and scope. A mark goes into a scope that its commit writes anyway,
 /// so that it reaches the node's own depots and crew, and not the whole fleet.
 const MARKS: TableId = TableId(18);
+
+/// What the local keys of saved counters start with.
+const COUNTERS: &[u8] = b"sequence/";
 
 /// How many values a crash may cost: as in PostgreSQL at first, and more in a bulk load, which saves less often.
 const SAVED_AHEAD: std::ops::RangeInclusive<u64> = 32..=8192;
@@ -103,6 +107,17 @@ impl Sequences {
     pub fn new(store: &Store) -> Self {
         let roster = Roster::new(&store.snapshot());
         Self { running: Mutex::default(), waiting: Mutex::default(), started_alone: !roster.is_larger_than(1) }
+    }
+
+    /// Records that the run of each saved counter went on after it, so that this run's marks count for more.
+    pub fn note_restored(store: &Store) -> Result<()> {
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        for found in snapshot.locals(COUNTERS).decoded(|key, value| Ok((key.to_vec(), decode::<Saved>(value)))) {
+            let (key, saved) = found.map_err(from_store)?;
+            draft.put_local(&outlived_key(&key), &to_bytes(&saved?.run));
+        }
+        store.commit(draft).map(drop).map_err(from_store)
     }
 
     /// For a sequence that is being created. One that was rolled back may have had its OID.
@@ -311,7 +326,13 @@ impl Running {
         }
         // A mark of the same run as the local record is only further ahead, and one of a later run shows a lost future.
         marks.retain(|mark| mark.counter.anchor.is_none_or(|anchor| anchor.is_plausible()));
-        marks.retain(|mark| local.as_ref().is_none_or(|local| mark.run > local.run));
+        let outlived = snapshot.local(&outlived_key(&local_key(oid, running.slot))).map_err(from_store)?;
+        let outlived: Option<u64> = outlived.map(|bytes| decode(&bytes)).transpose()?;
+        let is_later = |mark: &Saved, local: &Saved| match mark.run == local.run {
+            true => outlived == Some(local.run) && mark.taken.saturating_add(mark.ahead) > local.taken + local.ahead,
+            false => mark.run > local.run,
+        };
+        marks.retain(|mark| local.as_ref().is_none_or(|local| is_later(mark, local)));
         if let Some(saved) = marks.into_iter().max_by_key(|mark| (mark.run, mark.taken)).or(local) {
             (running.counter, running.run) = (saved.counter, saved.run.saturating_add(1));
             for _ in 0..saved.ahead.min(*SAVED_AHEAD.end()) {
@@ -411,7 +432,12 @@ impl Subject<'_> {
 
 /// With the slot, so that a node that is enrolled again starts at the beginning of its new share.
 fn local_key(sequence: Oid, slot: u16) -> Vec<u8> {
-    [&b"sequence/"[..], &sequence.to_be_bytes(), &slot.to_be_bytes()].concat()
+    [COUNTERS, &sequence.to_be_bytes(), &slot.to_be_bytes()].concat()
+}
+
+/// Holds the run that a backup of this counter was taken in.
+fn outlived_key(local_key: &[u8]) -> Vec<u8> {
+    [b"outlived/", local_key].concat()
 }
 
 fn anchor_key(sequence: Oid) -> RowKey {

@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// How the node offers TLS.
+#[derive(Clone)]
 pub struct Tls {
     pub(crate) config: Arc<ServerConfig>,
     /// What SCRAM binds a login to, if the certificate's kind of signature defines it.
@@ -51,6 +52,15 @@ impl Tls {
     /// Whether to refuse clients that do not ask for TLS.
     pub fn required(self, required: bool) -> Self {
         Self { required, ..self }
+    }
+
+    pub fn is_required(&self) -> bool {
+        self.required
+    }
+
+    /// For another port that shows the same certificate.
+    pub fn config(&self) -> Arc<ServerConfig> {
+        self.config.clone()
     }
 }
 

@@ -1,6 +1,8 @@
 //! Tests of running nodes, through real clients and real links. Each module has one subject.
 
+mod backups;
 mod benchmarks;
+mod browser;
 mod clients;
 mod clocks;
 mod contention;
@@ -10,6 +12,8 @@ mod delivery;
 mod durability;
 mod faults;
 mod full_disk;
+mod http;
+mod importing;
 mod local_fleet;
 mod logins;
 mod membership;
@@ -31,3 +35,4 @@ mod strict;
 mod support;
 mod transcript;
 mod transfers;
+mod watching;

@@ -1,36 +1,14 @@
-//! `siding serve`: its options, its refusals, its status pages, and stopping.
+//! `siding serve`: its options, its refusals, its readiness, and stopping.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
 use postgres::{Client, NoTls};
-use siding_fleet::{NodeBuilder, Port, Postgres, wait_until};
+use siding_fleet::{Port, Postgres, wait_until};
 
+use crate::http::get;
 use crate::raw_client::RawClient;
-use crate::support::{BINARY, PATIENCE, Sql, enrol, fleet, found, link_to};
-
-/// What a node logs before it gives up.
-fn refusal(node: NodeBuilder) -> String {
-    let mut node = node.spawn().unwrap();
-    assert_eq!(node.wait_for_exit().unwrap().code(), Some(1), "{}", node.log());
-    node.log()
-}
-
-#[track_caller]
-fn assert_says(text: &str, words: &str) {
-    assert!(text.contains(words), "\"{words}\" is not in:\n{text}");
-}
-
-fn get(address: SocketAddr, path: &str) -> String {
-    let mut answer = String::new();
-    if let Ok(mut stream) = TcpStream::connect(address) {
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
-        stream.read_to_string(&mut answer).unwrap();
-    }
-    answer
-}
+use crate::support::*;
 
 #[test]
 fn a_folder_in_use_or_of_a_newer_format_is_refused_and_left_alone() {
@@ -152,14 +130,4 @@ fn a_joining_node_is_not_ready_by_any_account_until_its_copy_is_in() {
     tablet.expect("TABLE t", &["1"]);
     assert_eq!(is_ready(), Some(0));
     assert_says(&get(http.address(), "/healthz"), "HTTP/1.1 200");
-}
-
-#[test]
-fn the_status_page_and_the_metrics_show_each_peer() {
-    let (fleet, http) = (fleet(), Port::claim().unwrap());
-    let depot = fleet.node("depot").arguments(["--http-listen", &http.address().to_string()]).start().unwrap();
-    let _tablet = enrol(&fleet, "tablet-17", &depot, &["1"]);
-    assert_says(&get(http.address(), "/metrics"), "siding_peer_connected{peer=\"tablet-17\"} 1\n");
-    assert_says(&get(http.address(), "/"), "<td>tablet-17<td>");
-    assert_says(&get(http.address(), "/nothing"), "HTTP/1.1 404");
 }

@@ -1,11 +1,13 @@
 //! What all of these tests use: short ways to start nodes, send SQL and compare nodes.
 
 use std::cell::RefCell;
+use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use postgres::{Client, SimpleQueryMessage};
-use siding_fleet::{Fleet, Link, Node, Profile};
+use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_siding");
 
@@ -44,6 +46,47 @@ pub fn enrol(fleet: &Fleet, name: &str, depot: &Node, scopes: &[&str]) -> (Node,
     let node = fleet.node(name).join(depot.invite(scopes).unwrap()).peer(link.address()).start().unwrap();
     node.wait_for_sync().unwrap();
     (node, link)
+}
+
+/// What a node logs before it gives up.
+pub fn refusal(node: NodeBuilder) -> String {
+    let mut node = node.spawn().unwrap();
+    assert_eq!(node.wait_for_exit().unwrap().code(), Some(1), "{}", node.log());
+    node.log()
+}
+
+/// One of the commands that work on a node's folder.
+pub fn siding(command: &str, folder: &Path) -> Command {
+    let mut siding = Command::new(BINARY);
+    siding.args([command, "--data"]).arg(folder);
+    siding
+}
+
+/// Whether a program succeeded, and all that it printed. It must not crash.
+pub fn outcome(command: &mut Command) -> (bool, String) {
+    let output = command.output().unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{command:?}: {}\n{printed}", output.status);
+    (output.status.success(), printed)
+}
+
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let (is_success, printed) = outcome(command);
+    assert!(is_success, "{command:?}:\n{printed}");
+    printed
+}
+
+#[track_caller]
+pub fn refuses(command: &mut Command) -> String {
+    let (is_success, printed) = outcome(command);
+    assert!(!is_success, "{command:?} should have failed:\n{printed}");
+    printed
+}
+
+#[track_caller]
+pub fn assert_says(text: &str, words: &str) {
+    assert!(text.contains(words), "\"{words}\" is not in:\n{text}");
 }
 
 /// Checks that nodes with the same scopes have the same fingerprint and give the same answers, in the same order, and

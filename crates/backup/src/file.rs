@@ -1,0 +1,138 @@
+//! The file's format.
+//!
+//! ```text
+//! | "siding-backup" | version: u32 | the store's format: u32 | one zstd frame, with its checksum |
+//!
+//! in the frame:  | length: u32 | Header | length: u32 | Record | ... | length: u32 | End |
+//! ```
+
+use std::io::{BufReader, BufWriter, Read, Write};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use siding_store::{FleetId, Head, Holdings, RowKey, ScopeId, WriterId};
+
+const MAGIC: &[u8; 13] = b"siding-backup";
+const VERSION: u32 = 1;
+const BUFFER_BYTES: usize = 256 << 10;
+/// The node is running meanwhile, so speed matters more than size.
+const COMPRESSION_LEVEL: i32 = 1;
+const DAMAGED: &str = "the file is damaged or cut short";
+
+/// What a file says of itself. It has no `Debug`, so that the key stays out of logs.
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    /// The node's private key. A seed has none.
+    pub(crate) key: Option<[u8; 32]>,
+    /// The name of the node that wrote it.
+    pub node: String,
+    pub fleet: FleetId,
+    pub holdings: Holdings,
+}
+
+impl Header {
+    pub fn is_seed(&self) -> bool {
+        self.key.is_none()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// One of the folder's small files. Only a backup has these.
+    File { name: &'a str, bytes: Bytes<'a> },
+    /// A key that is not replicated. Only a backup has these.
+    Local { key: Bytes<'a>, value: Bytes<'a> },
+    Head { scope: ScopeId, writer: WriterId, head: Head },
+    Row { key: RowKey, document: Bytes<'a> },
+    End,
+}
+
+/// Serde would write a plain slice one byte at a time.
+#[derive(Deserialize)]
+pub(crate) struct Bytes<'a>(pub &'a [u8]);
+
+impl Serialize for Bytes<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+pub(crate) struct Writer<W: Write> {
+    out: BufWriter<zstd::Encoder<'static, W>>,
+    buffer: Vec<u8>,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(mut out: W, header: &Header) -> Result<Self> {
+        out.write_all(&[&MAGIC[..], &VERSION.to_be_bytes(), &siding_store::FORMAT.to_be_bytes()].concat())?;
+        let mut encoder = zstd::Encoder::new(out, COMPRESSION_LEVEL)?;
+        encoder.include_checksum(true)?;
+        let mut writer = Self { out: BufWriter::with_capacity(BUFFER_BYTES, encoder), buffer: Vec::new() };
+        writer.put(header)?;
+        Ok(writer)
+    }
+
+    pub fn write(&mut self, record: &Record) -> Result<()> {
+        self.put(record)
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.put(&Record::End)?;
+        Ok(self.out.into_inner().map_err(|failure| failure.into_error())?.finish()?.flush()?)
+    }
+
+    fn put(&mut self, value: &impl Serialize) -> Result<()> {
+        self.buffer.clear();
+        postcard::to_io(value, &mut self.buffer)?;
+        self.out.write_all(&u32::try_from(self.buffer.len())?.to_be_bytes())?;
+        Ok(self.out.write_all(&self.buffer)?)
+    }
+}
+
+pub(crate) struct Reader<R: Read> {
+    input: BufReader<zstd::Decoder<'static, BufReader<R>>>,
+    buffer: Vec<u8>,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn open(mut input: R) -> Result<(Header, Self)> {
+        let mut magic = [0; MAGIC.len()];
+        ensure!(input.read_exact(&mut magic).is_ok() && magic == *MAGIC, "this is no backup or seed of Siding's");
+        let found = (read_number(&mut input)?, read_number(&mut input)?);
+        ensure!(
+            found == (VERSION, siding_store::FORMAT),
+            "the file has format {}.{} and this Siding reads {VERSION}.{}; use the version that wrote it",
+            found.0,
+            found.1,
+            siding_store::FORMAT
+        );
+        let input = BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::new(input)?);
+        let mut reader = Self { input, buffer: Vec::new() };
+        Ok((reader.take()?, reader))
+    }
+
+    /// Nothing that this gives may be relied on until [`Reader::finish`] has passed.
+    pub fn read(&mut self) -> Result<Record<'_>> {
+        self.take()
+    }
+
+    /// Checks the checksum.
+    pub fn finish(mut self) -> Result<()> {
+        ensure!(self.input.read(&mut [0]).context(DAMAGED)? == 0, DAMAGED);
+        Ok(())
+    }
+
+    fn take<'a, T: Deserialize<'a>>(&'a mut self) -> Result<T> {
+        let length = read_number(&mut self.input)?;
+        self.buffer.clear();
+        // The buffer grows with what really comes, whatever a damaged length says.
+        (&mut self.input).take(length.into()).read_to_end(&mut self.buffer).context(DAMAGED)?;
+        postcard::from_bytes(&self.buffer).context(DAMAGED)
+    }
+}
+
+fn read_number(input: &mut impl Read) -> Result<u32> {
+    let mut bytes = [0; 4];
+    input.read_exact(&mut bytes).context(DAMAGED)?;
+    Ok(u32::from_be_bytes(bytes))
+}

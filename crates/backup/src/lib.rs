@@ -1,0 +1,16 @@
+//! Backups and seeds: a node's documents in one file.
+//!
+//! Both are one snapshot's documents and heads, as a peer would be sent them, so taking one holds nothing up and no
+//! transaction is torn. Indexes and summaries are left out, and loading derives them again by an ordinary publish.
+//!
+//! A *backup* also has all that makes the node itself: its key, its logins and its counters. A *seed* has none of that,
+//! and only the scopes that were asked for. The folder that is loaded from it joins as a new node, whose heads then tell
+//! its peers how little is left to send.
+
+mod file;
+mod load;
+mod save;
+
+pub use file::Header;
+pub use load::{Purpose, is_unfinished, load};
+pub use save::{Contents, save};

@@ -1,0 +1,112 @@
+//! Making a node's folder from a file.
+//!
+//! Nothing is published before the whole file has passed its checksum. Until the end the folder has a marker, so that one
+//! whose loading was cut short is never taken for a node's, and can be loaded again.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::Read;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use siding_store::{Document, Options, Publication, Store};
+use siding_tables::Database;
+
+use crate::file::{Header, Reader, Record};
+use crate::save::OWN_FILES;
+
+const MARKER: &str = "RESTORING";
+
+/// What the folder is to become.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// The node that a backup was taken of, or a new one if the file is a seed.
+    AsWritten,
+    /// A new node, even if the file is a backup.
+    NewNode,
+}
+
+/// Whether a load into this folder was begun and not finished.
+pub fn is_unfinished(folder: &Path) -> bool {
+    folder.join(MARKER).exists()
+}
+
+/// Loads `input` into a folder that is empty or missing. `indexing` is called once all of it has been read.
+/// The header that comes back says whether the folder is a seed's.
+pub fn load(
+    input: impl Read,
+    folder: &Path,
+    options: Options,
+    purpose: Purpose,
+    indexing: impl FnOnce(),
+) -> Result<Header> {
+    let (mut header, reader) = Reader::open(input)?;
+    header.key.take_if(|_| purpose == Purpose::NewNode);
+    let _claim = claim(folder)?;
+    let outcome = empty(folder).and_then(|()| fill(folder, options, &header, reader, indexing));
+    if outcome.is_err() {
+        empty(folder)?;
+    }
+    fs::remove_file(folder.join(MARKER))?;
+    File::open(folder)?.sync_all()?;
+    outcome.map(|()| header)
+}
+
+/// Marks the folder, and locks the marker.
+fn claim(folder: &Path) -> Result<File> {
+    let place = folder.display();
+    DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| format!("could not make {place}"))?;
+    let is_empty = fs::read_dir(folder)?.flatten().all(|entry| entry.file_name() == "lost+found");
+    ensure!(
+        is_empty || is_unfinished(folder),
+        "{place} is not empty. It may hold commits that no peer has, so move it aside rather than delete it"
+    );
+    let marker = File::create(folder.join(MARKER)).with_context(|| format!("could not write in {place}"))?;
+    marker.try_lock().with_context(|| format!("another restore into {place} is running"))?;
+    File::open(folder)?.sync_all()?;
+    Ok(marker)
+}
+
+fn empty(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if ![MARKER, "lost+found"].iter().any(|kept| entry.file_name() == *kept) {
+            if entry.file_type()?.is_dir() { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }?;
+        }
+    }
+    Ok(())
+}
+
+fn fill(
+    folder: &Path,
+    options: Options,
+    header: &Header,
+    mut reader: Reader<impl Read>,
+    indexing: impl FnOnce(),
+) -> Result<()> {
+    let store = Store::open(folder, Options { key: header.key, ..options }, Database::empty_schema())?;
+    store.enrol(header.fleet, header.holdings.clone())?;
+    let (mut publication, mut batch) = (Publication::default(), store.batch());
+    loop {
+        match reader.read()? {
+            Record::File { .. } | Record::Local { .. } if header.is_seed() => {}
+            Record::File { name, bytes } if OWN_FILES.contains(&name) => store.keep_spare(name, bytes.0)?,
+            Record::File { .. } => bail!("the file is damaged"),
+            Record::Local { key, value } => publication.put_local(key.0, value.0),
+            Record::Head { scope, writer, head } => _ = publication.heads.insert((scope, writer), head),
+            Record::Row { key, document } => batch.add_row(key, Document::decode(document.0)?)?,
+            Record::End => break,
+        }
+    }
+    reader.finish()?;
+
+    indexing();
+    publication.batches.push(batch);
+    store.publish(publication)?;
+    if !header.is_seed() {
+        siding_net::note_restored(&store)?;
+        Database::note_restored(&store)?;
+    }
+    store.close();
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! Copies a running PostgreSQL database into a node.
+//!
+//! The source is read with PostgreSQL's own `pg_dump` and `psql`, all at one snapshot. No list says what Siding lacks: the
+//! whole schema is *rehearsed* on the node in a transaction that is rolled back, and whatever fails there is what cannot be
+//! taken. So [`Import::prepare`] changes nothing, and its [`Findings`] are right for any version of the node.
+//!
+//! ```text
+//! source.rs     the snapshot, the catalogs and the rows
+//! dump.rs       pg_dump's text, as single statements
+//! scopes.rs     the scope rules, and the order of tables that they call for
+//! rehearsal.rs  what the node refuses, and what will differ
+//! rows.rs       the copy
+//! ```
+
+mod dump;
+mod rehearsal;
+mod rows;
+mod scopes;
+mod source;
+mod target;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::dump::{Section, Step};
+pub use crate::rehearsal::{Finding, Findings};
+use crate::scopes::Rules;
+use crate::source::{Source, Table};
+use crate::target::Target;
+
+/// What to copy where.
+pub struct Options {
+    /// Anything that `psql` takes as a database.
+    pub from: String,
+    pub to: postgres::Config,
+    /// Each is `TABLE.COLUMN`, or a `COLUMN` of every table that has it.
+    pub scope_columns: Vec<String>,
+    /// The same for foreign keys.
+    pub scope_parents: Vec<String>,
+    /// How many tables are copied at once.
+    pub jobs: usize,
+}
+
+/// How far an import has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Counted in rows. The total is an estimate.
+    Rows,
+    /// Indexes, constraints and triggers, counted in statements.
+    Indexes,
+}
+
+/// An import that has been rehearsed. The source's snapshot is held for as long as it lives.
+pub struct Import {
+    options: Options,
+    source: Source,
+    rules: Rules,
+    /// The statements that passed, to run before the rows and after them.
+    before: Vec<Step>,
+    after: Vec<Step>,
+    tables: Vec<Table>,
+    pub findings: Findings,
+}
+
+impl Import {
+    pub fn prepare(options: Options) -> Result<Self> {
+        let mut target = Target::connect(&options.to)?;
+        let (source, mut tables) = Source::open(&options.from)?;
+        let rules = Rules::new(&options, &source, &tables)?;
+        let mut before = dump::steps(&source.dump(Section::BeforeRows)?);
+        let mut after = dump::steps(&source.dump(Section::AfterRows)?);
+        before.extend(after.extract_if(.., |step| rules.need(step)));
+        before.extend(rules.steps());
+        let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
+        findings.add_what_no_dump_has(&source)?;
+        findings.scoped = rules.describe();
+        Ok(Self { options, source, rules, before, after, tables, findings })
+    }
+
+    /// How many tables will be copied, and about how many rows.
+    pub fn size(&self) -> (usize, u64) {
+        (self.tables.len(), self.tables.iter().map(|table| table.rows).sum())
+    }
+
+    /// Copies all that passed the rehearsal, and tells how many rows that was.
+    pub fn run(&self, progress: &(dyn Fn(Stage, u64, u64) + Sync)) -> Result<u64> {
+        let mut target = Target::connect(&self.options.to)?;
+        target.run("BEGIN")?;
+        self.before.iter().try_for_each(|step| target.run(&step.sql).with_context(|| step.object.clone()))?;
+        target.run("COMMIT")?;
+        self.fill(&mut target, progress).context(
+            "the import failed, and the node has only a part of the database. Mend the cause, start the node on an empty \
+             folder, and import again",
+        )
+    }
+
+    fn fill(&self, target: &mut Target, progress: &(dyn Fn(Stage, u64, u64) + Sync)) -> Result<u64> {
+        let total = self.size().1;
+        let rows = rows::copy(self, &|done| progress(Stage::Rows, done, total))?;
+        // Before anything that might take a value. They are read last, since they are in no snapshot and only go forwards.
+        for (sequence, value, is_called) in self.source.sequence_positions()? {
+            target.set_sequence(&sequence, value, is_called).with_context(|| format!("sequence {sequence}"))?;
+        }
+        // One that fails on the rows must not cost all the others.
+        let mut failures = Vec::new();
+        for (done, step) in (1..).zip(&self.after) {
+            failures.extend(target.run(&step.sql).err().map(|error| format!("{}: {error}", step.object)));
+            progress(Stage::Indexes, done, self.after.len() as u64);
+        }
+        ensure!(failures.is_empty(), "the rows are in, but not\n  {}", failures.join("\n  "));
+        Ok(rows)
+    }
+}

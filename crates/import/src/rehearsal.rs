@@ -1,0 +1,144 @@
+//! Finding out what the node refuses, and what will differ, before anything is changed.
+
+use std::sync::LazyLock;
+
+use anyhow::{Result, bail};
+use postgres::error::SqlState;
+use serde::Deserialize;
+
+use crate::dump::Step;
+use crate::source::{Source, Table};
+use crate::target::{Failure, Target};
+
+static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
+    [SqlState::DUPLICATE_TABLE, SqlState::DUPLICATE_OBJECT, SqlState::DUPLICATE_SCHEMA, SqlState::DUPLICATE_FUNCTION]
+});
+
+/// What the user should know before an import goes ahead.
+#[derive(Default)]
+pub struct Findings {
+    /// What would be left out.
+    pub refused: Vec<Finding>,
+    /// What is taken, or is no part of the data, but will not behave as it did.
+    pub different: Vec<Finding>,
+    /// The scope rules, in words.
+    pub scoped: Vec<String>,
+}
+
+pub struct Finding {
+    pub object: String,
+    pub reason: String,
+}
+
+impl Finding {
+    fn new(object: impl ToString, reason: impl ToString) -> Self {
+        Self { object: object.to_string(), reason: reason.to_string() }
+    }
+}
+
+/// Runs every step and takes it all back. The steps and tables that the node cannot take are removed.
+pub(crate) fn rehearse(
+    target: &mut Target,
+    before: &mut Vec<Step>,
+    after: &mut Vec<Step>,
+    tables: &mut Vec<Table>,
+) -> Result<Findings> {
+    let mut findings = Findings::default();
+    target.run("BEGIN")?;
+    for steps in [&mut *before, after] {
+        for step in std::mem::take(steps) {
+            match attempt(target, &step.sql)? {
+                None => {
+                    findings.different.extend(target.warnings().map(|warning| Finding::new(&step.object, warning)));
+                    steps.push(step);
+                }
+                Some(failure) => findings.refuse(&step, &failure)?,
+            }
+        }
+    }
+    for table in std::mem::take(tables) {
+        if target.has_relation(&table.sql_name)? {
+            tables.push(table);
+        } else if table.rows > 0 {
+            let object = format!("the rows of {} (about {})", table.sql_name, table.rows);
+            findings.refused.push(Finding::new(object, "their table is left out"));
+        }
+    }
+    findings.check_bodies(target, before)?;
+    target.run("ROLLBACK")?;
+    Ok(findings)
+}
+
+/// Why the node refuses `sql`, if it does. The transaction goes on either way.
+fn attempt(target: &mut Target, sql: &str) -> Result<Option<Failure>> {
+    target.run("SAVEPOINT step")?;
+    let failure = target.run(sql).err();
+    target.run(if failure.is_some() { "ROLLBACK TO step; RELEASE step" } else { "RELEASE step" })?;
+    Ok(failure)
+}
+
+/// What a dump leaves out, or that differs between the two servers.
+#[derive(Deserialize)]
+struct Surroundings {
+    collation: String,
+    time_zone: String,
+    large_objects: u64,
+    logins: Vec<String>,
+    settings: Vec<String>,
+}
+
+impl Findings {
+    /// Fails if leaving the step out would be no remedy.
+    fn refuse(&mut self, step: &Step, failure: &Failure) -> Result<()> {
+        match &failure.state {
+            Some(state) if NAME_IS_TAKEN.contains(state) => {
+                bail!("{failure} on the node, and nothing was changed. Import into a node that has none of these objects")
+            }
+            Some(state) if step.is_required || *state == SqlState::INSUFFICIENT_PRIVILEGE => {
+                let cause = self.refused.iter().map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
+                bail!("nothing was changed, because the node refuses\n  {}: {failure}{}", step.object, String::from_iter(cause))
+            }
+            _ => self.refused.push(Finding::new(&step.object, failure)),
+        }
+        Ok(())
+    }
+
+    /// A dump makes its functions unchecked, since they may come before their tables.
+    fn check_bodies(&mut self, target: &mut Target, steps: &[Step]) -> Result<()> {
+        target.run("SET LOCAL check_function_bodies = on; SET LOCAL search_path = public")?;
+        for step in steps {
+            let rest = step.sql.strip_prefix("CREATE ");
+            if let Some(routine) = rest.filter(|rest| rest.starts_with("FUNCTION ") || rest.starts_with("PROCEDURE "))
+                && let Some(failure) = attempt(target, &format!("CREATE OR REPLACE {routine}"))?
+            {
+                self.different.push(Finding::new(&step.object, format!("it may fail when it is called: {failure}")));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
+        let query = "SELECT datcollate AS collation, current_setting('timezone') AS time_zone,
+                (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
+                ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
+                ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase = d.oid) AS settings
+            FROM pg_database d WHERE datname = current_database()";
+        for Surroundings { collation, time_zone, large_objects, logins, settings } in source.rows(query)? {
+            if large_objects > 0 {
+                self.refused.push(Finding::new(format!("{large_objects} large objects"), "keep them in bytea columns"));
+            }
+            let mut note = |applies: bool, object: String, reason| {
+                self.different.extend(applies.then(|| Finding::new(object, reason)));
+            };
+            let is_by_bytes = ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collation.as_str());
+            note(!is_by_bytes, format!("collation {collation}"), "text is sorted by its bytes, so 'Z' comes before 'a'");
+            let is_utc = ["UTC", "Etc/UTC", "GMT"].contains(&time_zone.as_str());
+            note(!is_utc, format!("time zone {time_zone}"), "sessions start in UTC unless the client sets another");
+            let reason = "logins and privileges are not copied; make logins on each node with CREATE USER";
+            note(!logins.is_empty(), format!("logins {}", logins.join(", ")), reason);
+            let reason = "a database's settings are not copied; have the client set them";
+            note(!settings.is_empty(), format!("settings {}", settings.join(", ")), reason);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! Copying the rows: several tables at once, each in transactions of a bounded size.
+
+use std::collections::BTreeMap;
+use std::io::BufRead;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+
+use crate::Import;
+use crate::source::Table;
+use crate::target::Target;
+
+/// A node keeps a transaction's rows in memory until it commits.
+const TRANSACTION_ROWS: u64 = 50_000;
+const TRANSACTION_BYTES: usize = 16 << 20;
+
+struct Copy<'a> {
+    import: &'a Import,
+    progress: &'a (dyn Fn(u64) + Sync),
+    done: AtomicU64,
+    has_failed: AtomicBool,
+}
+
+/// Tells how many rows there were.
+pub(crate) fn copy(import: &Import, progress: &(dyn Fn(u64) + Sync)) -> Result<u64> {
+    let mut by_depth = BTreeMap::<usize, Vec<&Table>>::new();
+    import.tables.iter().for_each(|table| by_depth.entry(import.rules.depth(&table.sql_name)).or_default().push(table));
+    let copy = Copy { import, progress, done: AtomicU64::new(0), has_failed: AtomicBool::new(false) };
+    for tables in by_depth.into_values() {
+        let (jobs, waiting) = (import.options.jobs.min(tables.len()), Mutex::new(tables.into_iter()));
+        let job = || copy.tables(|| waiting.lock().next()).inspect_err(|_| copy.has_failed.store(true, Ordering::Relaxed));
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..jobs).map(|_| scope.spawn(job)));
+            threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })?;
+    }
+    Ok(copy.done.into_inner())
+}
+
+impl Copy<'_> {
+    fn tables<'a>(&self, next: impl Fn() -> Option<&'a Table>) -> Result<()> {
+        let mut target = Target::connect(&self.import.options.to)?;
+        std::iter::from_fn(next).try_for_each(|table| {
+            self.table(table, &mut target).with_context(|| format!("could not copy {}", table.sql_name))
+        })
+    }
+
+    /// It stops early, with no error of its own, when another table has failed.
+    fn table(&self, table: &Table, target: &mut Target) -> Result<()> {
+        let stored = table.columns.iter().filter(|column| !column.is_generated);
+        let columns = Vec::from_iter(stored.map(|column| column.sql_name.as_str())).join(", ");
+        let relation = if columns.is_empty() { table.sql_name.clone() } else { format!("{} ({columns})", table.sql_name) };
+        let (mut source, mut lines) = (self.import.source.start(&format!("COPY {relation} TO STDOUT"))?, Vec::new());
+        while !self.has_failed.load(Ordering::Relaxed) {
+            let (mut rows, mut is_over) = (0, false);
+            lines.clear();
+            // In this format a row is one line, whatever its values hold.
+            while !is_over && rows < TRANSACTION_ROWS && lines.len() < TRANSACTION_BYTES {
+                is_over = source.output.read_until(b'\n', &mut lines)? == 0;
+                rows += u64::from(!is_over);
+            }
+            if is_over {
+                source.finish()?;
+            }
+            let taken = target.copy(&relation, &lines)?;
+            ensure!(taken == rows, "the node took {taken} rows of {rows}");
+            (self.progress)(self.done.fetch_add(rows, Ordering::Relaxed) + rows);
+            if is_over {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! The PostgreSQL database, as it stood at one moment.
+//!
+//! `pg_dump` is needed anyway, and with `psql` for the rest, every way of connecting that the user's own tools know works
+//! here too: services, password files, certificates. One `psql` holds the snapshot, and the others borrow it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::dump::Section;
+
+/// Values come out in forms that lose nothing, and a policy that would hide rows is an error.
+const BEGIN: &str = "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3;
+    SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET synchronize_seqscans = off; SET standard_conforming_strings = on;
+    BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
+
+/// The relations that a dump has, as `c`, with their schemas as `n`.
+const USERS_RELATIONS: &str = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
+
+#[derive(Deserialize)]
+pub(crate) struct Table {
+    pub schema: String,
+    pub name: String,
+    /// With its schema, and quoted as need be.
+    pub sql_name: String,
+    /// An estimate.
+    pub rows: u64,
+    pub columns: Vec<Column>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Column {
+    pub name: String,
+    pub sql_name: String,
+    pub is_generated: bool,
+}
+
+pub(crate) struct Source {
+    database: String,
+    snapshot: String,
+    _holder: Process,
+}
+
+impl Source {
+    /// Takes the snapshot, and lists its tables.
+    pub fn open(database: &str) -> Result<(Self, Vec<Table>)> {
+        let mut holder = Process::start(psql(database).stdin(Stdio::piped()))?;
+        let snapshot = holder.ask(&format!("{BEGIN} SELECT pg_export_snapshot()"))?;
+        let listed = holder.ask(&as_json(&format!(
+            "SELECT n.nspname AS schema, c.relname AS name, c.oid::regclass::text AS sql_name,
+                    greatest(c.reltuples, 0)::int8 AS rows,
+                    ARRAY(SELECT jsonb_build_object('name', attname, 'sql_name', quote_ident(attname),
+                                                    'is_generated', coalesce(to_jsonb(a) ->> 'attgenerated', '') <> '')
+                          FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+                          ORDER BY attnum) AS columns
+             FROM {USERS_RELATIONS} AND c.relkind = 'r' ORDER BY c.relpages DESC, 1, 2"
+        )))?;
+        let mut tables: Vec<Table> = serde_json::from_str(&listed)?;
+        for table in &mut tables {
+            // A snapshot does not protect a table from TRUNCATE, or from being rewritten.
+            let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE", table.sql_name);
+            let count = if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM ONLY {}", table.sql_name) };
+            table.rows = holder.ask(&format!("{lock}; SELECT {count}"))?.parse()?;
+        }
+        Ok((Self { database: database.to_owned(), snapshot, _holder: holder }, tables))
+    }
+
+    pub fn dump(&self, section: Section) -> Result<String> {
+        let mut command = program("pg_dump", &self.database);
+        command.args(["--no-owner", "--no-privileges", "--no-tablespaces", "--no-blobs", "--encoding=UTF8"]);
+        command.args(["--snapshot", &self.snapshot, "--section", section.name()]);
+        Process::start(&mut command)?.read_all()
+    }
+
+    /// The rows of a query, each made into a `T` by the names of its columns.
+    pub fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
+        Ok(serde_json::from_str(&self.start(&as_json(query))?.read_all()?)?)
+    }
+
+    /// Starts a statement, whose output is for the caller to read.
+    pub fn start(&self, sql: &str) -> Result<Process> {
+        let mut process = Process::start(psql(&self.database).stdin(Stdio::piped()))?;
+        process.send(&format!("{BEGIN} SET TRANSACTION SNAPSHOT {}; {sql}", literal(&self.snapshot)));
+        process.child.stdin = None;
+        Ok(process)
+    }
+
+    /// Each sequence's name, with the arguments of its `setval`.
+    pub fn sequence_positions(&self) -> Result<Vec<(String, i64, bool)>> {
+        let list = format!("SELECT c.oid::regclass FROM {USERS_RELATIONS} AND c.relkind = 'S'");
+        let names = self.start(&format!("SELECT coalesce(jsonb_agg(oid), '[]') FROM ({list}) found"))?.read_all()?;
+        let queries = serde_json::from_str::<Vec<String>>(&names)?
+            .into_iter()
+            .map(|name| format!("SELECT jsonb_build_array({}, last_value, is_called) FROM {name};", literal(&name)));
+        let positions = self.start(&queries.collect::<String>())?.read_all()?;
+        positions.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
+    }
+}
+
+pub(crate) fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// The query's rows, on one line.
+fn as_json(query: &str) -> String {
+    format!("SELECT coalesce(jsonb_agg(found), '[]') FROM ({query}) found")
+}
+
+fn program(name: &str, database: &str) -> Command {
+    let mut command = Command::new(name);
+    command.args(["--no-password", "--dbname", database]).env("PGCLIENTENCODING", "UTF8").stdin(Stdio::null());
+    command
+}
+
+fn psql(database: &str) -> Command {
+    let mut command = program("psql", database);
+    command.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);
+    command
+}
+
+/// One of PostgreSQL's programs. It is ended when it is dropped.
+pub(crate) struct Process {
+    child: Child,
+    pub output: BufReader<ChildStdout>,
+}
+
+impl Process {
+    fn start(command: &mut Command) -> Result<Self> {
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().with_context(|| {
+            let name = command.get_program().display();
+            format!("could not run {name}; install PostgreSQL's client programs (postgresql-client), no older than the server")
+        })?;
+        let output = BufReader::with_capacity(256 << 10, child.stdout.take().expect("it is piped"));
+        Ok(Self { child, output })
+    }
+
+    /// If the program has gone, its exit says why.
+    fn send(&mut self, sql: &str) {
+        _ = self.child.stdin.as_mut().map(|input| writeln!(input, "{sql};"));
+    }
+
+    /// The one line that `sql` gives.
+    fn ask(&mut self, sql: &str) -> Result<String> {
+        self.send(sql);
+        let mut line = String::new();
+        if self.output.read_line(&mut line)? == 0 {
+            self.finish()?;
+            bail!("psql ended without an answer");
+        }
+        Ok(line.trim_end().to_owned())
+    }
+
+    fn read_all(mut self) -> Result<String> {
+        let mut text = String::new();
+        self.output.read_to_string(&mut text)?;
+        self.finish().map(|()| text)
+    }
+
+    /// Call it at the end of the output, which is whole only if this passes.
+    pub fn finish(&mut self) -> Result<()> {
+        let mut complaint = Vec::new();
+        self.child.stderr.take().map(|mut errors| errors.read_to_end(&mut complaint)).transpose()?;
+        let complaint = String::from_utf8_lossy(&complaint);
+        ensure!(self.child.wait()?.success(), "could not read from PostgreSQL: {}", complaint.trim());
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}

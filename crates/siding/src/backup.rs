@@ -1,0 +1,159 @@
+//! `siding backup`, `siding seed` and `siding restore`.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, IsTerminal, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use siding_backup::{Contents, Purpose};
+use siding_members::Scopes;
+use siding_net::Network;
+use siding_store::Store;
+use tempfile::NamedTempFile;
+
+use crate::control::{self, Answer, Request};
+use crate::progress::Progress;
+use crate::serve::keep_files_private;
+use crate::settings::Folder;
+
+#[derive(clap::Args)]
+#[command(after_help = "The file has the node's key and logins as well as its rows, so keep it as safe as the node.\n\n\
+                        Example:\n  siding backup --data /var/lib/siding depot.backup")]
+pub struct Backup {
+    #[command(flatten)]
+    folder: Folder,
+    /// The file to write, or - for standard output. It appears whole or not at all.
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "The file has rows only, and no key or login. One seed serves any number of new nodes.\n\n\
+                        Example:\n  siding seed --data depot --scopes 3,4 crew.seed\n  \
+                        siding restore --data tablet crew.seed\n  \
+                        siding serve --data tablet --peer depot:7432 --join INVITE")]
+pub struct Seed {
+    #[command(flatten)]
+    target: Backup,
+    /// Only these scopes and the unscoped tables, for a tablet. Without it, all that the node holds.
+    #[arg(long, alias = "scope", value_name = "SCOPE,...", value_delimiter = ',')]
+    scopes: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "A backup brings back the node that it was taken of: start it with that node's options. \
+                        A seed makes a new node: start it with --join and --peer.\n\n\
+                        Example:\n  siding restore --data /var/lib/siding depot.backup")]
+pub struct Restore {
+    /// The folder to fill. It must be empty or missing.
+    #[arg(long, env = "SIDING_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// A backup or a seed, or - for standard input.
+    file: PathBuf,
+    /// Take only the rows of a backup, to make a new node with a key and logins of its own.
+    #[arg(long)]
+    as_seed: bool,
+    /// The memory for sorting and caches.
+    #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    cache_mb: u32,
+}
+
+impl Backup {
+    pub fn run(&self) -> Result<()> {
+        self.fetch(&Request::Backup)
+    }
+
+    fn fetch(&self, request: &Request) -> Result<()> {
+        let ask = |out: &mut dyn io::Write| {
+            let mut progress = Progress::start("Reading the node");
+            control::ask(&self.folder.data, request, out, |done, total| progress.show(done, total, "rows"))
+        };
+        if self.file == Path::new("-") {
+            ensure!(!io::stdout().is_terminal(), "standard output is a terminal; send it to a file or a program");
+            return ask(&mut io::stdout());
+        }
+        let path = std::path::absolute(&self.file)?;
+        ensure!(!path.exists() || path.is_file(), "{} is not a plain file; name one, or -", path.display());
+        let parent = path.parent().unwrap_or(&path);
+        let mut file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
+            .with_context(|| format!("could not write in {}", parent.display()))?;
+        ask(&mut file)?;
+        file.as_file().sync_all()?;
+        let megabytes = file.persist(&path)?.metadata()?.len() as f64 / 1e6;
+        File::open(parent)?.sync_all()?;
+        eprintln!("Wrote {} ({megabytes:.1} MB).", self.file.display());
+        Ok(())
+    }
+}
+
+impl Seed {
+    pub fn run(&self) -> Result<()> {
+        self.target.fetch(&Request::Seed { scopes: self.scopes.clone() })
+    }
+}
+
+/// The node's side of a backup, or of a seed with these scopes.
+pub fn answer(store: &Store, network: &Network, seed: Option<Vec<String>>, answer: Answer) -> Result<()> {
+    network.readiness().map_err(anyhow::Error::msg)?;
+    let name = network.membership().roster().name(store.node())?;
+    let kind = if seed.is_some() { "seed" } else { "backup" };
+    let contents = seed.map_or(Contents::Backup, |scopes| {
+        Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
+    });
+    let saved = siding_backup::save(store, &name, contents, answer, &mut |done, total| answer.progress(done, total));
+    match &saved {
+        Ok(()) => tracing::info!(kind, "wrote a file of this node's rows"),
+        Err(error) => tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again"),
+    }
+    saved
+}
+
+impl Restore {
+    pub fn run(&self) -> Result<()> {
+        let (input, length): (Box<dyn Read>, _) = if self.file == Path::new("-") {
+            (Box::new(io::stdin()), 0)
+        } else {
+            let file = File::open(&self.file).with_context(|| format!("could not read {}", self.file.display()))?;
+            let length = file.metadata()?.len();
+            (Box::new(file), length)
+        };
+        let progress = RefCell::new(Some(Progress::start("Reading the file")));
+        let input = Counted { input, done: 0, length, progress: &progress };
+        let purpose = if self.as_seed { Purpose::NewNode } else { Purpose::AsWritten };
+        let options = siding_store::Options { cache_bytes: (self.cache_mb as usize) << 20, ..Default::default() };
+        keep_files_private();
+        let header = siding_backup::load(input, &self.data, options, purpose, || {
+            progress.take();
+            eprintln!("Building the tables and their indexes, which takes a few times as long...");
+        })?;
+        let (folder, node) = (self.data.display(), &header.node);
+        match header.is_seed() {
+            true => println!(
+                "Seeded {folder} from {node}. Start it with an invite for at least the seed's scopes:\n  \
+                 siding serve --data {folder} --name NAME --peer HOST:PORT --join INVITE"
+            ),
+            false => println!(
+                "Restored {node} in {folder}. Start it with the options that it had, and it fetches the rest from its peers."
+            ),
+        }
+        Ok(())
+    }
+}
+
+/// Shows how much of the input has been read.
+struct Counted<'a> {
+    input: Box<dyn Read>,
+    done: u64,
+    length: u64,
+    progress: &'a RefCell<Option<Progress>>,
+}
+
+impl Read for Counted<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.input.read(buffer)?;
+        self.done += count as u64;
+        self.progress.borrow_mut().iter_mut().for_each(|it| it.show(self.done / 1000, self.length / 1000, "kB"));
+        Ok(count)
+    }
+}

@@ -1,0 +1,130 @@
+//! How `siding status`, `backup` and `seed` reach the node that is running in a folder.
+//!
+//! It is a Unix socket, so it needs no password and works while the node refuses logins. Only the node's own user and root
+//! are answered, and they could read the folder anyway. The socket has an abstract name, made from the folder's inode: a
+//! file would be left behind by a crash, and trip up the programs that copy a folder.
+//!
+//! ```text
+//! to the node     | a Request in JSON | newline |
+//! from the node   | a Reply in JSON | newline | the bytes of an Output | ...
+//! ```
+
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::net::sockopt::socket_peercred;
+use serde::{Deserialize, Serialize};
+
+/// A reader that takes nothing for this long is given up, since a backup keeps old data on disk while it runs.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Status { selection: siding_status::Selection, json: bool },
+    Backup,
+    Seed { scopes: Vec<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    /// This many bytes of output follow.
+    Output(u64),
+    Progress(u64, u64),
+    End(Result<(), String>),
+}
+
+/// The node's end of one request. What is written to it is the output.
+#[derive(Clone, Copy)]
+pub struct Answer<'a>(&'a UnixStream);
+
+impl Answer<'_> {
+    pub fn progress(self, done: u64, total: u64) -> Result<()> {
+        Ok(self.send(&Reply::Progress(done, total))?)
+    }
+
+    fn send(mut self, reply: &Reply) -> io::Result<()> {
+        self.0.write_all(&line(reply))
+    }
+}
+
+impl Write for Answer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.send(&Reply::Output(bytes.len() as u64))?;
+        self.0.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn line(message: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(message).expect("messages serialise");
+    line.push(b'\n');
+    line
+}
+
+fn address(folder: &Path) -> io::Result<SocketAddr> {
+    let found = folder.metadata()?;
+    SocketAddr::from_abstract_name(format!("siding/{}/{}", found.dev(), found.ino()))
+}
+
+/// Answers each request on a thread of its own.
+pub fn listen(folder: &Path, answer: impl Fn(Request, Answer) -> Result<()> + Send + Sync + 'static) -> Result<()> {
+    let (listener, answer) = (UnixListener::bind_addr(&address(folder)?)?, Arc::new(answer));
+    thread::Builder::new().name("control".into()).spawn(move || {
+        loop {
+            let Ok((stream, _)) = listener.accept() else {
+                thread::sleep(Duration::from_millis(100));
+                continue;
+            };
+            if socket_peercred(&stream).is_ok_and(|caller| caller.uid.is_root() || caller.uid == rustix::process::geteuid()) {
+                let answer = answer.clone();
+                let worker = thread::Builder::new().name("control".into()).stack_size(siding_store::STACK_BYTES);
+                _ = worker.spawn(move || serve(&stream, &*answer));
+            }
+        }
+    })?;
+    Ok(())
+}
+
+fn serve(stream: &UnixStream, answer: &dyn Fn(Request, Answer) -> Result<()>) -> io::Result<()> {
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    let mut request = String::new();
+    BufReader::new(stream).read_line(&mut request)?;
+    let request = serde_json::from_str(&request).context("the node runs another version of Siding; restart it");
+    let outcome = request.and_then(|request| answer(request, Answer(stream)));
+    Answer(stream).send(&Reply::End(outcome.map_err(|error| format!("{error:#}"))))
+}
+
+/// Sends a request to the node in `folder`, and copies its output to `out`.
+pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl FnMut(u64, u64)) -> Result<()> {
+    let place = folder.display();
+    let address = address(folder).with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
+    let mut stream = UnixStream::connect_addr(&address).map_err(|_| anyhow!("no node is running in {place}"))?;
+    // Anybody can take an abstract name, and must not get to pass their own bytes off as a backup.
+    let (node, own) = (socket_peercred(&stream)?.uid, rustix::process::geteuid());
+    ensure!(node.is_root() || node.as_raw() == folder.metadata()?.uid() || node == own, "no node is running in {place}");
+    ensure!(own.is_root() || own == node, "the node in {place} answers only its own user and root; try sudo");
+    stream.write_all(&line(request))?;
+
+    let (mut replies, mut out) = (BufReader::new(stream), BufWriter::new(out));
+    loop {
+        let mut reply = String::new();
+        replies.read_line(&mut reply).ok();
+        match serde_json::from_str(&reply) {
+            Ok(Reply::Output(length)) => _ = io::copy(&mut (&mut replies).take(length), &mut out)?,
+            Ok(Reply::Progress(done, total)) => progress(done, total),
+            Ok(Reply::End(outcome)) => return outcome.map_err(anyhow::Error::msg).and_then(|()| Ok(out.flush()?)),
+            Err(_) => bail!("the node stopped before it had finished"),
+        }
+    }
+}

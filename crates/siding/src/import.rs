@@ -1,0 +1,87 @@
+//! `siding import`.
+
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use siding_import::{Finding, Import, Stage};
+
+use crate::progress::Progress;
+
+#[derive(clap::Args)]
+#[command(after_help = "It needs PostgreSQL's psql and pg_dump. The source may be in use: the copy is of one moment, and \
+                        nothing is written to it. What the node cannot take is listed before anything is changed.\n\n\
+                        Example:\n  SIDING_PASSWORD=secret siding import --from postgresql://me@old-server/rail \\\n      \
+                        --scope region_id --scope-parent readings.inspection_id")]
+pub struct Options {
+    /// The PostgreSQL database, as psql takes it. PGPASSWORD and ~/.pgpass apply.
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The running depot. Its password may be in SIDING_PASSWORD.
+    #[arg(long, value_name = "URL", default_value = "postgresql://siding@127.0.0.1:5432/siding")]
+    to: String,
+    /// A row belongs to the scope that is this column's value. Without TABLE, in every table that has the column.
+    #[arg(long, value_name = "[TABLE.]COLUMN", value_delimiter = ',')]
+    scope: Vec<String>,
+    /// A row takes the scope of the row that this foreign key points to.
+    #[arg(long, value_name = "[TABLE.]COLUMN", value_delimiter = ',')]
+    scope_parent: Vec<String>,
+    /// Only say what would be copied, and what could not.
+    #[arg(long)]
+    dry_run: bool,
+    /// Go ahead without what the node cannot take.
+    #[arg(long)]
+    skip_unsupported: bool,
+    /// How many tables to copy at once.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
+    jobs: u16,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let mut to: postgres::Config = options.to.parse().context("--to is not a PostgreSQL URL")?;
+    if let (None, Ok(password)) = (to.get_password(), std::env::var("SIDING_PASSWORD")) {
+        to.password(password);
+    }
+    eprintln!("Reading the schema, and trying it on the node...");
+    let Options { from, scope: scope_columns, scope_parent: scope_parents, jobs, .. } = options;
+    let import = Import::prepare(siding_import::Options { from, to, scope_columns, scope_parents, jobs: jobs.into() })?;
+    describe(&import);
+    ensure!(
+        import.findings.refused.is_empty() || options.skip_unsupported,
+        "nothing was changed. Alter what Siding cannot take in PostgreSQL, or add --skip-unsupported to go ahead without it"
+    );
+    if options.dry_run {
+        println!("Nothing was changed.");
+        return Ok(());
+    }
+    let rows = copy(&import)?;
+    println!("Imported {} tables with {rows} rows.", import.size().0);
+    Ok(())
+}
+
+fn describe(import: &Import) {
+    let list = |title: &str, lines: Vec<String>| {
+        if !lines.is_empty() {
+            println!("{title}\n  {}\n", lines.join("\n  "));
+        }
+    };
+    let lines = |findings: &[Finding]| findings.iter().map(|it| format!("{}: {}", it.object, it.reason)).collect();
+    let (findings, (tables, rows)) = (&import.findings, import.size());
+    list("Siding cannot take:", lines(&findings.refused));
+    list("What will be different:", lines(&findings.different));
+    list("Scopes (all other tables go to every node):", findings.scoped.clone());
+    if findings.scoped.is_empty() {
+        println!("No table has a scope, so every tablet would hold every row. See --scope.");
+    }
+    println!("To copy: {tables} tables with about {rows} rows.");
+}
+
+fn copy(import: &Import) -> Result<u64> {
+    let shown = Mutex::new((Stage::Rows, Progress::start("Copying")));
+    import.run(&|stage, done, total| {
+        let Ok(mut shown) = shown.lock() else { return };
+        if shown.0 != stage {
+            *shown = (stage, Progress::start("Making indexes, constraints and triggers"));
+        }
+        shown.1.show(done, total, if stage == Stage::Rows { "rows" } else { "made" });
+    })
+}

@@ -1,0 +1,59 @@
+//! How a node stands: in a terminal, in a browser and for Prometheus.
+//!
+//! `report.rs` gathers the facts once, and the three views only lay them out, so they cannot disagree. A report names nodes
+//! and counts things. Rows are added to it only for a login, and are read by SQL under that login (`conflicts.rs`).
+
+// The facts.
+mod conflicts;
+mod nodes;
+mod report;
+mod sql;
+mod survey;
+
+// The views.
+mod metrics;
+mod views;
+
+// HTTP.
+mod listener;
+mod logins;
+mod routes;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use siding_net::Network;
+use siding_sql::Engine;
+use siding_store::Store;
+use siding_wire::Server;
+
+pub use listener::serve;
+pub use nodes::{Selection, Show};
+
+/// The parts of a running node that are reported on.
+pub struct Sources {
+    pub store: Arc<Store>,
+    pub network: Arc<Network>,
+    pub engine: Arc<Engine>,
+    pub server: Arc<Server>,
+}
+
+/// Reports on one node.
+pub struct Watcher {
+    sources: Sources,
+    started: Instant,
+    survey: survey::Surveyor,
+}
+
+impl Watcher {
+    pub fn new(sources: Sources) -> Arc<Self> {
+        Arc::new(Self { sources, started: Instant::now(), survey: Default::default() })
+    }
+
+    /// The report for a terminal, or in JSON. It has rows, so it is only for someone who could read the node's folder.
+    pub fn print(&self, selection: &Selection, json: bool) -> String {
+        let mut report = self.report(selection);
+        self.add_rows(&mut report, self.sources.engine.administrator(), 1);
+        if json { serde_json::to_string_pretty(&report).expect("reports serialise") + "\n" } else { views::text(&report) }
+    }
+}

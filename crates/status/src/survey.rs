@@ -1,0 +1,86 @@
+//! The facts that can take long to find, such as the number of conflicts after a large merge.
+//!
+//! Anybody may ask for a report, and that must neither take long nor cost the node much. So one survey runs at a time, a slow
+//! one is followed by a long rest, and a report that cannot wait for the next makes do with the last.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use siding_sql::Engine;
+use siding_values::Result;
+
+use crate::sql;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A survey that is quicker than this needs no rest.
+const QUICK: Duration = Duration::from_millis(250);
+const REST_PER_SURVEY: u32 = 10;
+
+#[derive(Clone, Serialize)]
+pub(crate) struct Survey {
+    pub conflicts: Vec<ConflictCount>,
+    /// Strict writers' transactions whose outcome is not known here.
+    pub in_doubt: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ConflictCount {
+    pub kind: String,
+    pub count: u64,
+}
+
+#[derive(Deserialize)]
+struct Count {
+    count: u64,
+}
+
+impl Survey {
+    fn take(engine: &Arc<Engine>) -> Result<Self> {
+        let login = || engine.administrator();
+        let conflicts = "SELECT kind, count(*) FROM siding.conflicts GROUP BY kind ORDER BY kind";
+        let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
+        Ok(Self {
+            conflicts: sql::rows(engine, login(), conflicts)?,
+            in_doubt: in_doubt.iter().map(|row| row.count).sum(),
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Surveyor(Arc<(Mutex<State>, Condvar)>);
+
+#[derive(Default)]
+struct State {
+    latest: Option<Result<Survey>>,
+    running_since: Option<Instant>,
+    rests_until: Option<Instant>,
+}
+
+impl Surveyor {
+    /// `None` while the first is still running.
+    pub fn latest(&self, engine: &Arc<Engine>) -> Option<Result<Survey>> {
+        let (state, finished) = &*self.0;
+        let mut state = state.lock();
+        if state.running_since.is_none() && state.rests_until.is_none_or(|end| end <= Instant::now()) {
+            state.running_since = self.start(engine.clone());
+        }
+        if let Some(since) = state.running_since {
+            finished.wait_while_until(&mut state, |state| state.running_since == Some(since), since + PATIENCE);
+        }
+        state.latest.clone()
+    }
+
+    fn start(&self, engine: Arc<Engine>) -> Option<Instant> {
+        let (shared, started) = (self.0.clone(), Instant::now());
+        let survey = move || {
+            let (latest, time) = (Some(Survey::take(&engine)), started.elapsed());
+            let rests_until = (time > QUICK).then(|| Instant::now() + time * REST_PER_SURVEY);
+            *shared.0.lock() = State { latest, running_since: None, rests_until };
+            shared.1.notify_all();
+        };
+        let thread = std::thread::Builder::new().name("survey".into()).stack_size(siding_store::STACK_BYTES);
+        thread.spawn(survey).ok().map(|_| started)
+    }
+}
