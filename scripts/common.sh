@@ -1,4 +1,4 @@
-# What scripts/demo and scripts/test share. Sourced, never run.
+# What the scripts share. Sourced, never run.
 
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."

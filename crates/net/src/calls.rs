@@ -311,7 +311,7 @@ impl Node {
             && !new.is_duplicate()
             && *new != Trouble::Rejected(Rejection::Itself)
         {
-            tracing::warn!(address = dial.address, "cannot sync: {new}");
+            tracing::warn!(address = dial.address, hint = new.hint(), "cannot sync: {new}");
         }
         dial.trouble = trouble;
         drop(peers);
@@ -326,7 +326,7 @@ impl Node {
         }
         match self.peers.lock().met.get_mut(&caller) {
             Some(peer) if peer.trouble.as_ref() != Some(&trouble) => {
-                tracing::warn!(address = %line.address, %caller, "{trouble}");
+                tracing::warn!(address = %line.address, %caller, hint = trouble.hint(), "{trouble}");
                 peer.trouble = Some(trouble);
             }
             _ => tracing::debug!(address = %line.address, %caller, "{trouble}"),

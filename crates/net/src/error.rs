@@ -59,6 +59,16 @@ impl Trouble {
         !matches!(self, Self::Failed(_) | Self::PeerFailed(_))
     }
 
+    /// What an operator can do about it.
+    pub fn hint(&self) -> &'static str {
+        match self {
+            Self::Link(_) => "the node works on, and redials; if the peer is up, check its address and that UDP reaches it",
+            Self::Rejected(_) | Self::Rejecting(_) => "the two will not sync until this is mended; siding.nodes lists the members",
+            Self::Failed(_) => "it is tried again; if it goes on, check this node's disk and `siding status`",
+            Self::PeerFailed(_) => "it is tried again; if it goes on, read the peer's log",
+        }
+    }
+
     /// Whether the connection merely gave way to another.
     pub fn is_duplicate(&self) -> bool {
         matches!(self, Self::Rejected(Rejection::Duplicate) | Self::Rejecting(Rejection::Duplicate))

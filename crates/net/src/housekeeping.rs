@@ -65,7 +65,7 @@ async fn publish(node: Arc<Node>) {
             let Some(publication) = next.replica.next_publication(Instant::now()) else { return };
             _ = taken.send(());
             if let Err(error) = publication.run() {
-                tracing::warn!(%error, "could not publish what a peer sent");
+                tracing::warn!(%error, hint = "it is fetched again; if this goes on, check the disk's free space", "could not publish what a peer sent");
             }
             next.wakers.wake_all();
         });
@@ -78,7 +78,7 @@ async fn publish(node: Arc<Node>) {
 async fn review(node: Arc<Node>) {
     loop {
         let reviewed = node.blocking(|node| node.review()).await;
-        let connections = reviewed.inspect_err(|error| tracing::error!(%error, "could not review the peers"));
+        let connections = reviewed.inspect_err(|error| tracing::error!(%error, hint = "it is tried again; check the disk", "could not review the peers"));
         // Catching up has time limits, and a choice of partners must notice silence.
         let interval = match connections {
             _ if node.catch_up.waiting().is_some() => Duration::from_millis(50),
@@ -105,7 +105,7 @@ async fn scrub(node: Arc<Node>) {
     loop {
         sleep(FIRST_SCRUB_DELAY).await;
         if let Err(error) = node.blocking(|node| node.scrub_if_due()).await {
-            tracing::error!(%error, "could not check the store");
+            tracing::error!(%error, hint = "check the disk, and run SELECT * FROM siding.check()", "could not check the store");
         }
     }
 }
@@ -150,7 +150,7 @@ impl Node {
         }
         match self.store.mend()? {
             0 => tracing::info!("checked every row, index entry and fingerprint"),
-            keys => tracing::warn!(keys, "mended index entries or fingerprints that disagreed with the rows"),
+            keys => tracing::warn!(keys, hint = "if this comes again, test the disk and the memory", "mended index entries or fingerprints that disagreed with the rows"),
         }
         local::write(&self.store, local::SCRUBBED, &SystemTime::now())
     }

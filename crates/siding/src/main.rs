@@ -17,9 +17,18 @@ mod status;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
+const GETTING_STARTED: &str = "\
+Getting started:
+  SIDING_PASSWORD=secret siding serve --data depot --name depot --sync-listen 0.0.0.0:7432
+  psql postgresql://siding:secret@127.0.0.1/siding -c 'SELECT siding.create_invite()'
+  siding serve --data other --name other --listen 127.0.0.1:5433 --peer 127.0.0.1:7432 --join INVITE
+  siding status --data depot
+
+`siding COMMAND --help` has each command's options.";
+
 /// A database for PostgreSQL's clients that works offline and syncs with its peers.
 #[derive(Parser)]
-#[command(name = "siding", version)]
+#[command(name = "siding", version, after_help = GETTING_STARTED)]
 enum Command {
     /// Run a node.
     Serve(Box<settings::Settings>),

@@ -9,10 +9,19 @@ use clap::builder::BoolishValueParser;
 use clap::{Command, ValueEnum, value_parser};
 use tracing_subscriber::filter::Targets;
 
+const AFTER_HELP: &str = "\
+The first login's password comes from SIDING_PASSWORD. Without it, one is generated at the first start and shown once.
+
+An empty folder with no --peer and no --join founds a new fleet:
+  siding serve --data depot --name depot --sync-listen 0.0.0.0:7432 --http-listen 127.0.0.1:8432
+
+Every other node joins with an invite. On a depot, SELECT siding.create_invite() makes one for a node that holds everything,
+and SELECT siding.create_invite(ARRAY['3']) one for a node that holds only scope 3:
+  siding serve --data tablet --name tablet-17 --peer depot.example:7432 --join INVITE";
+
 /// It has no `Debug`, so that the invite stays out of logs.
 #[derive(clap::Args)]
-#[command(after_help = "The first login's password comes from SIDING_PASSWORD. Without it, one is generated at the \
-                        first start and shown once.")]
+#[command(after_help = AFTER_HELP)]
 pub struct Settings {
     /// The folder for everything that the node owns.
     #[arg(long, env = "SIDING_DATA", value_name = "DIR")]

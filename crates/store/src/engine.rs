@@ -66,7 +66,7 @@ impl Engine {
             health.note_damage();
         }
         if let Some(error) = &read_only {
-            tracing::error!(%error, "serving only reads until the disk can be written");
+            tracing::error!(%error, hint = "free some space, or mend the disk", "serving only reads until the disk can be written");
             health.note_failed_write();
         }
         Self { db, options, read_only, health, watermark, folder }

@@ -127,7 +127,7 @@ impl Store {
             return;
         }
         if !log_files::reach(&engine.folder.rows(), engine.logged_sequence()) {
-            _ = engine.flush().inspect_err(|error| tracing::error!(%error, "could not replace a damaged log"));
+            _ = engine.flush().inspect_err(|error| tracing::error!(%error, hint = "check the disk before the next start", "could not replace a damaged log"));
         }
         engine.raise_watermark(0);
     }

@@ -95,7 +95,7 @@ impl StagingFile {
     /// A file that stays by mistake is found again at the next start, and removed then.
     pub fn remove(&self) {
         if let Err(error) = fs::remove_file(&self.path) {
-            tracing::warn!(path = %self.path.display(), %error, "could not remove a staging file");
+            tracing::warn!(path = %self.path.display(), %error, hint = "delete it while the node is stopped", "could not remove a staging file");
         }
     }
 

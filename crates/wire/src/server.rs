@@ -112,7 +112,7 @@ impl Server {
             if let Err(error) = accepted
                 && !self.connections.lock().closed
             {
-                tracing::warn!(%error, "could not accept a SQL connection");
+                tracing::warn!(%error, hint = "raise the limit on open files, or lower --max-connections", "could not accept a SQL connection");
                 // Most likely no file descriptor is left, and trying again at once would only spin.
                 thread::sleep(Duration::from_millis(100));
             }

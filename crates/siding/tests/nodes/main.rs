@@ -20,6 +20,7 @@ mod membership;
 mod merging;
 mod model;
 mod moving_rows;
+mod packaging;
 mod panics;
 mod planning;
 mod protocol;
