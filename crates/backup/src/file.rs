@@ -39,11 +39,24 @@ impl Header {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     /// One of the folder's small files. Only a backup has these.
-    File { name: &'a str, bytes: Bytes<'a> },
+    File {
+        name: &'a str,
+        bytes: Bytes<'a>,
+    },
     /// A key that is not replicated. Only a backup has these.
-    Local { key: Bytes<'a>, value: Bytes<'a> },
-    Head { scope: ScopeId, writer: WriterId, head: Head },
-    Row { key: RowKey, document: Bytes<'a> },
+    Local {
+        key: Bytes<'a>,
+        value: Bytes<'a>,
+    },
+    Head {
+        scope: ScopeId,
+        writer: WriterId,
+        head: Head,
+    },
+    Row {
+        key: RowKey,
+        document: Bytes<'a>,
+    },
     End,
 }
 

@@ -92,11 +92,17 @@ impl Findings {
     fn refuse(&mut self, step: &Step, failure: &Failure) -> Result<()> {
         match &failure.state {
             Some(state) if NAME_IS_TAKEN.contains(state) => {
-                bail!("{failure} on the node, and nothing was changed. Import into a node that has none of these objects")
+                bail!(
+                    "{failure} on the node, and nothing was changed. Import into a node that has none of these objects"
+                )
             }
             Some(state) if step.is_required || *state == SqlState::INSUFFICIENT_PRIVILEGE => {
                 let cause = self.refused.iter().map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
-                bail!("nothing was changed, because the node refuses\n  {}: {failure}{}", step.object, String::from_iter(cause))
+                bail!(
+                    "nothing was changed, because the node refuses\n  {}: {failure}{}",
+                    step.object,
+                    String::from_iter(cause)
+                )
             }
             _ => self.refused.push(Finding::new(&step.object, failure)),
         }
@@ -131,7 +137,11 @@ impl Findings {
                 self.different.extend(applies.then(|| Finding::new(object, reason)));
             };
             let is_by_bytes = ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collation.as_str());
-            note(!is_by_bytes, format!("collation {collation}"), "text is sorted by its bytes, so 'Z' comes before 'a'");
+            note(
+                !is_by_bytes,
+                format!("collation {collation}"),
+                "text is sorted by its bytes, so 'Z' comes before 'a'",
+            );
             let is_utc = ["UTC", "Etc/UTC", "GMT"].contains(&time_zone.as_str());
             note(!is_utc, format!("time zone {time_zone}"), "sessions start in UTC unless the client sets another");
             let reason = "logins and privileges are not copied; make logins on each node with CREATE USER";

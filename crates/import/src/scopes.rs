@@ -56,7 +56,8 @@ impl Rules {
 
     fn add(&mut self, source: &Source, table: &Table, column: &Column, is_parent: bool) -> Result<()> {
         let (name, column_name) = (&table.sql_name, &column.sql_name);
-        let nulls = source.rows::<IgnoredAny>(&format!("SELECT FROM ONLY {name} WHERE {column_name} IS NULL LIMIT 1"))?;
+        let nulls =
+            source.rows::<IgnoredAny>(&format!("SELECT FROM ONLY {name} WHERE {column_name} IS NULL LIMIT 1"))?;
         ensure!(
             nulls.is_empty(),
             "{name}.{column_name} is NULL in some rows, and every row needs a scope. Give them a value in PostgreSQL, or \
@@ -133,6 +134,9 @@ fn foreign_key(source: &Source, table: &Table, column: &Column) -> Result<Foreig
         literal(&column.name)
     ))?;
     keys.into_iter().next().with_context(|| {
-        format!("{}.{} is no foreign key, so it cannot be a --scope-parent; try --scope", table.sql_name, column.sql_name)
+        format!(
+            "{}.{} is no foreign key, so it cannot be a --scope-parent; try --scope",
+            table.sql_name, column.sql_name
+        )
     })
 }

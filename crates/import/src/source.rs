@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use crate::dump::Section;
 
 /// Values come out in forms that lose nothing, and a policy that would hide rows is an error.
-const BEGIN: &str = "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3;
+const BEGIN: &str =
+    "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 3;
     SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;
     SET synchronize_seqscans = off; SET standard_conforming_strings = on;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
@@ -65,7 +66,8 @@ impl Source {
         for table in &mut tables {
             // A snapshot does not protect a table from TRUNCATE, or from being rewritten.
             let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE", table.sql_name);
-            let count = if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM ONLY {}", table.sql_name) };
+            let count =
+                if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM ONLY {}", table.sql_name) };
             table.rows = holder.ask(&format!("{lock}; SELECT {count}"))?.parse()?;
         }
         Ok((Self { database: database.to_owned(), snapshot, _holder: holder }, tables))

@@ -50,7 +50,10 @@ pub struct Credential {
 impl Invite {
     /// What the holder of `key` would show at its first call, if it joined under this name.
     pub fn credential(&self, key: &NodeKey, name: &str) -> Result<Credential> {
-        Ok(Credential { enrolment: Enrolment { certificate: self.certify(key, name)?, witness: None }, chain: Vec::new() })
+        Ok(Credential {
+            enrolment: Enrolment { certificate: self.certify(key, name)?, witness: None },
+            chain: Vec::new(),
+        })
     }
 }
 

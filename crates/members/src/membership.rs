@@ -63,10 +63,13 @@ impl Membership {
             return Ok(false);
         }
         let snapshot = self.store.snapshot();
-        if self.roster().enrolment()?.is_none() && !snapshot.scopes()?.is_empty() && snapshot.fleet() == invite.fleet() {
+        if self.roster().enrolment()?.is_none() && !snapshot.scopes()?.is_empty() && snapshot.fleet() == invite.fleet()
+        {
             let (seeded, offered) = (snapshot.holdings(), certificate.offer().scopes.holdings());
             if offered.union(seeded) != offered {
-                return Err(Error::Invalid("the folder's seed has scopes that the invite lacks; use a seed of the invite's scopes"));
+                return Err(Error::Invalid(
+                    "the folder's seed has scopes that the invite lacks; use a seed of the invite's scopes",
+                ));
             }
         }
         self.store.enrol(invite.fleet(), certificate.offer().scopes.holdings())?;

@@ -71,7 +71,11 @@ impl Authority {
             Some(credential) => roster.bearer(credential).map(Some),
             None => roster.member(node),
         };
-        let member = Arc::new(found.inspect_err(|error| tracing::error!(%node, %error, hint = "check the disk", "cannot read a member")).ok()??);
+        let member = Arc::new(
+            found
+                .inspect_err(|error| tracing::error!(%node, %error, hint = "check the disk", "cannot read a member"))
+                .ok()??,
+        );
         cache.members.insert(node, member.clone());
         Some(member)
     }

@@ -225,7 +225,11 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
     tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
     let skew = Duration::from_micros(connection.clock_skew_micros.load(Ordering::Relaxed).unsigned_abs());
     if skew > NOTABLE_SKEW {
-        tracing::warn!(peer = connection.name, hint = "set both clocks, with NTP if possible", "the clocks differ by {skew:.0?}, so a later write may lose a merge");
+        tracing::warn!(
+            peer = connection.name,
+            hint = "set both clocks, with NTP if possible",
+            "the clocks differ by {skew:.0?}, so a later write may lose a merge"
+        );
     }
     node.note_connections_changed();
     tokio::spawn(async move {

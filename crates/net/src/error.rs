@@ -62,8 +62,12 @@ impl Trouble {
     /// What an operator can do about it.
     pub fn hint(&self) -> &'static str {
         match self {
-            Self::Link(_) => "the node works on, and redials; if the peer is up, check its address and that UDP reaches it",
-            Self::Rejected(_) | Self::Rejecting(_) => "the two will not sync until this is mended; siding.nodes lists the members",
+            Self::Link(_) => {
+                "the node works on, and redials; if the peer is up, check its address and that UDP reaches it"
+            }
+            Self::Rejected(_) | Self::Rejecting(_) => {
+                "the two will not sync until this is mended; siding.nodes lists the members"
+            }
             Self::Failed(_) => "it is tried again; if it goes on, check this node's disk and `siding status`",
             Self::PeerFailed(_) => "it is tried again; if it goes on, read the peer's log",
         }

@@ -78,7 +78,9 @@ async fn publish(node: Arc<Node>) {
 async fn review(node: Arc<Node>) {
     loop {
         let reviewed = node.blocking(|node| node.review()).await;
-        let connections = reviewed.inspect_err(|error| tracing::error!(%error, hint = "it is tried again; check the disk", "could not review the peers"));
+        let connections = reviewed.inspect_err(
+            |error| tracing::error!(%error, hint = "it is tried again; check the disk", "could not review the peers"),
+        );
         // Catching up has time limits, and a choice of partners must notice silence.
         let interval = match connections {
             _ if node.catch_up.waiting().is_some() => Duration::from_millis(50),
@@ -150,7 +152,11 @@ impl Node {
         }
         match self.store.mend()? {
             0 => tracing::info!("checked every row, index entry and fingerprint"),
-            keys => tracing::warn!(keys, hint = "if this comes again, test the disk and the memory", "mended index entries or fingerprints that disagreed with the rows"),
+            keys => tracing::warn!(
+                keys,
+                hint = "if this comes again, test the disk and the memory",
+                "mended index entries or fingerprints that disagreed with the rows"
+            ),
         }
         local::write(&self.store, local::SCRUBBED, &SystemTime::now())
     }

@@ -18,8 +18,10 @@ use crate::serve::keep_files_private;
 use crate::settings::Folder;
 
 #[derive(clap::Args)]
-#[command(after_help = "The file has the node's key and logins as well as its rows, so keep it as safe as the node.\n\n\
-                        Example:\n  siding backup --data /var/lib/siding depot.backup")]
+#[command(
+    after_help = "The file has the node's key and logins as well as its rows, so keep it as safe as the node.\n\n\
+                        Example:\n  siding backup --data /var/lib/siding depot.backup"
+)]
 pub struct Backup {
     #[command(flatten)]
     folder: Folder,

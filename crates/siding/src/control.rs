@@ -85,7 +85,9 @@ pub fn listen(folder: &Path, answer: impl Fn(Request, Answer) -> Result<()> + Se
                 thread::sleep(Duration::from_millis(100));
                 continue;
             };
-            if socket_peercred(&stream).is_ok_and(|caller| caller.uid.is_root() || caller.uid == rustix::process::geteuid()) {
+            if socket_peercred(&stream)
+                .is_ok_and(|caller| caller.uid.is_root() || caller.uid == rustix::process::geteuid())
+            {
                 let answer = answer.clone();
                 let worker = thread::Builder::new().name("control".into()).stack_size(siding_store::STACK_BYTES);
                 _ = worker.spawn(move || serve(&stream, &*answer));
@@ -108,11 +110,15 @@ fn serve(stream: &UnixStream, answer: &dyn Fn(Request, Answer) -> Result<()>) ->
 /// Sends a request to the node in `folder`, and copies its output to `out`.
 pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl FnMut(u64, u64)) -> Result<()> {
     let place = folder.display();
-    let address = address(folder).with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
+    let address =
+        address(folder).with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
     let mut stream = UnixStream::connect_addr(&address).map_err(|_| anyhow!("no node is running in {place}"))?;
     // Anybody can take an abstract name, and must not get to pass their own bytes off as a backup.
     let (node, own) = (socket_peercred(&stream)?.uid, rustix::process::geteuid());
-    ensure!(node.is_root() || node.as_raw() == folder.metadata()?.uid() || node == own, "no node is running in {place}");
+    ensure!(
+        node.is_root() || node.as_raw() == folder.metadata()?.uid() || node == own,
+        "no node is running in {place}"
+    );
     ensure!(own.is_root() || own == node, "the node in {place} answers only its own user and root; try sudo");
     stream.write_all(&line(request))?;
 

@@ -8,10 +8,12 @@ use siding_import::{Finding, Import, Stage};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
-#[command(after_help = "It needs PostgreSQL's psql and pg_dump. The source may be in use: the copy is of one moment, and \
+#[command(
+    after_help = "It needs PostgreSQL's psql and pg_dump. The source may be in use: the copy is of one moment, and \
                         nothing is written to it. What the node cannot take is listed before anything is changed.\n\n\
                         Example:\n  SIDING_PASSWORD=secret siding import --from postgresql://me@old-server/rail \\\n      \
-                        --scope region_id --scope-parent readings.inspection_id")]
+                        --scope region_id --scope-parent readings.inspection_id"
+)]
 pub struct Options {
     /// The PostgreSQL database, as psql takes it. PGPASSWORD and ~/.pgpass apply.
     #[arg(long, value_name = "URL")]

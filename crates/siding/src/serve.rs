@@ -22,8 +22,8 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
-use crate::settings::{Settings, TlsMode, host_name};
 use crate::control::{self, Request};
+use crate::settings::{Settings, TlsMode, host_name};
 use crate::{backup, damage, logging};
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -53,7 +53,8 @@ pub fn run(settings: &Settings) -> Result<()> {
 
     let sql_address = sql_listener.local_addr()?;
     let server = Server::start(sql_listener, engine.clone(), tls.clone(), limits(settings))?;
-    let watcher = Watcher::new(Sources { store: store.clone(), network: network.clone(), engine, server: server.clone() });
+    let watcher =
+        Watcher::new(Sources { store: store.clone(), network: network.clone(), engine, server: server.clone() });
     if let Some(listener) = http_listener {
         tracing::info!(address = %listener.local_addr()?, "serving the status page");
         siding_status::serve(listener, watcher.clone(), tls)?;
@@ -106,7 +107,11 @@ fn take_commands(store: Arc<Store>, network: Arc<Network>, watcher: Arc<Watcher>
 }
 
 pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
-    ensure!(!siding_backup::is_unfinished(folder), "the restore into {} did not finish; run it again", folder.display());
+    ensure!(
+        !siding_backup::is_unfinished(folder),
+        "the restore into {} did not finish; run it again",
+        folder.display()
+    );
     keep_files_private();
     let options = siding_store::Options { cache_bytes, ..Default::default() };
     Ok(Arc::new(Store::open(folder, options, Database::empty_schema())?))

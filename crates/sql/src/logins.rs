@@ -101,7 +101,8 @@ impl Verifier {
     /// Whether `password` is the one of `verifier`. With none, the same work is done for nothing.
     pub(crate) fn fits(verifier: Option<&Self>, password: &str) -> bool {
         let iterations = verifier.and_then(|verifier| NonZeroU32::new(verifier.iterations)).unwrap_or(ITERATIONS);
-        let given = Self::derive(password, verifier.map(|verifier| verifier.salt.clone()).unwrap_or_default(), iterations);
+        let given =
+            Self::derive(password, verifier.map(|verifier| verifier.salt.clone()).unwrap_or_default(), iterations);
         verifier.is_some_and(|it| constant_time::verify_slices_are_equal(&it.stored_key, &given.stored_key).is_ok())
     }
 

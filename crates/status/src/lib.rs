@@ -54,6 +54,10 @@ impl Watcher {
     pub fn print(&self, selection: &Selection, json: bool) -> String {
         let mut report = self.report(selection);
         self.add_rows(&mut report, self.sources.engine.administrator(), 1);
-        if json { serde_json::to_string_pretty(&report).expect("reports serialise") + "\n" } else { views::text(&report) }
+        if json {
+            serde_json::to_string_pretty(&report).expect("reports serialise") + "\n"
+        } else {
+            views::text(&report)
+        }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Query, State};
-use axum::http::header::{self, HeaderMap, HeaderValue};
 use axum::http::StatusCode;
+use axum::http::header::{self, HeaderMap, HeaderValue};
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Form, Router, middleware};
@@ -93,7 +93,8 @@ async fn health(State(site): Shared) -> Response {
 }
 
 async fn metrics(State(site): Shared) -> Response {
-    blocking(move || typed("text/plain; version=0.0.4", metrics::render(&site.watcher.report(&Selection::default())))).await
+    blocking(move || typed("text/plain; version=0.0.4", metrics::render(&site.watcher.report(&Selection::default()))))
+        .await
 }
 
 async fn json(State(site): Shared, Query(selection): Query<Selection>) -> Response {
@@ -107,9 +108,13 @@ async fn page(State(site): Shared, headers: HeaderMap, Query(visit): Query<Visit
 
 async fn log_in(State(site): Shared, Extension(caller): Extension<Caller>, Form(given): Form<Credentials>) -> Response {
     blocking(move || {
-        let refuse = |status, refusal| (status, site.render(Visit { refusal, ..Visit::default() }, None)).into_response();
+        let refuse =
+            |status, refusal| (status, site.render(Visit { refusal, ..Visit::default() }, None)).into_response();
         if !caller.may_log_in {
-            return refuse(StatusCode::FORBIDDEN, Some("This node requires TLS. Open this page with https:// to log in."));
+            return refuse(
+                StatusCode::FORBIDDEN,
+                Some("This node requires TLS. Open this page with https:// to log in."),
+            );
         }
         let Some(token) = site.logins.log_in(&site.watcher.sources.engine, &given.user, &given.password) else {
             tracing::warn!(client = %caller.address, user = ?given.user, "refused a login to the status page");

@@ -23,7 +23,8 @@ static TEMPLATES: LazyLock<Environment> = LazyLock::new(|| {
     templates.add_filter("column", column);
     templates.add_filter("printable", printable);
     templates.add_filter("percent", |done: u64, total: u64| (u128::from(done) * 100 / u128::from(total.max(1))) as u64);
-    templates.add_function("query", |pairs: Value| format!("/?{}", serde_urlencoded::to_string(pairs).unwrap_or_default()));
+    templates
+        .add_function("query", |pairs: Value| format!("/?{}", serde_urlencoded::to_string(pairs).unwrap_or_default()));
     for (name, source) in [("page.html", include_str!("views/page.html")), ("text", include_str!("views/status.txt"))] {
         templates.add_template(name, source).expect("the templates are well formed");
     }

@@ -118,7 +118,12 @@ impl Store {
         let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
         fs::rename(damaged, kept.expect("some number is free"))?;
         self.shared.engine.folder.sync()?;
-        tracing::warn!(outcome.rows, outcome.unreadable, hint = "test the disk, and then delete salvaged-* in the folder", "salvaged the rows that only the damaged database had");
+        tracing::warn!(
+            outcome.rows,
+            outcome.unreadable,
+            hint = "test the disk, and then delete salvaged-* in the folder",
+            "salvaged the rows that only the damaged database had"
+        );
         Ok(outcome)
     }
 }

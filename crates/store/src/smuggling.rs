@@ -47,7 +47,11 @@ pub(crate) fn confiscate(
     };
     change.retain(|cell| believed.contains(&cell.scope) && !(doubted.contains(&cell.scope) && leads_nowhere(cell)));
     if change.cells().len() < len {
-        tracing::warn!(?key, hint = "a tablet's software may have been altered; see docs/security.md", "ignored a change that reaches into a scope by a move that nobody made");
+        tracing::warn!(
+            ?key,
+            hint = "a tablet's software may have been altered; see docs/security.md",
+            "ignored a change that reaches into a scope by a move that nobody made"
+        );
     }
 }
 

@@ -186,8 +186,7 @@ impl Store {
     fn open_as_it_is(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
         let mut random = options.seed.map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
         let engine = Arc::new(salvage::open_or_replace(Folder::open(folder)?, &options)?);
-        let Loaded { key, facts, recent, epoch, next_note } =
-            start::load(&engine, schema, &mut random, &options)?;
+        let Loaded { key, facts, recent, epoch, next_note } = start::load(&engine, schema, &mut random, &options)?;
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {

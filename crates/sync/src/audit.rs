@@ -86,7 +86,10 @@ impl Audit {
         if shown.scopes.is_empty() {
             return Ok(None);
         }
-        tracing::warn!(hint = "if this comes again, run SELECT * FROM siding.check() on both", "a peer has the same heads and other rows; repairing");
+        tracing::warn!(
+            hint = "if this comes again, run SELECT * FROM siding.check() on both",
+            "a peer has the same heads and other rows; repairing"
+        );
         let Fingerprints { heads, .. } = fingerprints(&shown.snapshot, &shown.scopes)?;
         let subject = Some((shown.scopes.clone(), heads));
         let turn = self.descend(shown, heads).open(Vec::new())?;

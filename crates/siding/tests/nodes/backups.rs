@@ -9,7 +9,8 @@ use siding_fleet::{Fleet, Node, wait_until};
 
 use crate::support::*;
 
-const QUERIES: &[&str] = &["TABLE parts", "TABLE defects", "TABLE readings", "SELECT id FROM defects ORDER BY severity"];
+const QUERIES: &[&str] =
+    &["TABLE parts", "TABLE defects", "TABLE readings", "SELECT id FROM defects ORDER BY severity"];
 
 fn restore(file: &Path, folder: &Path) -> String {
     succeeds(siding("restore", folder).arg(file))
@@ -22,7 +23,9 @@ fn fill(depot: &Node) {
              SELECT n % 3, 'of region ' || n % 3 || ' ' || md5(n::text), n % 7 FROM generate_series(1, 30000) n;
          INSERT INTO readings (defect, value) SELECT id, 1 FROM defects WHERE id % 10 = 0",
     );
-    depot.run("DELETE FROM defects WHERE id % 100 = 1; UPDATE defects SET region = 2, note = 'moved' WHERE id % 300 = 10");
+    depot.run(
+        "DELETE FROM defects WHERE id % 100 = 1; UPDATE defects SET region = 2, note = 'moved' WHERE id % 300 = 10",
+    );
 }
 
 /// Each transaction adds a defect and readings that sum to nothing, so a torn one shows.
@@ -44,7 +47,8 @@ fn backups_under_load_have_every_acknowledged_commit_and_no_torn_one() {
     meanwhile(&[(&depot, &add_balanced), (&depot, &add_balanced), (&tablet, &add_balanced)], || {
         for number in 1..=3 {
             depot.eventually(&format!("SELECT count(*) > {number} * 20 FROM defects"), &["t"]);
-            let (file, acknowledged) = (fleet.folder().join(format!("{number}.backup")), depot.rows("SELECT id FROM defects"));
+            let (file, acknowledged) =
+                (fleet.folder().join(format!("{number}.backup")), depot.rows("SELECT id FROM defects"));
             succeeds(siding("backup", depot.data()).arg(&file));
             backups.push((file, acknowledged));
         }
@@ -165,7 +169,9 @@ fn a_new_depot_can_start_from_anothers_backup() {
     let depot = found(&fleet, SCOPED_SCHEMA);
     fill(&depot);
     let mut backup = siding("backup", depot.data()).arg("-").stdout(Stdio::piped()).spawn().unwrap();
-    succeeds(siding("restore", &fleet.folder().join("second")).args(["--as-seed", "-"]).stdin(backup.stdout.take().unwrap()));
+    succeeds(
+        siding("restore", &fleet.folder().join("second")).args(["--as-seed", "-"]).stdin(backup.stdout.take().unwrap()),
+    );
     assert!(backup.wait().unwrap().success());
     depot.run("INSERT INTO parts (name) VALUES ('later')");
 

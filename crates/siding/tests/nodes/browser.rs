@@ -35,7 +35,8 @@ impl Browser {
         let (port, profile) = (Port::claim().unwrap(), TempDir::with_prefix("siding-browser-").unwrap());
         let mut driver = Command::new("chromedriver");
         driver.arg(format!("--port={}", port.address().port())).env("TMPDIR", profile.path());
-        let driver = driver.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("scripts/test installs chromedriver");
+        let driver =
+            driver.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("scripts/test installs chromedriver");
         wait_until("ChromeDriver answers", PATIENCE, || Ok(!http::get(port.address(), "/status").is_empty())).unwrap();
 
         let mut browser = Self { driver, port, session: String::new(), _profile: profile };
@@ -63,7 +64,8 @@ impl Browser {
     /// Waits until the text that the element shows has these words in it.
     #[track_caller]
     pub fn sees(&self, selector: &str, words: &str) {
-        let shown = format!("[document.querySelector({selector:?})].map(it => it?.checkVisibility() && it.innerText)[0]");
+        let shown =
+            format!("[document.querySelector({selector:?})].map(it => it?.checkVisibility() && it.innerText)[0]");
         let outcome = patiently(|| {
             let text = self.try_evaluate(&shown)?;
             if text.as_str().is_some_and(|text| text.contains(words)) { Ok(text) } else { Err(text) }

@@ -25,7 +25,8 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
     let mut node = Command::new(words.next().unwrap());
     node.args(words).env("SIDING_DATA", &data).env("SIDING_LISTEN", port.address().to_string());
     let mut node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    let is_ready = wait_until("it is ready", PATIENCE, || Ok(outcome(&mut siding("status", &data)).1.contains("is ready")));
+    let is_ready =
+        wait_until("it is ready", PATIENCE, || Ok(outcome(&mut siding("status", &data)).1.contains("is ready")));
     node.kill().and_then(|()| node.wait()).unwrap();
     is_ready.unwrap();
 }
@@ -34,7 +35,8 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
 fn every_command_and_option_has_help() {
     let overview = succeeds(Command::new(BINARY).arg("--help"));
     let commands = overview.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
-    let commands = Vec::from_iter(commands.filter_map(|line| line.split_whitespace().next()).filter(|it| *it != "help"));
+    let commands =
+        Vec::from_iter(commands.filter_map(|line| line.split_whitespace().next()).filter(|it| *it != "help"));
     assert!(commands.contains(&"restore"), "{overview}");
     for command in commands {
         let help = succeeds(Command::new(BINARY).args([command, "--help"]));

@@ -99,7 +99,10 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     browser.sees("#transfers", "Receiving from depot");
     browser.sees("#transfers", " left");
     assert_says(&succeeds(&mut siding("status", site.tablet.data())), "receiving from depot: ");
-    assert_says(&get(site.ports[1].address(), "/metrics"), "siding_transfer_rows{peer=\"depot\",direction=\"receiving\"}");
+    assert_says(
+        &get(site.ports[1].address(), "/metrics"),
+        "siding_transfer_rows{peer=\"depot\",direction=\"receiving\"}",
+    );
     site.link.set_profile(Profile::PERFECT);
     browser.sees("#node-rows", "in sync");
     browser.sees("#on-no-depot", "0");
@@ -167,7 +170,8 @@ fn the_status_command_works_while_logins_are_refused_and_says_when_no_node_runs(
     site.link.cut();
     site.tablet.run("INSERT INTO parts (name) VALUES ('clip')");
     let printed = || succeeds(&mut siding("status", site.tablet.data()));
-    for words in ["tablet-17 is ready", "Commits on no peer   1,", "2 unique", "unique in defects", SECRET, "  depot "] {
+    for words in ["tablet-17 is ready", "Commits on no peer   1,", "2 unique", "unique in defects", SECRET, "  depot "]
+    {
         comes_to_say(printed, words);
     }
 
@@ -187,7 +191,9 @@ fn no_path_gives_rows_to_a_stranger_and_idle_sockets_keep_nobody_out() {
     let address = site.ports[0].address();
     let _idle = Vec::from_iter((0..300).map(|_| TcpStream::connect(address).unwrap()));
     comes_to_say(|| get(address, "/metrics"), "siding_conflicts 2\n");
-    for path in ["/", "/?conflicts_page=1&login=siding", "/status.json", "/metrics", "/healthz", "/login", "/../node.key"] {
+    for path in
+        ["/", "/?conflicts_page=1&login=siding", "/status.json", "/metrics", "/healthz", "/login", "/../node.key"]
+    {
         let answer = http::request(address, "GET", path, &format!("Cookie: siding-{}=0\r\n", address.port()), "");
         assert!(answer.starts_with("HTTP/1.1 ") && !answer.contains("classified"), "{path}: {answer}");
     }

@@ -112,7 +112,8 @@ impl Fleet {
         let Tuning { chunk_positions, small_rows, staging_bytes_per_peer, daily_bytes_per_scope } = self.tuning;
         // Clocks are wrong by up to a few seconds.
         let clock = Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
-        let options = Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial) };
+        let options =
+            Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial), key: None };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Unindexed)).unwrap());
         let membership = Arc::new(Membership { store: Arc::downgrade(&store), roll: Mutex::new(self.roll.clone()) });
         let staging_folder = self.folder(node).join("staging");

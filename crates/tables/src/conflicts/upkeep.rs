@@ -60,7 +60,11 @@ impl Upkeep<'_> {
                 Err(error) if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE].contains(&error.state) => {
                     return Err(error);
                 }
-                Err(error) => tracing::warn!(hint = "set the column with an UPDATE", "a late row of table {} is left without a default: {error}", table.name),
+                Err(error) => tracing::warn!(
+                    hint = "set the column with an UPDATE",
+                    "a late row of table {} is left without a default: {error}",
+                    table.name
+                ),
             }
         }
         draft.adopt(key, Document::from_cells(cells)).map_err(from_store)
