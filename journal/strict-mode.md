@@ -18,6 +18,12 @@ peer answers when it has them; they are already on their way.
 
 **Measured** below SQL, in an unoptimised build, on a 20 ms link: one client 19 commits a second (53 ms each), 32 clients 586 (55 ms each).
 
+## Writers of one row
+
+A commit holds its row locks at the gate. With the peer paused, four clients that updated one row were refused after 3, 6, 9 and 12 s.
+Refusing at once whenever a peer is absent would also refuse the first write after a peer's restart, which a short wait saves. So only
+time that was spent waiting for locks is taken off, and only while the peers are silent.
+
 ## Knowing that a folder is old
 
 Sync can tell when a peer has this node's own writes that the folder lacks. That misses a folder that lost only *other* nodes' writes,

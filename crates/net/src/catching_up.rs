@@ -156,6 +156,10 @@ impl State {
     }
 }
 
+fn describe_dial(dial: &Dial) -> String {
+    dial.trouble.as_ref().map_or_else(|| dial.address.clone(), |trouble| format!("{} ({trouble})", dial.address))
+}
+
 impl Node {
     /// Decides again whether to answer queries. Called whenever a connection has got further.
     pub fn review_catch_up(&self) -> Result<()> {
@@ -246,7 +250,7 @@ impl Node {
         if let Some(strict) = &self.strict
             && dials.len() - absent.len() < strict.quorum.unwrap_or(dials.len())
         {
-            let addresses: Vec<_> = absent.iter().map(|dial| dial.address.as_str()).collect();
+            let addresses: Vec<_> = absent.iter().map(|dial| describe_dial(dial)).collect();
             return Some(format!("it is strict, and waits for {}", addresses.join(", ")));
         }
         let may_answer = absent.iter().any(|dial| match dial.trouble {

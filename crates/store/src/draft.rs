@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
@@ -55,16 +56,18 @@ pub struct Draft {
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
+    /// How long the transaction has waited for others, for the [`Gate`](crate::Gate) to know.
+    pub waited: Duration,
     /// The newest snapshot, if rows were collected while the transaction ran.
     thinned: Option<Snapshot>,
 }
 
 impl Draft {
     pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
-        let (local, unsigned, scopes, replaces) = Default::default();
+        let (local, unsigned, scopes, replaces, waited) = Default::default();
         let thinned = Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
-        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true, thinned }
+        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true, waited, thinned }
     }
 
     /// Adds a row. A column that is not given has no cell, which is not the same as a NULL.

@@ -4,6 +4,7 @@
 //! meanwhile. So commits wait at the gate side by side, and a refused one leaves no gap for a head to pass.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::changes::{ChangeList, Chunk, stamp};
 use crate::run::{Merge, Run};
@@ -36,6 +37,8 @@ pub struct Receipt {
 pub struct Proposal {
     /// No other transaction has it.
     pub version: Version,
+    /// How long it has waited for other transactions, which may themselves have been at the gate.
+    pub waited: Duration,
     pub(crate) terms: Terms,
     pub(crate) listed: ChangeList,
     pub(crate) runs: Vec<Run>,

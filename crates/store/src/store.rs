@@ -336,7 +336,7 @@ impl Store {
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
     pub fn propose(&self, draft: Draft) -> Result<Proposal> {
-        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, .. } = draft;
+        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, waited, .. } = draft;
         let rows = changes.count + unsigned.len() + followers;
         let is_small = changes.are_small()
             && rows <= self.shared.options.small_rows
@@ -357,11 +357,11 @@ impl Store {
         };
         listed.iter_mut().for_each(|(_, change)| stamp(change, version));
         let source = Source::Local { checked_at, is_clients: is_gated };
-        Ok(Proposal { version, terms: Terms { source, scopes, local, ..Terms::default() }, listed, runs })
+        Ok(Proposal { version, waited, terms: Terms { source, scopes, local, ..Terms::default() }, listed, runs })
     }
 
     /// The second half.
-    pub fn decide(&self, Proposal { version, terms, listed, runs }: Proposal) -> Result<Receipt> {
+    pub fn decide(&self, Proposal { version, terms, listed, runs, .. }: Proposal) -> Result<Receipt> {
         if runs.is_empty() {
             return self.queue.submit(&self.shared, listed, terms);
         }

@@ -13,6 +13,8 @@ pub struct Interrupt {
     /// When `check` must look at `state`, in microseconds since [`EPOCH`]. It saves a lock for each row.
     attention_at: AtomicU64,
     state: Mutex<State>,
+    /// How long the transaction has waited for locks. Strict mode counts it against its time-out.
+    pub(crate) waited: Mutex<Duration>,
 }
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -32,7 +34,7 @@ fn since_epoch(instant: Instant) -> u64 {
 
 impl Default for Interrupt {
     fn default() -> Self {
-        Self { attention_at: AtomicU64::new(NEVER), state: Mutex::default() }
+        Self { attention_at: AtomicU64::new(NEVER), state: Mutex::default(), waited: Mutex::default() }
     }
 }
 

@@ -161,6 +161,7 @@ impl Locks {
         while !self.try_grant(owner, target) {
             interrupt.wait_for_lock(since)?;
         }
+        *interrupt.waited.lock() += since.elapsed();
         Ok(Grant::New)
     }
 

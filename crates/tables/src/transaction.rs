@@ -245,6 +245,7 @@ impl Transaction {
         }
         // First, since freeing a large transaction's memory takes a while.
         self.release_locks_from(0);
+        *self.connection.interrupt().waited.lock() = std::time::Duration::ZERO;
         if !is_committed {
             self.connection.0.roll_back(self.start());
         }

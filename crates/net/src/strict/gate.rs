@@ -34,6 +34,10 @@ impl Gate for StrictGate {
         let commit =
             Commit::begin(&node.clerk, self.strict, proposal, Box::new(move || raised.raise()), Instant::now())?;
         let mut waiter = Waiter { node, commit, answers };
+        // Otherwise each of the writers of one row would wait out the time-outs of all those before it.
+        if !proposal.waited.is_zero() && !waiter.are_peers_heard(self.strict.quorum) {
+            waiter.commit.hurry(proposal.waited);
+        }
         match waiter.wait()? {
             None => Ok(Box::new(waiter)),
             Some(peers) => {
@@ -69,6 +73,14 @@ impl Waiter {
                 }
             }
         }
+    }
+
+    /// Whether enough of the configured peers have been heard from lately.
+    fn are_peers_heard(&self, quorum: Option<usize>) -> bool {
+        let peers = self.node.peers.lock();
+        let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
+        let heard = dials.clone().filter(|dial| peers.connection_for(dial).is_some_and(|it| !it.line.is_silent()));
+        heard.count() >= quorum.unwrap_or(dials.count())
     }
 
     fn required_peers(&self) -> (Vec<String>, Vec<Required>) {

@@ -37,6 +37,29 @@ fn a_write_that_sat_in_a_paused_peers_socket_is_refused_and_never_seen() {
     assert_identical(&[&depot, &writer], &["TABLE t"]);
 }
 
+/// In turn they would take six minutes, far longer than the test waits.
+#[test]
+fn the_writers_of_one_row_are_refused_together() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, &format!("{TABLE}; INSERT INTO t VALUES (1, 0)"));
+    let link = link_to(&depot);
+    let mut writer = strict_writer(&fleet, &depot, &link, "10000");
+    depot.kill();
+    let refusals = AtomicUsize::new(0);
+    std::thread::scope(|scope| {
+        for session in Vec::from_iter((0..60).map(|_| session(&writer))) {
+            let refusals = &refusals;
+            scope.spawn(move || {
+                session.fails("UPDATE t SET attempt = attempt + 1", "58000");
+                refusals.fetch_add(1, Ordering::Relaxed);
+            });
+        }
+        let outcome = wait_until("all are refused", PATIENCE, || Ok(refusals.load(Ordering::Relaxed) == 60));
+        writer.kill();
+        outcome.unwrap();
+    });
+}
+
 /// The SQLSTATE that each attempt was answered with: `00000` for success, and nothing if the connection broke.
 type Answers = Mutex<BTreeMap<usize, String>>;
 

@@ -119,6 +119,11 @@ impl Commit {
         })
     }
 
+    /// Gives the peers this much less time to store the transaction.
+    pub fn hurry(&mut self, spent: Duration) {
+        self.deadline = self.started + self.strict.timeout.mul_f64(STORED_BY).saturating_sub(spent);
+    }
+
     /// Takes in that the transaction is committed here.
     pub fn committed(&mut self, receipt: &Receipt, now: Instant) {
         self.phase = Phase::Confirming { reach: receipt.reach.clone() };

@@ -98,6 +98,7 @@ impl Transaction {
         let parents = std::mem::take(&mut state.parents);
         let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
         state.local.iter().for_each(|(key, value)| draft.put_local(key, value));
+        draft.waited = *self.connection.interrupt().waited.lock();
         if state.keeps_notes {
             draft.keep_notes();
         }
