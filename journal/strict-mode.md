@@ -30,3 +30,6 @@ Sync can tell when a peer has this node's own writes that the folder lacks. That
 such as a depot that acknowledged strict commits and was then restored. Having peers remember each node's heads would cost a write for
 each batch. But a copy is taken from a stopped node, so any later state needs a later start: peers remember just a count of starts, at
 one write for each connection.
+
+A restored depot once caught up with its own `--peer` and answered within 0.1 s, without 3,000 rows that it had acknowledged to a strict
+caller and not yet passed on. A listening node that finds its folder old now gives its callers two seconds too.

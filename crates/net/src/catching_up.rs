@@ -58,6 +58,8 @@ pub(crate) struct CatchUp {
 struct State {
     saved: Saved,
     has_first_copy: bool,
+    /// Whether it has been behind at any time in this run.
+    was_old: bool,
     /// When a damaged node first had a whole new copy.
     copied_at: Option<Instant>,
     /// Why queries are not answered yet. Once this is `None`, it stays so.
@@ -84,6 +86,7 @@ impl CatchUp {
         let state = State {
             saved,
             has_first_copy,
+            was_old: false,
             copied_at: None,
             waiting: Some("it is starting".to_owned()),
             advanced_at: None,
@@ -178,6 +181,7 @@ impl Node {
             self.catch_up.joined.send_replace(true);
         }
         let progress = state.follow_sources(&connections);
+        state.was_old |= was_behind || state.saved.behind;
         if state.saved.behind != was_behind {
             local::write_if_possible(&self.store, local::SELF, &state.saved)?;
         }
@@ -189,7 +193,7 @@ impl Node {
                 )),
                 _ if !state.has_first_copy => Some(format!("it is joining the fleet: {}", self.describe_join())),
                 Some(progress) => Some(format!("its folder is older than what it once had: {progress}")),
-                None => self.unanswered(),
+                None => self.unanswered(state.was_old),
             };
             if state.waiting.is_none() {
                 tracing::info!("ready for queries");
@@ -236,7 +240,7 @@ impl Node {
     }
 
     /// Who may still tell this node that its folder is old, if anyone.
-    fn unanswered(&self) -> Option<String> {
+    fn unanswered(&self, was_old: bool) -> Option<String> {
         let elapsed = self.catch_up.started.elapsed();
         let peers = self.peers.lock();
         let has_answered = |connection: &Connection| {
@@ -257,8 +261,12 @@ impl Node {
             Some(Trouble::Rejected(_) | Trouble::Rejecting(_)) => false,
             _ => dial.greeting || elapsed < PATIENCE,
         });
-        // A node with no peers of its own can only be told by those that call it.
-        let may_call = dials.is_empty() && elapsed < CALLER_PATIENCE && self.listens && self.has_absent_members(&peers);
+        // A node with no peers of its own can only be told by those that call it. One that is known to be old may have
+        // acknowledged a strict caller's writes that its own peers never got.
+        let may_call = (dials.is_empty() || was_old)
+            && elapsed < CALLER_PATIENCE
+            && self.listens
+            && self.has_absent_members(&peers);
         let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
         (is_asking || may_call).then(|| "it is asking its peers whether its folder is up to date".to_owned())
     }

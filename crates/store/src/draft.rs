@@ -67,7 +67,19 @@ impl Draft {
         let (local, unsigned, scopes, replaces, waited) = Default::default();
         let thinned = Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
-        Self { shared, changes, local, unsigned, scopes, replaces, followers: 0, checked_at, is_gated: true, waited, thinned }
+        Self {
+            shared,
+            changes,
+            local,
+            unsigned,
+            scopes,
+            replaces,
+            followers: 0,
+            checked_at,
+            is_gated: true,
+            waited,
+            thinned,
+        }
     }
 
     /// Adds a row. A column that is not given has no cell, which is not the same as a NULL.

@@ -336,7 +336,8 @@ impl Store {
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
     pub fn propose(&self, draft: Draft) -> Result<Proposal> {
-        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, waited, .. } = draft;
+        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, waited, .. } =
+            draft;
         let rows = changes.count + unsigned.len() + followers;
         let is_small = changes.are_small()
             && rows <= self.shared.options.small_rows

@@ -119,12 +119,17 @@ impl HandOver {
         if self.is_complete() || !matches!(self.step, Step::Ready) {
             return Ok(None);
         }
-        let (mut blocks, mut end) = (Vec::new(), self.bookmark.reached);
-        for block in self.blocks_to_do().take(BLOCKS_IN_AN_INVENTORY) {
-            let summary = self.delivered.summary(block.lane.0, block.places())?;
-            blocks.extend((summary != Summary::EMPTY).then(|| Block { fingerprint: shorten(summary, 0), ..block }));
-            end = block.end();
+        let mut blocks = Vec::new();
+        for &(lane, head) in &self.lanes {
+            let mut from = self.bookmark.reached.max(point_at(lane, 0)).place.position;
+            while blocks.len() < BLOCKS_IN_AN_INVENTORY
+                && let Some(block) = self.next_block(lane, from, head)?
+            {
+                blocks.push(block);
+                from = block.last + 1;
+            }
         }
+        let end = blocks.get(BLOCKS_IN_AN_INVENTORY - 1).map_or(Point::ALL.end, Block::end);
         self.step = Step::Listed(blocks.clone(), end);
         Ok(Some(Body::Inventory { blocks }))
     }
@@ -159,14 +164,16 @@ impl HandOver {
         while self.lanes.pop_front_if(|(lane, head)| point_at(*lane, *head) < point).is_some() {}
     }
 
-    /// They have no fingerprints yet.
-    fn blocks_to_do(&self) -> impl Iterator<Item = Block> {
-        let reached = self.bookmark.reached;
-        self.lanes.iter().flat_map(move |&(lane, head)| {
-            let start = if point_at(lane, 0) < reached { reached.place.position } else { 0 };
-            let block = move |first| Block { lane, first, last: head.min(first + BLOCK_POSITIONS - 1), fingerprint: 0 };
-            (start..=head).step_by(BLOCK_POSITIONS as usize).map(block)
-        })
+    /// The first block of a lane that has an item at `from` or later. A writer can put its head as far on as it likes, so
+    /// empty blocks must cost nothing.
+    fn next_block(&self, lane @ (scope, writer): Lane, from: Position, head: Position) -> Result<Option<Block>> {
+        let mut items = self.delivered.item_keys(scope, Place::new(writer, from)..=Place::new(writer, Position::MAX));
+        let Some((place, _)) = items.next().transpose()?.filter(|(place, _)| place.position <= head) else {
+            return Ok(None);
+        };
+        let first = place.position / BLOCK_POSITIONS * BLOCK_POSITIONS;
+        let block = Block { lane, first, last: head.min(first + BLOCK_POSITIONS - 1), fingerprint: 0 };
+        Ok(Some(Block { fingerprint: block.fingerprint_in(&self.delivered)?, ..block }))
     }
 }
 

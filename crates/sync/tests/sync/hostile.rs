@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{Head, Heads, Holdings, Place, Publication, WriterId};
+use siding_store::{Head, Heads, Holdings, Origin, Place, Publication, WriterId};
 use siding_sync::{Error, Rights};
 
 use crate::fleet::{Fleet, Tuning, holdings, scope};
@@ -117,6 +117,22 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
         fleet.settle();
         assert_eq!((fleet.store(0).snapshot().row_count(RELEASES), fleet.rows(0)), (0, 1));
     }
+}
+
+#[test]
+fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "b"]);
+    let origin = Origin { node: fleet.id(2), nonce: 1 };
+    let head = Head { position: 1 << 50, needs: Vec::new(), horizon: 0, origin, signature: None };
+    for node in [0, 1] {
+        let heads = Heads::from([((scope('b'), origin.writer()), head.clone())]);
+        fleet.store(node).publish(Publication::new(Vec::new(), heads)).unwrap();
+    }
+    fleet.insert(1, "b", 1);
+    fleet.set_scopes(1, "a");
+    (0..2).for_each(|node| fleet.inform(node));
+    fleet.sync(1, 0);
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
 }
 
 #[test]
