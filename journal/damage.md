@@ -24,6 +24,4 @@
 A transaction that no peer had, and that was partly in the damaged block, is salvaged in part. Damage to the very last
 record of the log cannot be told from a power cut.
 
-**Open: serial values repeat after a salvage** ([docs/guarantees.md](../docs/guarantees.md#what-has-been-run)). We guessed that the wreck gives up an
-older record of the sequence's position from the same run, which a mark does not overrule. Letting the mark overrule it did not cure the repeats,
-and widened the gap after an ordinary crash, so that change was dropped. A next thing to try is to skip well ahead after every salvage.
+**Serial values repeated after a salvage.** [sequences.md](sequences.md) has the cause.

@@ -45,11 +45,11 @@ A rescoped node's month ends only if it has said that it has handed over, so a t
 
 A 32-bit `serial` must not collide among 3,040 nodes, so each needs a unique number below 4,096. A hash of the key collides within about
 75 nodes. Striping by issuer needs unique issuer numbers, which is the same problem again. So an issuer owns a range, and cuts a new
-issuer's range (96, or half of what is left) from its own. When a range runs out its owner borrows at random, and a collision is then
-possible but only costs `unique` conflicts.
+issuer's range (96, or half of what is left) from its own. When a range runs out its owner can only wish for another's slot: see
+[sequences.md](sequences.md).
 
 ## Cost
 
 No roster is cached: a member is two point look-ups. With 3,041 members in an unoptimised build, a look-up took 75 µs, making 3,040
 invites in one call 0.9 s and one more 22 ms, and a first copy of the membership was 2.6 MB and 2.5 s. Most of those bytes are
-signatures, five for each member. That is what would hurt first at 30,000 tablets, after the slots.
+signatures, five for each member. That is what would hurt first at 30,000 tablets.

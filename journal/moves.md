@@ -13,8 +13,12 @@ A move writes one cell, the location. One pure function then copies the winning 
 every node, for commits and merges alike. Returning, racing moves and a move against a delete need no code of their own.
 
 **What it costs.** The old scope keeps the values that the row had when it left, invisible to queries. They are values that the
-scope was entitled to, but they take space. It is also why a table that has rows cannot be given a scope afterwards: every tablet
-would keep a copy of all of it.
+scope was entitled to, but they take space.
+
+**Scoping a table that has rows** would that way leave all of it on every tablet, and was refused at first. Deleting and inserting the rows
+again would lose offline edits and leave as many graves. So this one kind of move does erase, which is safe because the copies in the new
+scope are *conversions*: they beat the erasure and no other write. A stub for each row remains, except on a node that has never had a peer,
+which forgets them. One flaw is known: a column that another depot drops at the same time is listed as `schema` for the moved rows.
 
 **Children.** Giving a dragged child a fresh version was our first idea, and is wrong twice over: two depots would write different
 cells for the same drag, and a drag could beat a real change of parent, leaving the child in a scope that its foreign key does not

@@ -23,9 +23,6 @@ only to make them again, and new rows would have gone to every tablet from then 
 unique index still did that. Refusing the drop would break `DROP TABLE parent CASCADE; DROP TABLE child`, so the child refuses new
 rows instead, until its column has a foreign key again.
 
-**Scoping a table that has rows is refused.** The rows could be moved, but their old cells would stay in the scope that
-every node holds.
-
 **Cost.** `ADD COLUMN` with a constant default took 2.5 ms on 2M rows. Each change rebuilds the catalog's maps of names,
 though it shares the tables that it did not touch: with 1,000 tables, `CREATE TABLE` takes 41 ms. Updating those maps in
 place would be faster, but would be a second way to resolve a catalog that must never differ from the first.

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use siding_store::{FleetId, NodeId, NodeKey, Signature};
 
+use crate::slots::Slot;
 use crate::{Rights, Scopes};
 
 /// The public half of an invite's secret. It names the invite, and the enrolment that comes of it.
@@ -30,7 +31,7 @@ pub(crate) fn encode(content: &impl Serialize) -> Vec<u8> {
 pub(crate) struct Offer {
     pub fleet: FleetId,
     pub issuer: NodeId,
-    pub slot: u16,
+    pub slot: Slot,
     pub scopes: Scopes,
     pub rights: Rights,
     /// Seconds since 1970, by the issuer's clock.

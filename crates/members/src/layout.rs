@@ -12,6 +12,7 @@
 //!                            relinquished(terms)  -             the node itself
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
+//!                            CONFIRMED            -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use siding_store::{Cell, ColumnId, Document, Need, NodeId, RowId, RowKey, TableId};
 
 use crate::certificate::{InviteId, digest};
+use crate::slots::Slot;
 
 pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);
@@ -28,6 +30,8 @@ pub(crate) const RELEASES: TableId = TableId(10);
 
 pub(crate) const BOOKING: ColumnId = ColumnId(16);
 pub(crate) const REVOKED: ColumnId = ColumnId(17);
+/// Present once the slot that the invite wished for is its own.
+pub(crate) const CONFIRMED: ColumnId = ColumnId(18);
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
 pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
@@ -35,7 +39,7 @@ pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
 /// The slot that an invite sets aside.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Booking {
-    pub slot: u16,
+    pub slot: Slot,
     /// Whether the node will issue invites, from the slots that follow its own.
     pub issues: bool,
     pub expires_at: u64,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -13,7 +14,7 @@ use siding_store::{ColumnId, Holdings, Location, Need, NodeId, RowKey, Store};
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_row};
-use crate::slots::Slots;
+use crate::slots::{Slot, Slots, Use};
 use crate::{Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms};
 
 /// A file in the node's folder.
@@ -31,11 +32,13 @@ pub struct Membership {
     store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
+    /// How many invites there were when wishes for slots were last looked at.
+    invites_seen: AtomicU64,
 }
 
 impl Membership {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, turn: Mutex::default() }
+        Self { store, turn: Mutex::default(), invites_seen: AtomicU64::new(0) }
     }
 
     pub fn roster(&self) -> Roster {
@@ -46,7 +49,7 @@ impl Membership {
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
-        let offer = Offer { fleet, issuer: node, slot: 0, scopes, rights, issued_at: now, expires_at: u64::MAX };
+        let offer = Offer { fleet, issuer: node, slot: Slot::Given(0), scopes, rights, issued_at: now, expires_at: u64::MAX };
         let certificate = Invite::issue(offer, self.store.key())?.0.certify(self.store.key(), name)?;
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
@@ -139,7 +142,7 @@ impl Membership {
         let issued_at = self.now();
         let expires_at = issued_at.saturating_add(terms.lifetime.as_secs_f64().ceil() as u64);
         let issues = terms.rights.with(&terms.scopes).members;
-        let (mut slots, mut change, mut invites) = (self.slots(&roster)?, Change::default(), Vec::new());
+        let (mut slots, mut change, mut invites) = (self.slots(&roster)?.0, Change::default(), Vec::new());
         for _ in 0..count {
             let (fleet, slot, scopes) = (self.store.fleet(), slots.take(own.slot, issues), terms.scopes.clone());
             let offer = Offer { fleet, issuer: own.node, slot, scopes, rights: terms.rights, issued_at, expires_at };
@@ -149,6 +152,25 @@ impl Membership {
         }
         self.commit(change)?;
         Ok(invites)
+    }
+
+    /// Grants the wishes for slots in this node's territory. It costs nothing unless there are new invites.
+    /// A folder that is still catching up must not call it, since it may not know what it has granted.
+    pub fn confirm_slots(&self) -> Result<()> {
+        let invites = self.store.snapshot().row_count(layout::INVITES);
+        if self.invites_seen.load(Ordering::Relaxed) == invites {
+            return Ok(());
+        }
+        let (_turn, roster) = (self.turn.lock(), self.roster());
+        if let Some(own) = roster.local()?.filter(|own| own.rights.members && own.shut_out.is_none()) {
+            let ((mut slots, wishes), mut change) = (self.slots(&roster)?, Change::default());
+            for (row, _) in wishes.into_iter().filter(|(_, slot)| slots.confirm(own.slot, *slot)) {
+                change.state(row, layout::CONFIRMED, &());
+            }
+            self.commit(change)?;
+        }
+        self.invites_seen.store(invites, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Shuts out every other node that has this name, or whose key starts with these 16 hexadecimal digits.
@@ -262,15 +284,29 @@ impl Membership {
         if nodes.is_empty() { Err(Error::UnknownNode(name.to_owned())) } else { Ok(nodes) }
     }
 
-    fn slots(&self, roster: &Roster) -> Result<Slots> {
-        let (mut slots, now) = (Slots::new(), self.now());
+    /// With the open wishes, each by the row of its invite.
+    fn slots(&self, roster: &Roster) -> Result<(Slots, Vec<(RowKey, u16)>)> {
+        let (mut slots, mut wishes, now) = (Slots::new(), Vec::new(), self.now());
         for row in roster.snapshot.rows(layout::INVITES).documents() {
-            let (_, document) = row?;
+            let (key, document) = row?;
             let Some(booking) = document.value(layout::BOOKING).and_then(decode::<Booking>) else { continue };
-            let is_unused = || Kind::Claim.read::<Claim>(&document).next().is_none();
-            slots.note(booking, document.cell(layout::REVOKED).is_some() || (booking.expires_at < now && is_unused()));
+            let has = |column| document.cell(column).is_some();
+            match booking.slot {
+                Slot::Given(slot) | Slot::Wished(slot)
+                    if booking.expires_at < now && Kind::Claim.read::<Claim>(&document).next().is_none() =>
+                {
+                    slots.note(slot, Use::Lapsed);
+                }
+                Slot::Given(slot) if booking.issues && !has(layout::REVOKED) => slots.note(slot, Use::Issuer),
+                Slot::Wished(slot) if !has(layout::CONFIRMED) => {
+                    slots.note(slot, Use::Wished);
+                    wishes.push((key, slot));
+                }
+                Slot::Given(slot) | Slot::Wished(slot) => slots.note(slot, Use::Taken),
+                Slot::None => {}
+            }
         }
-        Ok(slots)
+        Ok((slots, wishes))
     }
 
     fn now(&self) -> u64 {

@@ -10,6 +10,7 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::lapse::seconds;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
+use crate::slots::{SLOTS, Slot};
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// A node of the fleet, or one that was.
@@ -18,8 +19,11 @@ pub struct Member {
     pub node: NodeId,
     /// Not unique: an emptied node comes back under its old name with a new key.
     pub name: String,
-    /// Below [`SLOTS`](crate::SLOTS). A node that joins again gets another.
-    pub slot: u16,
+    /// Below [`SLOTS`](crate::SLOTS). A node that joins again gets another, and one may have none.
+    pub slot: Option<u16>,
+    /// Stands for this enrolment of the node, and for no other. The founder's is 0.
+    pub seat: u64,
+    pub inviter: NodeId,
     pub scopes: Scopes,
     /// The ids of `scopes`.
     pub holdings: Holdings,
@@ -157,10 +161,19 @@ impl Roster {
         let Some((certificate, shut_out)) = self.current(&history)? else { return Ok(None) };
         let offer = certificate.offer();
         let scopes = history.latest_change(certificate.claim.invite).map_or(&offer.scopes, |change| &change.scopes);
+        let invite = certificate.claim.invite;
+        let beyond_slots = u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")) | 1 << 63;
+        let (slot, seat) = match offer.slot {
+            Slot::Given(slot) => (Some(slot), slot.into()),
+            Slot::Wished(slot) => (self.document(invite_row(invite))?.cell(layout::CONFIRMED).map(|_| slot), beyond_slots),
+            Slot::None => (None, beyond_slots),
+        };
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
-            slot: offer.slot,
+            slot: slot.filter(|slot| *slot < SLOTS),
+            seat,
+            inviter: offer.issuer,
             scopes: scopes.clone(),
             holdings: scopes.holdings(),
             ever_held: history.ever_held(),

@@ -133,6 +133,9 @@ impl Node {
         self.replica.set_alone(has_one_dial && connections.iter().all(|it| it.peer == connections[0].peer));
         self.review_catch_up()?;
         self.choose_partners(&connections);
+        if self.catch_up.waiting().is_none() {
+            self.membership.confirm_slots()?;
+        }
         Ok(connections.len())
     }
 

@@ -87,6 +87,7 @@ fn start(
     settings: &Settings,
 ) -> Result<(Arc<Database>, Arc<Network>, Arc<Engine>)> {
     let database = Database::new(store.clone())?;
+    database.look_for_copying(network_config.listen.is_some() || !network_config.peers.is_empty())?;
     let network = Arc::new(Network::start(store.clone(), network_config)?);
     let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
     set_first_login(&engine, &settings.user)?;

@@ -37,6 +37,10 @@ impl Unattended {
 }
 
 impl Interpreter for Unattended {
+    fn is_ready(&self) -> bool {
+        self.0.upgrade().is_some_and(|engine| engine.network.readiness().is_ok())
+    }
+
     fn default_of(&self, column: &Column) -> Result<Value> {
         let runner = Runner::begin(&self.session(false)?, timestamp_now());
         let value = runner.default_of(column)?.map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;

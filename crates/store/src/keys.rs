@@ -40,6 +40,7 @@ pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
 pub(crate) const KEY: &[u8] = b"mkey";
+pub(crate) const REPLACEMENT: &[u8] = b"mreplacement";
 
 /// Where changes to the key space go: a write batch, or sorted files.
 pub(crate) trait Sink {

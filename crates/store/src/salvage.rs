@@ -67,10 +67,19 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
             Ok(())
         })?;
     }
+    writes.put(keys::REPLACEMENT, &rand::random_range(1..=u64::MAX).to_be_bytes());
     engine.write(writes)?;
     fs::remove_file(marker)?;
     engine.folder.sync()?;
     Ok(engine)
+}
+
+impl Snapshot {
+    /// Changes whenever a damaged database is replaced, and is 0 until then. A local key that was written under another
+    /// number may have gone back to an earlier value, since the latest may not have been readable.
+    pub fn replacement(&self) -> Result<u64> {
+        Ok(self.read(keys::REPLACEMENT, |bytes| bytes.try_into().map_or(1, u64::from_be_bytes))?.unwrap_or(0))
+    }
 }
 
 impl Store {

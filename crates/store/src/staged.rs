@@ -30,6 +30,8 @@ pub(crate) struct Plan {
     pub(crate) holdings: Holdings,
     /// Rows that are taken away altogether.
     pub(crate) lost: BTreeSet<RowKey>,
+    /// Tables whose rows keep only the fragment where they live.
+    pub(crate) homebound: Vec<TableId>,
     /// The scopes in which moves need proof.
     pub(crate) doubted: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
@@ -47,14 +49,17 @@ impl Plan {
     /// The plan that changes nothing.
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
-        let (lost, doubted, censuses, mends) = Default::default();
-        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost, doubted, censuses, mends }
+        let (lost, homebound, doubted, censuses, mends) = Default::default();
+        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost, homebound, doubted, censuses, mends }
     }
 
     /// Takes from `document` what the node is not to keep, and tells whether there was any.
     pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
         let (len, is_lost) = (document.cells().len(), self.lost.contains(&key));
         document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
+        if let Some(home) = self.homebound.contains(&key.table).then(|| document.location()).flatten() {
+            document.retain(|cell| cell.scope == home.scope && !cell.column.is_link());
+        }
         let has_shrunk = document.cells().len() < len;
         self.censuses.iter().fold(has_shrunk, |changed, census| census.apply(key, document, &*self.schema) | changed)
     }

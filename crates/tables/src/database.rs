@@ -14,7 +14,7 @@ use crate::derive::StoredSchema;
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
 use crate::locks::Locks;
-use crate::sequences::Sequences;
+use crate::sequences::{self, Sequences};
 use crate::serializable::History;
 use crate::touches::Touches;
 
@@ -24,7 +24,7 @@ pub struct Database {
     pub(crate) locks: Locks,
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
-    pub(crate) sequences: Sequences,
+    pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
     /// The memory that uncommitted writes and temporary tables take, and may take.
     pending_bytes: AtomicUsize,
@@ -46,22 +46,29 @@ impl Database {
 
     /// For a store that was restored from a backup of a running node, before it is used.
     pub fn note_restored(store: &Store) -> Result<()> {
-        Sequences::note_restored(store)
+        sequences::note_restored(store)
     }
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
+        let sequences = Arc::new(Sequences::new(&store));
         Ok(Arc::new(Self {
             locks: Locks::default(),
             history: Arc::default(),
             touches: Arc::default(),
-            sequences: Sequences::new(&store),
-            checker: Checker::new(&store),
+            checker: Checker::new(&store, &sequences),
+            sequences,
             pending_bytes: AtomicUsize::new(0),
             pending_bytes_max: AtomicUsize::new(half_of_memory()),
             connections: AtomicU32::new(0),
             temporary_objects: AtomicU32::new(0),
             store,
         }))
+    }
+
+    /// To be called at a start, before any sequence is used. If the folder of a lone node turns out to be a copy and the
+    /// node `expects_peers`, its 64-bit sequences leap, since the original may have gone on counting.
+    pub fn look_for_copying(&self, expects_peers: bool) -> Result<()> {
+        self.sequences.look_for_copying(&self.store, expects_peers)
     }
 
     pub fn store(&self) -> &Arc<Store> {

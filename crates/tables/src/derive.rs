@@ -26,6 +26,7 @@ use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
 use crate::layout::{LazyRow, RowBuffers, signature};
 use crate::scopes;
+use crate::sequences::loans;
 
 /// The catalog as the store holds it.
 pub(crate) struct StoredSchema {
@@ -186,6 +187,10 @@ impl<'a> Side<'a> {
 impl StoredSchema {
     fn derive_change(&self, key: RowKey, old: (&Catalog, &Document), new: &Document, out: &mut Derived) {
         if key.table < TableId::FIRST_USER {
+            if out.wants_notes() && loans::has_open_plea(key, new) {
+                out.note(Note::Unsettled(key).encode(&mut Vec::new()));
+                *self.last_unsettled.lock() = Some(Instant::now());
+            }
             return;
         }
         let new = (&*self.catalog, new);

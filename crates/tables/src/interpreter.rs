@@ -9,6 +9,9 @@ use crate::interrupt::Interrupt;
 
 /// See [`Database::start_upkeep`](crate::Database::start_upkeep).
 pub trait Interpreter: Send + Sync {
+    /// False while the node is catching up, when it does not yet know all that it has done.
+    fn is_ready(&self) -> bool;
+
     /// Evaluates a column's default, for a row from a node that did not know the column.
     fn default_of(&self, column: &Column) -> Result<Value>;
 

@@ -3,15 +3,15 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Document, Location, RowId, ScopeId};
-use siding_values::{Error, NoSession, Result, Type, Value, bail, error};
+use siding_store::{Cell, CellValue, ColumnId, Document, Location, RowId, ScopeId};
+use siding_values::{Error, NoSession, Result, SqlState, Type, Value, bail, error};
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::errors::concurrent;
 use crate::keys::Reference;
-use crate::layout::{Decoder, LazyRow};
+use crate::layout::{CellSource, Decoder, LazyRow};
 use crate::snapshot::Snapshot;
-use crate::transaction::KnownParents;
+use crate::transaction::{KnownParents, REMEMBERED_MAX};
 use crate::writes::RowVersion;
 
 /// The columns whose values decide a row's scope.
@@ -88,27 +88,36 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
 }
 
 /// Checks the rule that a table has just been given.
-pub(crate) fn validate(catalog: &Catalog, table: &Table, has_rows: bool) -> Result<()> {
+pub(crate) fn validate(catalog: &Catalog, table: &Table) -> Result<()> {
     let name = &table.name;
     if table.is_temporary() {
         bail!(WRONG_OBJECT_TYPE, "temporary table \"{name}\" is not replicated, so it cannot have a scope");
     }
-    if has_rows {
-        let error = error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "cannot change the scopes of table \"{name}\" because it has rows"
-        );
-        return Err(error.with_detail("Nodes that hold the rows now would keep copies of them.").with_hint(
-            "Set scopes before loading rows. Or create a new table, set its scope, copy the rows into it and drop the old one.",
-        ));
-    }
-    let parent = |table: &&Table| Some(&**catalog.table(parent_table(table)?)?);
-    let mut ancestors = std::iter::successors(Some(table), parent).skip(1).take(catalog.tables().count());
-    if ancestors.any(|ancestor| ancestor.oid == table.oid) {
+    if lineage(catalog, table).skip(1).any(|ancestor| ancestor.oid == table.oid) {
         let error = error!(INVALID_TABLE_DEFINITION, "table \"{name}\" cannot take its scope from itself");
         return Err(error.with_hint("A chain of scope parents must end in a table with a scope column."));
     }
     Ok(())
+}
+
+/// The table, the one that it takes its scope from, and so on. It ends even if they form a cycle.
+pub(crate) fn lineage<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = &'a Table> {
+    let parent = |table: &&Table| Some(&**catalog.table(parent_table(table)?)?);
+    std::iter::successors(Some(table), parent).take(catalog.tables().count() + 1)
+}
+
+/// The cells that take a row's values out of the scope that every node holds, as it moves to `to`. Each is erased
+/// there, and lives on as a conversion of itself, which overwrites no edit that is still on its way.
+///
+/// None if the row follows a parent already. Another node could then be keeping it where it is, and would show it empty.
+pub(crate) fn withdrawal(seen: &Document, to: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Document {
+    let leaves = seen.location() == Some(Location::GLOBAL) && to != ScopeId::GLOBAL;
+    let mut cells = Vec::new();
+    for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
+        cells.push(Cell { scope: ScopeId::GLOBAL, erased: true, value: CellValue::new(), ..cell.clone() });
+        cells.extend(is_copied(cell.column).then(|| Cell { scope: to, version: cell.version.converted(), ..cell.clone() }));
+    }
+    Document::from_cells(cells)
 }
 
 pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
@@ -116,7 +125,7 @@ pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
         DEPENDENT_OBJECTS_STILL_EXIST,
         "cannot drop {object} because the scopes of table {} depend on it", table.name
     );
-    error.with_hint("Drop the table, or empty it and give it another scope rule first.")
+    error.with_hint("Drop the table, or give it another scope rule first.")
 }
 
 /// For a row of a table whose scope parent, or that parent's unique index, was dropped.
@@ -125,7 +134,7 @@ pub(crate) fn parent_gone(table: &Table) -> Error {
         OBJECT_NOT_IN_PREREQUISITE_STATE,
         "cannot find the scope of a row of table \"{}\" because the key of its scope parent was dropped", table.name
     );
-    error.with_hint("Add the foreign key again, or empty the table and give it another scope rule.")
+    error.with_hint("Add the foreign key again, or give the table another scope rule.")
 }
 
 /// Finds the locations of the rows of one commit.
@@ -133,6 +142,8 @@ pub(crate) struct Locator<'a> {
     catalog: &'a Catalog,
     snapshot: &'a Snapshot,
     known: KnownParents,
+    /// The tables whose rule, or an ancestor's, the commit changes. Where their rows have been says nothing.
+    pub rescoped: Vec<Oid>,
     decoder: Option<Decoder>,
     depth: usize,
 }
@@ -142,12 +153,15 @@ const DEPTH_MAX: usize = 32;
 
 impl<'a> Locator<'a> {
     pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, known: KnownParents) -> Self {
-        Self { catalog, snapshot, known, decoder: None, depth: 0 }
+        Self { catalog, snapshot, known, rescoped: Vec::new(), decoder: None, depth: 0 }
     }
 
     /// Where a version of a row belongs. `seen` is the document that it is based on.
     pub fn locate(&mut self, table: &Arc<Table>, version: &RowVersion, seen: &Document) -> Result<Location> {
         let stored = seen.location().unwrap_or(Location::GLOBAL);
+        if self.rescoped.contains(&table.oid) {
+            return self.by_rule(table, version, stored);
+        }
         let Some(change) = version.change(ColumnId::LOCATION) else { return Ok(stored) };
         match Location::decode(change) {
             Some(location) => Ok(location),
@@ -159,8 +173,20 @@ impl<'a> Locator<'a> {
         }
     }
 
+    /// Where the table's rule puts a row. One that a merge has left without a parent stays where it is `stored`.
+    pub fn by_rule(&mut self, table: &Arc<Table>, row: &impl CellSource, stored: Location) -> Result<Location> {
+        if let ScopeRule::Column(position) = table.scope {
+            let value = &Decoder::new(table, &[position]).row(row)?[position];
+            return if value.is_null() { Ok(stored) } else { held_location(&self.snapshot.stored, table, position, value) };
+        }
+        match self.under_parent(table, row) {
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(stored),
+            found => Ok(found?.unwrap_or(stored)),
+        }
+    }
+
     /// `None` if the table's rule names no parent.
-    pub fn under_parent(&mut self, table: &Arc<Table>, version: &RowVersion) -> Result<Option<Location>> {
+    pub fn under_parent(&mut self, table: &Arc<Table>, version: &impl CellSource) -> Result<Option<Location>> {
         let Some(link) = table.scope_key.as_ref().and_then(|key| self.catalog.link(key)) else { return Ok(None) };
         let decoder = match &mut self.decoder {
             Some(decoder) if decoder.is_for(link.child) => decoder,
@@ -173,6 +199,9 @@ impl<'a> Locator<'a> {
         }
         let parent = if has_key && self.depth < DEPTH_MAX { self.snapshot.parent(&link, &key)? } else { None };
         let location = self.under(link.parent, parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?)?;
+        if self.known.len() > REMEMBERED_MAX {
+            self.known.clear();
+        }
         self.known.insert(key, Some(location));
         Ok(Some(location))
     }

@@ -15,6 +15,7 @@ mod locking;
 mod numbering;
 mod parents;
 mod repair;
+mod rescoping;
 mod rows;
 mod unique;
 mod validate;
@@ -27,7 +28,7 @@ use siding_values::{Result, bail};
 
 pub use constraints::PendingChecks;
 pub use locking::{Locked, LockedRow};
-pub(crate) use parents::KnownParents;
+pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};

@@ -145,7 +145,7 @@ fn a_revoked_depots_invitees_stay_and_its_unused_invites_do_not() {
 #[test]
 fn an_emptied_node_joins_again_under_its_old_name_with_another_slot() {
     let founder = Node::founder();
-    let slot = |node: &Node| node.network.membership().roster().local().unwrap().unwrap().slot;
+    let slot = |node: &Node| node.network.membership().roster().local().unwrap().unwrap().slot.unwrap();
     let old = founder.tablet("tablet", &["3"]).ready();
     old.put(1, "3", "text");
     old.sync();

@@ -105,7 +105,7 @@ fn a_folder_and_its_clone_answer_offline_and_both_keep_what_they_write() {
 }
 
 #[test]
-fn a_copy_from_before_the_first_peer_repeats_no_64_bit_key_once_it_has_met_one() {
+fn a_copy_from_before_the_first_peer_repeats_no_64_bit_key() {
     let fleet = fleet();
     let mut depot = found(&fleet, "CREATE TABLE t (id bigserial PRIMARY KEY, region int)");
     let backup = depot.data().with_extension("copy");
@@ -113,14 +113,29 @@ fn a_copy_from_before_the_first_peer_repeats_no_64_bit_key_once_it_has_met_one()
     depot.stop().unwrap();
     copy(depot.data(), &backup);
     depot.restart().unwrap();
-    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
     depot.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["51"]);
     other.wait_for_sync().unwrap();
     depot.stop().unwrap();
 
+    link.cut();
     copy(&backup, depot.data());
     depot.restart().unwrap();
+    depot.run(INSERT);
+    link.heal();
     other.wait_for_sync().unwrap();
     depot.run(INSERT);
-    depot.expect("SELECT count(DISTINCT id) FROM t", &["101"]);
+    depot.expect("SELECT count(DISTINCT id) FROM t", &["151"]);
+}
+
+#[test]
+fn a_restored_node_goes_on_past_the_keys_that_it_took_after_a_setval() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, region int)");
+    let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let insert = format!("{INSERT}; COMMIT; SELECT setval('t_id_seq', count(*) * 100) FROM t; COMMIT; {INSERT}");
+    lose_some_inserts(&mut other, &insert, |other| other.wait_for_sync().unwrap());
+    other.restart().unwrap();
+    other.run(INSERT);
+    other.expect("SELECT count(DISTINCT id) FROM t", &["250"]);
 }

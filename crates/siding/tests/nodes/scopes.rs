@@ -187,3 +187,29 @@ fn scoping_a_table_that_has_rows_works_or_says_what_to_do() {
     }
     depot.expect("TABLE t", &["1", "2"]);
 }
+
+#[test]
+fn a_tablet_is_sent_no_values_of_other_scopes_although_the_rows_were_loaded_before_they_had_any() {
+    const LOAD: &str = "
+        CREATE TABLE defects (id int PRIMARY KEY, region int, note text);
+        CREATE TABLE readings (defect int REFERENCES defects, note text);
+        INSERT INTO defects SELECT n, n % 100, md5(n::text) || md5(n || 'a') FROM generate_series(1, 5000) AS n;
+        INSERT INTO readings SELECT id, md5(note) || md5(id || 'b') FROM defects;";
+    // Each row has 32 random bytes. A fleet that has a tablet already needs a stub for each.
+    for (has_tablet, rows_sent, bytes_sent) in [(false, 200, 30_000), (true, 30_000, 200_000)] {
+        let fleet = fleet();
+        let depot = found(&fleet, LOAD);
+        let early = has_tablet.then(|| enrol(&fleet, "early", &depot, &["3"]));
+        depot.run("SELECT siding.set_scope_column('defects', 'region')");
+        depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
+        let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
+        tablet.expect("SELECT count(*) FROM defects JOIN readings ON defect = id", &["50"]);
+        assert!(tablet.number("SELECT rows_received FROM siding.peers WHERE connected") < rows_sent);
+        assert!(tablet.number("SELECT bytes_received FROM siding.peers WHERE connected") < bytes_sent);
+        assert_sound(&depot);
+        if let Some((early, _link)) = &early {
+            early.wait_for_sync().unwrap();
+            assert_identical(&[early, &tablet], &["TABLE defects", "TABLE readings"]);
+        }
+    }
+}

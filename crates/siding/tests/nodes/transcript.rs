@@ -38,6 +38,7 @@ transcripts!(
     queries_over_conflicts,
     schema_changes,
     scope_rules,
+    scoping_rows,
     sequences
 );
 

@@ -31,6 +31,8 @@ const KIND: ColumnId = ColumnId(16);
 pub(crate) const DROPPED: ColumnId = ColumnId(17);
 pub(crate) const RANK: ColumnId = ColumnId(18);
 pub(crate) const CREATED_AT: ColumnId = ColumnId(19);
+/// A table's scope rule, as listed below.
+pub(crate) const SCOPE: ColumnId = ColumnId(34);
 const FIRST_MEMBER: ColumnId = ColumnId(16384);
 
 pub(crate) fn key(oid: Oid) -> RowKey {

@@ -4,15 +4,17 @@
 //! is never needed for a right answer, only for a quick one, and so it can wait for a resync to get out of the way.
 //!
 //! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them does the
-//! checker's work itself before it is acknowledged, so `siding.wait_for_sync` covers it.
+//! checker's work itself before it is acknowledged, so `siding.wait_for_sync` covers it. So does one that brings
+//! a plea for the values of a sequence, for which a statement may be waiting.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use siding_store::{Holdings, NotePage, Store};
+use siding_store::{Holdings, NotePage, RowKey, Store};
 use siding_values::{Error, Result, error};
 
 use super::note::Note;
@@ -22,6 +24,8 @@ use crate::derive::StoredSchema;
 use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
+use crate::sequences::Sequences;
+use crate::sequences::loans::LOANS;
 use crate::snapshot::Snapshot;
 
 /// What the local keys of suspects start with. The rest is the suspect.
@@ -33,6 +37,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
 
+/// When a depot answers a plea that was meant for another node, in seconds. It varies so that not all of them do.
+const STEP_IN_AFTER: std::ops::Range<u64> = 2..10;
+
 pub(crate) struct Checker {
     work: Arc<Work>,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -40,6 +47,11 @@ pub(crate) struct Checker {
 
 struct Work {
     store: Arc<Store>,
+    sequences: Arc<Sequences>,
+    /// The pleas that were meant for other nodes, and when to step in. Their authors repeat them, so they are not stored.
+    overheard: Mutex<BTreeMap<RowKey, Instant>>,
+    /// The catalog's version when this node last saw to it that it has values of every sequence.
+    provided_for: AtomicU64,
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
     interpreter: OnceLock<Arc<dyn Interpreter>>,
@@ -76,9 +88,11 @@ impl Bell {
 }
 
 impl Checker {
-    pub fn new(store: &Arc<Store>) -> Self {
-        let (bell, interrupt, interpreter, should_review, turn) = Default::default();
-        let work = Arc::new(Work { store: Arc::clone(store), bell, interrupt, interpreter, should_review, turn });
+    pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
+        let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
+        let (overheard, provided_for, bell, interrupt, interpreter, should_review, turn) = Default::default();
+        let work =
+            Arc::new(Work { store, sequences, overheard, provided_for, bell, interrupt, interpreter, should_review, turn });
         Self { work, thread: Mutex::default() }
     }
 
@@ -124,16 +138,48 @@ impl Work {
     fn run(&self) {
         let mut rest = Duration::ZERO;
         while self.bell.wait(PATIENCE.max(rest)) {
-            self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
+            let is_ready = self.is_ready();
+            if is_ready {
+                self.report(self.round().map(|review| rest = review * REST_PER_REVIEW).and_then(|()| self.step_in()));
+            }
+            if !is_ready || !self.overheard.lock().is_empty() {
+                self.bell.ring();
+            }
         }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.interpreter.get().is_some_and(|interpreter| interpreter.is_ready())
     }
 
     fn follow_merge(&self, began: Instant) {
         let stored = self.store.snapshot();
-        if *stored.holdings() == Holdings::Everything && StoredSchema::has_noted_unsettled(&**stored.schema(), began) {
+        let catalog = StoredSchema::catalog_of(&**stored.schema());
+        if self.provided_for.swap(catalog.version(), Ordering::Relaxed) != catalog.version() {
+            self.report(Sequences::provide(&self.store, catalog));
+        }
+        let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
+        if is_urgent && *stored.holdings() == Holdings::Everything && self.is_ready() {
             let _turn = self.turn.lock();
             self.report(self.clear_notes());
         }
+    }
+
+    fn hear_plea(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
+        match Sequences::is_addressee(&self.store, key)? {
+            Some(true) => self.sequences.lend(&self.store, snapshot.catalog(), key)?,
+            Some(false) if *snapshot.stored.holdings() == Holdings::Everything => {
+                let due = Instant::now() + Duration::from_secs(rand::random_range(STEP_IN_AFTER));
+                self.overheard.lock().entry(key).or_insert(due);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn step_in(&self) -> Result<()> {
+        let due = Vec::from_iter(self.overheard.lock().extract_if(.., |_, due| *due <= Instant::now()));
+        due.into_iter().try_for_each(|(key, _)| self.sequences.lend(&self.store, self.snapshot().catalog(), key))
     }
 
     fn report(&self, outcome: Result<()>) {
@@ -181,13 +227,13 @@ impl Work {
         for suspect in verify::suspects(snapshot, pages)? {
             draft.put_local(&local_key(&suspect), &[]);
         }
-        if let Some(upkeep) = self.upkeep(snapshot) {
-            let notes = pages.iter().flat_map(NotePage::notes).filter_map(Note::decode);
-            let unsettled = notes.filter_map(|note| if let Note::Unsettled(key) = note { Some(key) } else { None });
-            unsettled
-                .collect::<std::collections::BTreeSet<_>>()
-                .into_iter()
-                .try_for_each(|key| upkeep.settle(key, &mut draft))?;
+        let notes = pages.iter().flat_map(NotePage::notes).filter_map(Note::unsettled);
+        for key in BTreeSet::from_iter(notes) {
+            match self.upkeep(snapshot) {
+                _ if key.table == LOANS => self.hear_plea(snapshot, key)?,
+                Some(upkeep) => upkeep.settle(key, &mut draft)?,
+                None => {}
+            }
         }
         pages.iter().for_each(|page| draft.clear_notes(page.number));
         self.store.commit(draft).map(drop).map_err(from_store)

@@ -31,7 +31,7 @@ pub(crate) enum Note<'a> {
     Child { constraint: Oid, key: &'a [u8], row: RowId, follows: Option<Digest> },
     /// A row has ceased to have these values, which children may point to.
     Parent { constraint: Oid, referenced: Vec<Value> },
-    /// A row may need `upkeep`.
+    /// A row may need `upkeep`, or holds a plea for the values of a sequence.
     Unsettled(RowKey),
     /// A row may break a check that calls a user's function.
     Unjudged(RowKey),
@@ -63,6 +63,11 @@ impl<'a> Note<'a> {
             }
         }
         out
+    }
+
+    /// The row of a note that is [`Self::Unsettled`].
+    pub fn unsettled(bytes: &[u8]) -> Option<RowKey> {
+        RowKey::from_bytes(bytes.strip_prefix(b"r")?)
     }
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {

@@ -42,6 +42,7 @@ impl Upkeep<'_> {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
             draft.update::<&[u8]>(key, &document, location, []).map_err(from_store)?;
+            draft.adopt(key, scopes::withdrawal(&document, location.scope, |_| true)).map_err(from_store)?;
         }
         Ok(())
     }

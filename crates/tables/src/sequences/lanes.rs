@@ -24,7 +24,7 @@ pub(super) type Place = i128;
 /// JavaScript counts exactly up to here.
 const EXACT_MAX: i64 = (1 << 53) - 1;
 
-const ROUNDS: Place = 256;
+pub(super) const ROUNDS: Place = 256;
 const ROOMY_SLOTS: Place = 64;
 /// How many small blocks a large one is worth.
 const ROOM: Place = 32;
@@ -84,6 +84,18 @@ impl Lanes {
     /// `None` past the sequence's end.
     pub fn value(&self, place: Place) -> Option<i64> {
         i64::try_from(Place::from(self.start) + place * self.direction).ok().filter(|_| place <= self.end)
+    }
+
+    /// How many values a range has that starts with one.
+    pub fn count(&self, range: &Range<Place>) -> Place {
+        round_up(range.end - range.start, self.step) / self.step
+    }
+
+    /// How many values a slot has in all. With none, as many as a node is lent to begin with.
+    pub fn share(&self, slot: Option<u16>) -> u64 {
+        let small = self.block / self.step * ROUNDS.min(self.planned_end / self.round_len() + 1);
+        let share = slot.map_or(small / 8, |slot| if roomy_rank(slot).is_some() { small * ROOM } else { small });
+        share.try_into().unwrap_or(u64::MAX)
     }
 
     pub fn round_len(&self) -> Place {

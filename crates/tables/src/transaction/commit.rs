@@ -14,7 +14,7 @@ use crate::catalog::stored::{self, Cells};
 use crate::catalog::{Catalog, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
-use crate::scopes::Locator;
+use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
 use crate::writes::{Tick, Write};
 
@@ -66,7 +66,8 @@ impl Transaction {
         }
 
         let (database, catalog) = (self.database(), self.catalog());
-        let Drafted { mut draft, scope, touched } = self.draft(&catalog)?;
+        let rescoped = self.rescoped_tables(&catalog);
+        let Drafted { mut draft, scope, touched } = self.draft(&catalog, &rescoped)?;
         let news = database.sequences.announce(database.store(), &catalog, sequences, &restarts, scope, &mut draft)?;
         let write = || {
             let mut outcome = Ok(());
@@ -84,6 +85,7 @@ impl Transaction {
         database.sequences.settle(news, *is_committed);
         if *is_committed {
             database.touches.record(touched);
+            self.forget_stubs(&rescoped);
         }
         let state = self.state.lock();
         if *is_committed && !state.definitions.is_empty() {
@@ -92,7 +94,7 @@ impl Transaction {
         outcome
     }
 
-    fn draft(&self, catalog: &Catalog) -> Result<Drafted> {
+    fn draft(&self, catalog: &Catalog, rescoped: &[Oid]) -> Result<Drafted> {
         let latest = self.latest();
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
@@ -113,7 +115,8 @@ impl Transaction {
             let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
             draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
         }
-        let locator = Locator::new(catalog, &latest, parents);
+        let mut locator = Locator::new(catalog, &latest, if rescoped.is_empty() { parents } else { Default::default() });
+        locator.rescoped = rescoped.to_vec();
         let mut writer = RowWriter { draft, locator, sweeps: &sweeps, scope: None, touched: Vec::new() };
         for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
             // A table that another node has dropped meanwhile takes late writes like any other.
@@ -124,6 +127,7 @@ impl Transaction {
             }
             writer.write_table(&latest, &table)?;
         }
+        rescoped.iter().filter_map(|oid| catalog.table(*oid)).try_for_each(|table| writer.move_table(&latest, table))?;
         let RowWriter { mut draft, scope, touched, .. } = writer;
         for (place, (_, sweep)) in sweeps.iter().enumerate().filter(|(_, (_, sweep))| !sweep.table.is_temporary()) {
             let deletes_all = |(_, later): &(Tick, Sweep)| later.table.oid == sweep.table.oid && later.cell.is_none();
@@ -192,8 +196,7 @@ impl RowWriter<'_> {
         // The log is not held while a row is written, since finding its scope may read it.
         const CHUNK_ROWS: usize = 256;
         let (log, keep) = (&latest.writes[&table.oid], table.key_cells());
-        let erased: Vec<_> =
-            self.sweeps.iter().filter(|(_, it)| it.table.oid == table.oid).filter_map(|(_, it)| it.cell).collect();
+        let erased = self.erased_cells(table);
         let mut last = None;
         loop {
             let chunk: Vec<Write> = log.lock().rows(last, latest.tick).take(CHUNK_ROWS).cloned().collect();
@@ -206,6 +209,27 @@ impl RowWriter<'_> {
             last = chunk.last().map(|write| write.row);
             latest.reader.interrupt.check()?;
         }
+    }
+
+    fn erased_cells(&self, table: &Table) -> Vec<ColumnId> {
+        self.sweeps.iter().filter(|(_, it)| it.table.oid == table.oid).filter_map(|(_, it)| it.cell).collect()
+    }
+
+    /// Puts the rows that the transaction has not written where their table's rule says.
+    fn move_table(&mut self, latest: &Snapshot, table: &Arc<Table>) -> Result<()> {
+        let erased = self.erased_cells(table);
+        let rows = latest.has_stored_rows(table).then(|| latest.stored.rows(TableId(table.oid)).documents());
+        for row in rows.into_iter().flatten() {
+            latest.reader.interrupt.check()?;
+            let (key, seen) = row.map_err(from_store)?;
+            if latest.own_write(table, key.row).is_none_or(|write| !write.deleted && write.version.changes.is_none()) {
+                let location = self.locator.by_rule(table, &seen, seen.location().unwrap_or(Location::GLOBAL))?;
+                self.draft.update::<&[u8]>(key, &seen, location, []).map_err(from_store)?;
+                let withdrawal = scopes::withdrawal(&seen, location.scope, |cell| !erased.contains(&cell));
+                self.draft.adopt(key, withdrawal).map_err(from_store)?;
+            }
+        }
+        Ok(())
     }
 
     fn write_row(&mut self, table: &Arc<Table>, write: &Write, keep: &[ColumnId], erased: &[ColumnId]) -> Result<()> {
@@ -225,6 +249,10 @@ impl RowWriter<'_> {
             cell.is_user() && !erased.contains(cell) && converted.iter().all(|other| other.column != *cell)
         };
         self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)?;
+        if self.locator.rescoped.contains(&table.oid) {
+            let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
+            converted.extend(scopes::withdrawal(&seen, location.scope, is_copied).into_cells());
+        }
         if !converted.is_empty() {
             self.draft.adopt(key, Document::from_cells(converted)).map_err(from_store)?;
         }

@@ -163,18 +163,6 @@ impl Transaction {
         };
         self.define(Definition::Comment(Comment { oid, object, part, text }), &siding_values::NoSession)
     }
-
-    /// `siding.set_scope_column` and `siding.set_scope_parent`.
-    pub fn set_scope(&self, table: Oid, scope: ScopeRule) -> Result<()> {
-        let current = || self.catalog().table(table).cloned().ok_or_else(|| vanished(table));
-        if current()?.scope == scope {
-            return Ok(());
-        }
-        self.write_definition(Definition::Table(TableDefinition { scope, ..current()?.definition.clone() }))?;
-        let table = current()?;
-        let has_rows = self.latest().scan(&table, &[])?.next(&mut [])?.is_some();
-        crate::scopes::validate(&self.catalog(), &table, has_rows)
-    }
 }
 
 impl Catalog {

@@ -20,7 +20,7 @@ use crate::scopes::Locator;
 /// By their keys in their indexes. With the location of their children, where that was needed.
 pub(crate) type KnownParents = HashMap<Vec<u8>, Option<Location>>;
 
-const REMEMBERED_MAX: usize = 500_000;
+pub(crate) const REMEMBERED_MAX: usize = 500_000;
 
 impl Transaction {
     /// The row of the parent table that has this key, which keeps it from now on. `None` too if the lock was skipped.

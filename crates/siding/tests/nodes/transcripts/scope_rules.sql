@@ -2,9 +2,9 @@
 CREATE TABLE defects (id int PRIMARY KEY, region int, up int REFERENCES defects);
 CREATE TABLE readings (id int PRIMARY KEY, defect int REFERENCES defects DEFERRABLE INITIALLY DEFERRED);
 CREATE TABLE filled (region int);
-INSERT INTO filled VALUES (3);
+INSERT INTO filled VALUES (3), (NULL);
 SELECT siding.set_scope_column('filled', 'region');
---> ERROR 55000
+--> ERROR 23502
 SELECT siding.set_scope_parent('defects', 'up');
 --> ERROR 42P16
 -- @sync

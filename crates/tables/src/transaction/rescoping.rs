@@ -1,0 +1,73 @@
+//! Giving a table a scope rule, and moving the rows that it has.
+//!
+//! The statement only changes the rule. The commit moves the rows of the table and of all that take their scope from it,
+//! straight into its draft. Rows that other nodes have yet to deliver are moved by the depot that they reach.
+//!
+//! Every node has what was in an unscoped table, and must be told that it has left. So a stub with no values stays there
+//! for each row. A node that has never had a peer has nobody to tell, and forgets the stubs.
+
+use std::sync::Arc;
+
+use siding_members::Roster;
+use siding_store::{Holdings, Snapshot, TableId};
+use siding_values::{Result, error};
+
+use super::Transaction;
+use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
+use crate::errors::{Violation, from_store, vanished};
+use crate::locks::{TableLock, Wait};
+use crate::scopes::{self, lineage};
+
+impl Transaction {
+    /// `siding.set_scope_column` and `siding.set_scope_parent`.
+    pub fn set_scope(&self, table: Oid, scope: ScopeRule) -> Result<()> {
+        let current = || self.catalog().table(table).cloned().ok_or_else(|| vanished(table));
+        if current()?.scope == scope {
+            return Ok(());
+        }
+        self.write_definition(Definition::Table(TableDefinition { scope, ..current()?.definition.clone() }))?;
+        let (catalog, table) = (self.catalog(), current()?);
+        scopes::validate(&catalog, &table)?;
+        for follower in catalog.tables().filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid)) {
+            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        self.require_movable_rows(&catalog, &table)
+    }
+
+    fn require_movable_rows(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
+        let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
+        let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
+        while scan.next(&mut row)?.is_some() {
+            if *latest.stored.holdings() != Holdings::Everything {
+                let error = error!(INSUFFICIENT_PRIVILEGE, "this node cannot move the rows of table \"{}\"", table.name);
+                return Err(error.with_hint("Set the scope on a node that holds everything."));
+            }
+            if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
+                return Err(Violation { catalog, table }.null_scope(*position));
+            }
+        }
+        Ok(())
+    }
+
+    /// The tables whose rows the commit must put where they belong now.
+    pub(super) fn rescoped_tables(&self, catalog: &Catalog) -> Vec<Oid> {
+        let state = self.state.lock();
+        let written = state.definitions.iter().filter(|(.., cells)| cells.contains_key(&stored::SCOPE));
+        let tables = written.filter_map(|(_, oid, _)| catalog.table(*oid)).filter(|it| it.scope != ScopeRule::Global);
+        let roots = Vec::from_iter(tables.map(|table| table.oid));
+        let follows = |table: &&Arc<Table>| lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid));
+        if roots.is_empty() { Vec::new() } else { catalog.tables().filter(follows).map(|table| table.oid).collect() }
+    }
+
+    /// After the commit. If this fails, the stubs only take space.
+    pub(super) fn forget_stubs(&self, tables: &[Oid]) {
+        let (store, is_alone) = (self.database().store(), |now: &Snapshot| !Roster::new(now).is_larger_than(1));
+        let tables = Vec::from_iter(tables.iter().copied().map(TableId));
+        if !tables.is_empty()
+            && is_alone(&store.snapshot())
+            && let Err(error) = store.forget_former_scopes(&tables, is_alone).map_err(from_store)
+        {
+            tracing::warn!("the rows that were given scopes will leave stubs on every node: {error}");
+        }
+    }
+}
