@@ -49,7 +49,8 @@ impl Membership {
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
-        let offer = Offer { fleet, issuer: node, slot: Slot::Given(0), scopes, rights, issued_at: now, expires_at: u64::MAX };
+        let offer =
+            Offer { fleet, issuer: node, slot: Slot::Given(0), scopes, rights, issued_at: now, expires_at: u64::MAX };
         let certificate = Invite::issue(offer, self.store.key())?.0.certify(self.store.key(), name)?;
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();

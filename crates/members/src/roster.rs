@@ -165,7 +165,9 @@ impl Roster {
         let beyond_slots = u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")) | 1 << 63;
         let (slot, seat) = match offer.slot {
             Slot::Given(slot) => (Some(slot), slot.into()),
-            Slot::Wished(slot) => (self.document(invite_row(invite))?.cell(layout::CONFIRMED).map(|_| slot), beyond_slots),
+            Slot::Wished(slot) => {
+                (self.document(invite_row(invite))?.cell(layout::CONFIRMED).map(|_| slot), beyond_slots)
+            }
             Slot::None => (None, beyond_slots),
         };
         Ok(Some(Member {

@@ -52,7 +52,15 @@ impl Node {
     /// An invite that this node signs, whether or not it may.
     fn forge_invite(&self) -> Invite {
         let (fleet, issuer, scopes) = (self.store.fleet(), self.store.node(), Scopes::Everything);
-        let offer = Offer { fleet, issuer, slot: crate::slots::Slot::Given(9), scopes, rights: Rights::ALL, issued_at: 0, expires_at: u64::MAX };
+        let offer = Offer {
+            fleet,
+            issuer,
+            slot: crate::slots::Slot::Given(9),
+            scopes,
+            rights: Rights::ALL,
+            issued_at: 0,
+            expires_at: u64::MAX,
+        };
         Invite::issue(offer, self.store.key()).unwrap().0
     }
 

@@ -115,7 +115,11 @@ pub(crate) fn withdrawal(seen: &Document, to: ScopeId, is_copied: impl Fn(Column
     let mut cells = Vec::new();
     for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
         cells.push(Cell { scope: ScopeId::GLOBAL, erased: true, value: CellValue::new(), ..cell.clone() });
-        cells.extend(is_copied(cell.column).then(|| Cell { scope: to, version: cell.version.converted(), ..cell.clone() }));
+        cells.extend(is_copied(cell.column).then(|| Cell {
+            scope: to,
+            version: cell.version.converted(),
+            ..cell.clone()
+        }));
     }
     Document::from_cells(cells)
 }
@@ -177,7 +181,11 @@ impl<'a> Locator<'a> {
     pub fn by_rule(&mut self, table: &Arc<Table>, row: &impl CellSource, stored: Location) -> Result<Location> {
         if let ScopeRule::Column(position) = table.scope {
             let value = &Decoder::new(table, &[position]).row(row)?[position];
-            return if value.is_null() { Ok(stored) } else { held_location(&self.snapshot.stored, table, position, value) };
+            return if value.is_null() {
+                Ok(stored)
+            } else {
+                held_location(&self.snapshot.stored, table, position, value)
+            };
         }
         match self.under_parent(table, row) {
             Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(stored),

@@ -149,7 +149,8 @@ impl Sequences {
         let mut draft = store.draft(&snapshot);
         draft.skip_gate();
         for sequence in catalog.sequences() {
-            let (subject, key) = (Subject { store, catalog, sequence, restart: None }, loans::key(sequence.oid, own.seat));
+            let (subject, key) =
+                (Subject { store, catalog, sequence, restart: None }, loans::key(sequence.oid, own.seat));
             let (seen, lanes) = (snapshot.document(key).map_err(from_store)?, subject.lanes());
             if seen.is_empty() && subject.has_loans(&lanes) {
                 loans::plead(&mut draft, (key, &seen), &own, lanes.share(None), 0)?;

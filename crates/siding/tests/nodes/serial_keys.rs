@@ -88,7 +88,9 @@ fn connected_nodes_insert_many_times_their_shares_across_crashes() {
     let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
     for round in 0..3 {
         for _ in 0..10 {
-            [(&founder, 100), (&depot, 2000), (&tablet, 500)].iter().for_each(|(node, rows)| insert_patiently(node, *rows));
+            [(&founder, 100), (&depot, 2000), (&tablet, 500)]
+                .iter()
+                .for_each(|(node, rows)| insert_patiently(node, *rows));
         }
         let node = [&mut founder, &mut depot, &mut tablet].into_iter().nth(round).unwrap();
         node.kill();

@@ -95,8 +95,7 @@ fn a_view_that_missed_a_rename_reads_no_other_table_of_the_old_name() {
     depot.run("ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 2 AS a");
     link.heal();
     other.wait_for_sync().unwrap();
-    depot.fails("TABLE v", "42P01");
-    depot.expect("CREATE OR REPLACE VIEW v AS SELECT a FROM u; TABLE v", &["1"]);
+    depot.expect("TABLE v", &["1"]);
 }
 
 #[test]

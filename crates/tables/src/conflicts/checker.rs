@@ -91,8 +91,17 @@ impl Checker {
     pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
         let (overheard, provided_for, bell, interrupt, interpreter, should_review, turn) = Default::default();
-        let work =
-            Arc::new(Work { store, sequences, overheard, provided_for, bell, interrupt, interpreter, should_review, turn });
+        let work = Arc::new(Work {
+            store,
+            sequences,
+            overheard,
+            provided_for,
+            bell,
+            interrupt,
+            interpreter,
+            should_review,
+            turn,
+        });
         Self { work, thread: Mutex::default() }
     }
 

@@ -145,8 +145,10 @@ impl Counter {
         let (lanes, slot) = (*lanes, node.slot);
         let first_block = slot.map(|slot| lanes.block_from(slot, self.resumes_at(sequence, &lanes)));
         let blocks = std::iter::successors(first_block, move |block| Some(lanes.block_from(slot?, block.end)));
-        let blocks = blocks.take(ROUNDS as usize + 1).map(move |block| (Source::Block, block.start..block.end.min(end)));
-        let lent = self.lent.iter().map(move |(first, last)| (Source::Loan, lanes.place(*first)..lanes.place(*last) + 1));
+        let blocks =
+            blocks.take(ROUNDS as usize + 1).map(move |block| (Source::Block, block.start..block.end.min(end)));
+        let lent =
+            self.lent.iter().map(move |(first, last)| (Source::Loan, lanes.place(*first)..lanes.place(*last) + 1));
         let all = plain.map(|plain| (Source::Plain, plain)).into_iter().chain(blocks).chain(lent);
         all.map(move |(source, it)| (source, it.start..it.end.min(lanes.end + 1))).filter(|(_, it)| !it.is_empty())
     }
@@ -263,7 +265,8 @@ mod tests {
     fn values((sequence, lanes): &(Sequence, Lanes), slot: u16, is_alone: bool) -> impl Iterator<Item = i64> {
         let mut counter = Counter::new(sequence);
         std::iter::from_fn(move || {
-            let next = counter.next(sequence, lanes, Node { seat: slot.into(), slot: Some(slot), is_alone: &|| is_alone });
+            let next =
+                counter.next(sequence, lanes, Node { seat: slot.into(), slot: Some(slot), is_alone: &|| is_alone });
             next.inspect_err(|error| assert_eq!(error.state, SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED)).ok()
         })
     }

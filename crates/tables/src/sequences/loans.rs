@@ -69,7 +69,13 @@ pub(crate) fn has_open_plea(key: RowKey, document: &Document) -> bool {
 }
 
 /// A plea that is still open is only said again.
-pub(super) fn plead(draft: &mut Draft, (key, seen): (RowKey, &Document), own: &Member, wanted: u64, left: u64) -> Result<()> {
+pub(super) fn plead(
+    draft: &mut Draft,
+    (key, seen): (RowKey, &Document),
+    own: &Member,
+    wanted: u64,
+    left: u64,
+) -> Result<()> {
     let number = loans(seen).map(|(_, loan)| loan.plea.wrapping_add(1)).max().unwrap_or(0);
     let plea = Plea { number, wanted: wanted.max(LOAN_MIN), left, addressee: own.inviter };
     draft.update(key, seen, Location::GLOBAL, [(PLEA, to_bytes(&plea))]).map_err(from_store)

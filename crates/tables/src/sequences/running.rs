@@ -123,7 +123,8 @@ impl Running {
         }
         // A mark of the same run as a sound local record is only further ahead. One of a later run shows a lost future.
         marks.retain(|mark| mark.counter.anchor.is_none_or(|anchor| anchor.is_plausible()));
-        marks.retain(|mark| is_doubtful || local.as_ref().is_none_or(|local| local.is_outlived || mark.run > local.run));
+        marks
+            .retain(|mark| is_doubtful || local.as_ref().is_none_or(|local| local.is_outlived || mark.run > local.run));
         let reach = |saved: &Saved| (saved.run, saved.turns, saved.taken.saturating_add(saved.ahead));
         if let Some(saved) = marks.into_iter().chain(local).max_by_key(reach) {
             (running.counter, running.run) = (saved.counter, saved.run.saturating_add(1));
@@ -317,7 +318,8 @@ impl Running {
 
     /// Adds a mark to a commit that writes in `scope`, and tells how many taken values that will cover.
     pub fn mark(&self, oid: Oid, scope: ScopeId, snapshot: &Snapshot, draft: &mut Draft) -> Result<u64> {
-        let ahead = u64::try_from(self.lanes.block).unwrap_or(u64::MAX).clamp(*MARKED_AHEAD.start(), *MARKED_AHEAD.end());
+        let ahead =
+            u64::try_from(self.lanes.block).unwrap_or(u64::MAX).clamp(*MARKED_AHEAD.start(), *MARKED_AHEAD.end());
         write(snapshot, draft, self.mark_key(oid, scope), scope, &self.saved(ahead)).map(|()| self.taken + ahead)
     }
 

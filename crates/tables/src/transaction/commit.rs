@@ -115,7 +115,8 @@ impl Transaction {
             let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
             draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
         }
-        let mut locator = Locator::new(catalog, &latest, if rescoped.is_empty() { parents } else { Default::default() });
+        let mut locator =
+            Locator::new(catalog, &latest, if rescoped.is_empty() { parents } else { Default::default() });
         locator.rescoped = rescoped.to_vec();
         let mut writer = RowWriter { draft, locator, sweeps: &sweeps, scope: None, touched: Vec::new() };
         for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
@@ -127,7 +128,10 @@ impl Transaction {
             }
             writer.write_table(&latest, &table)?;
         }
-        rescoped.iter().filter_map(|oid| catalog.table(*oid)).try_for_each(|table| writer.move_table(&latest, table))?;
+        rescoped
+            .iter()
+            .filter_map(|oid| catalog.table(*oid))
+            .try_for_each(|table| writer.move_table(&latest, table))?;
         let RowWriter { mut draft, scope, touched, .. } = writer;
         for (place, (_, sweep)) in sweeps.iter().enumerate().filter(|(_, (_, sweep))| !sweep.table.is_temporary()) {
             let deletes_all = |(_, later): &(Tick, Sweep)| later.table.oid == sweep.table.oid && later.cell.is_none();

@@ -39,7 +39,8 @@ impl Transaction {
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
         while scan.next(&mut row)?.is_some() {
             if *latest.stored.holdings() != Holdings::Everything {
-                let error = error!(INSUFFICIENT_PRIVILEGE, "this node cannot move the rows of table \"{}\"", table.name);
+                let error =
+                    error!(INSUFFICIENT_PRIVILEGE, "this node cannot move the rows of table \"{}\"", table.name);
                 return Err(error.with_hint("Set the scope on a node that holds everything."));
             }
             if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
