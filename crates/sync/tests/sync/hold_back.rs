@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, Tuning, VALUE, holdings};
+use siding_store::{Publication, WriterId};
+
+use crate::fleet::{Fleet, Tuning, VALUE, holdings, scope};
 use crate::membership::release;
 
 #[test]
@@ -138,6 +140,25 @@ fn a_scope_is_not_dropped_while_the_peer_lacks_rows_behind_its_heads() {
         let tablet = link.ends[1 - dialler].session.status();
         assert!(tablet.in_sync && tablet.rows_received == 0 && tablet.rows_sent <= 4 * 256);
     }
+}
+
+/// A tombstone is in no summary, so the block that holds the delete looks the same on both sides.
+#[test]
+fn a_delete_that_a_relay_kept_back_is_handed_over_too() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+    let keys = fleet.insert(1, "b", 600);
+    fleet.sync(1, 0);
+    let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
+    let mut draft = store.draft(&snapshot);
+    draft.delete(keys[0], &snapshot.document(keys[0]).unwrap(), &[]).unwrap();
+    store.commit(draft).unwrap();
+    let heads = store.snapshot().heads(scope('b'), WriterId::MIN..=WriterId::MAX).map(Result::unwrap);
+    let heads = heads.map(|(writer, head)| ((scope('b'), writer), head)).collect();
+    fleet.store(0).publish(Publication::new(Vec::new(), heads)).unwrap();
+    fleet.set_scopes(1, "a");
+    (0..2).for_each(|node| fleet.inform(node));
+    fleet.sync(1, 0);
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (599, 0));
 }
 
 #[test]
