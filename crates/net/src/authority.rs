@@ -137,6 +137,11 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_writer(head.origin.node, scope))
     }
 
+    fn is_former_depot(&self, node: &NodeId) -> bool {
+        let member = self.ask(|review| review.roster().member(*node)).ok().flatten();
+        member.is_some_and(|member| member.shut_out.is_some() && member.holdings == Holdings::Everything)
+    }
+
     fn is_released(&self, need: &Need) -> bool {
         self.ask(|review| review.roster().is_released(need)).unwrap_or(false)
     }

@@ -29,6 +29,9 @@ pub struct Head {
     pub position: Position,
     /// For all transactions up to `position`. Ordered, with one entry for each scope and writer.
     pub needs: Vec<Need>,
+    /// Where the links are that prove the moves which the writer made in merging (see `placer.rs`). They are waited for like
+    /// needs, but nothing is torn without them.
+    pub proofs: Vec<Need>,
     /// Items up to here may have been collected as tombstones. It is each node's own, so it is neither signed nor compared.
     pub horizon: Position,
     pub origin: Origin,
@@ -38,7 +41,7 @@ pub struct Head {
 
 impl Head {
     pub(crate) fn new(origin: Origin) -> Self {
-        Self { position: 0, needs: Vec::new(), horizon: 0, origin, signature: None }
+        Self { position: 0, needs: Vec::new(), proofs: Vec::new(), horizon: 0, origin, signature: None }
     }
 
     /// Merges another head of the same scope and writer in, and tells whether that changed anything.
@@ -60,15 +63,16 @@ impl Head {
         self.signature = Some(key.sign(&self.signed_message(fleet, scope)));
     }
 
-    pub(crate) fn require(&mut self, need: Need) {
-        match self.needs.binary_search_by_key(&(need.scope, need.writer), |known| (known.scope, known.writer)) {
-            Ok(index) => self.needs[index] = need.max(self.needs[index]),
-            Err(index) => self.needs.insert(index, need),
-        }
-    }
-
     fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
-        let content = postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs));
+        let content = postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs, &self.proofs));
         digest("head", &[&fleet.0, &content.expect("heads serialise")])
+    }
+}
+
+/// Adds to an ordered list, which keeps the furthest need of each scope and writer.
+pub(crate) fn require(needs: &mut Vec<Need>, need: Need) {
+    match needs.binary_search_by_key(&(need.scope, need.writer), |known| (known.scope, known.writer)) {
+        Ok(index) => needs[index] = need.max(needs[index]),
+        Err(index) => needs.insert(index, need),
     }
 }

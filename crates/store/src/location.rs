@@ -68,7 +68,7 @@ impl Location {
     }
 }
 
-/// The places that [`forward`] copied cells from.
+/// The places that [`forward`] copied cells from. A pending one stands for a link or a drag.
 pub(crate) type Sources = SmallVec<[(ScopeId, Place); 2]>;
 
 /// Brings a document's fragments into line with its location. The copies have no place yet.
@@ -91,8 +91,9 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         for scope in informed.chain((holdings.contains(home) && !is_root).then_some(home)) {
             if document.cell_in(scope, cell.column).is_none_or(|there| cell.compare_writes(there).is_gt()) {
                 copies.push(Cell { scope, place: Place::PENDING, ..cell.clone() });
-                if !sources.contains(&(cell.scope, cell.place)) {
-                    sources.push((cell.scope, cell.place));
+                let source = source_of(document, cell);
+                if !sources.contains(&source) {
+                    sources.push(source);
                 }
             }
         }
@@ -105,6 +106,18 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         }
     }
     sources
+}
+
+/// Where its author put the write, if that is here. A copy may be lost with the node that made it. A drag has no place
+/// that matters, since any node that has the parent and the child makes the same one.
+fn source_of(document: &Document, cell: &Cell) -> (ScopeId, Place) {
+    if cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN {
+        return (cell.scope, Place::PENDING);
+    }
+    let mut alike =
+        document.cells().iter().filter(|other| other.column == cell.column && other.compare_writes(cell).is_eq());
+    let original = alike.find(|other| other.place.writer == other.version.author).unwrap_or(cell);
+    (original.scope, original.place)
 }
 
 /// Whether the row has ever lived in another scope than it does now. Only such a row can have left children behind.

@@ -3,15 +3,24 @@
 //! A transaction that writes several scopes makes each of their heads need the others, which is how a peer knows to wait
 //! for the rest. A scope also counts as written when its cell lost the merge or was only copied from: it then uses up a
 //! position without an item. Whoever covers that position has all that this node had in the scope at the time.
+//!
+//! What a merge forwards is no client's transaction, and must not hold anybody back if this node is lost with half of it. It
+//! needs only the places that it copied from, since any node that has those can forward the rest again. If it wrote links, its
+//! scopes name each other as *proofs*, which a peer can give up on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
+use crate::head::require;
 use crate::keys::Sink;
 use crate::location::Sources;
 use crate::rewrite::Rewriter;
 use crate::{Document, Head, Heads, Holdings, Need, Origin, Place, Position, Result, ScopeId, Snapshot, WriterId};
+
+/// A head is sent with every batch of its lane. Once it names this many places that were copied from, the next merge is
+/// treated like a transaction, whose own places stand for them.
+const SOURCES_MAX: usize = 64;
 
 /// The heads that one atomic change moves.
 pub(crate) struct Placer {
@@ -20,27 +29,49 @@ pub(crate) struct Placer {
     /// Only this placer moves its writer's heads, so any snapshot since the last change by that writer will do.
     snapshot: Snapshot,
     heads: Heads,
-    /// The scopes of the open transaction, and whether it has taken a position in each.
-    touched: BTreeMap<ScopeId, bool>,
-    copied_from: BTreeSet<(ScopeId, WriterId)>,
     horizons: BTreeMap<(ScopeId, WriterId), Position>,
+    open: Transaction,
+}
+
+#[derive(Default)]
+struct Transaction {
+    is_merge: bool,
+    /// Its scopes, and the first position that it has taken in each.
+    touched: BTreeMap<ScopeId, Option<Position>>,
+    /// The scopes of the rows that it forwarded.
+    fragments: BTreeSet<ScopeId>,
+    copied_from: Vec<Need>,
+    has_linked: bool,
 }
 
 impl Placer {
     pub(crate) fn new(origin: Origin, snapshot: Snapshot) -> Self {
-        let (heads, touched, copied_from, horizons) = Default::default();
-        Self { origin, writer: origin.writer(), snapshot, heads, touched, copied_from, horizons }
+        Self {
+            origin,
+            writer: origin.writer(),
+            snapshot,
+            heads: Heads::new(),
+            horizons: BTreeMap::new(),
+            open: Transaction::default(),
+        }
     }
 
     pub(crate) fn touch(&mut self, scope: ScopeId) {
-        self.touched.entry(scope).or_default();
+        self.open.touched.entry(scope).or_default();
     }
 
     /// Places the cells of `document` that have no place. `sources` says where any of them were copied from.
     pub(crate) fn place(&mut self, document: &mut Document, sources: &Sources) -> Result<()> {
         if !sources.is_empty() {
-            document.fragments().for_each(|fragment| self.touch(fragment[0].scope));
-            self.copied_from.extend(sources.iter().map(|(scope, place)| (*scope, place.writer)));
+            self.open.fragments.extend(document.fragments().map(|fragment| fragment[0].scope));
+        }
+        for &(scope, place) in sources {
+            let first_own = self.open.touched.get(&scope).copied().flatten().filter(|_| place.writer == self.writer);
+            if place == Place::PENDING {
+                self.open.has_linked = true;
+            } else if first_own.is_none_or(|first| place.position < first) {
+                require(&mut self.open.copied_from, Need { scope, writer: place.writer, position: place.position });
+            }
         }
         let mut taken = SmallVec::<[(ScopeId, Position); 2]>::new();
         for cell in document.cells_mut().iter_mut().filter(|cell| cell.place == Place::PENDING) {
@@ -54,6 +85,7 @@ impl Placer {
 
     /// Takes in heads from a peer.
     pub(crate) fn merge(&mut self, heads: Heads) {
+        self.open.is_merge = true;
         for (key, head) in heads {
             self.heads.entry(key).or_insert_with(|| head.clone()).join(&head);
         }
@@ -67,22 +99,42 @@ impl Placer {
 
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
     pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
+        let Transaction { is_merge, mut touched, fragments, copied_from, has_linked } = std::mem::take(&mut self.open);
+        let mut stands_alone = is_merge;
+        for scope in touched.keys().filter(|_| !copied_from.is_empty()) {
+            let writer = self.writer;
+            let sources = self
+                .own_head(*scope)?
+                .needs
+                .iter()
+                .filter(|need| need.writer != writer && holdings.contains(need.scope));
+            stands_alone &= sources.count() < SOURCES_MAX;
+        }
+        for scope in fragments.into_iter().filter(|_| has_linked || !stands_alone) {
+            touched.entry(scope).or_default();
+        }
         let mut reach = Vec::new();
-        for (scope, has_position) in self.touched.clone() {
-            let position = if has_position { self.own_head(scope)?.position } else { self.take(scope)? };
+        for (scope, first) in touched {
+            let position = if first.is_some() { self.own_head(scope)?.position } else { self.advance(scope)? };
             reach.push(Need { scope, writer: self.writer, position });
         }
-        self.touched.clear();
+
+        let mut needs = if stands_alone { copied_from.clone() } else { reach.clone() };
         // A copied cell may be part of a transaction with more in scopes that this node cannot vouch for.
-        let mut needs = reach.clone();
-        for (scope, writer) in std::mem::take(&mut self.copied_from) {
+        for Need { scope, writer, .. } in copied_from {
             let (stored, arriving) = (now.head(scope, writer)?, self.heads.get(&(scope, writer)));
             let inherited = stored.iter().chain(arriving).flat_map(|head| &head.needs);
             needs.extend(inherited.filter(|need| !holdings.contains(need.scope)));
         }
-        for Need { scope, .. } in &reach {
-            let head = self.own_head(*scope)?;
-            needs.iter().filter(|need| need.scope != *scope).for_each(|need| head.require(*need));
+        for own in &reach {
+            let (head, is_elsewhere) = (self.own_head(own.scope)?, |need: &&Need| need.scope != own.scope);
+            if !stands_alone {
+                // Our own position in a scope stands for all that we had there.
+                head.needs.retain(|need| reach.iter().all(|other| other.scope != need.scope));
+            } else if has_linked {
+                reach.iter().filter(is_elsewhere).for_each(|proof| require(&mut head.proofs, *proof));
+            }
+            needs.iter().filter(is_elsewhere).for_each(|need| require(&mut head.needs, *need));
         }
         Ok(reach)
     }
@@ -93,7 +145,7 @@ impl Placer {
         now: &Snapshot,
         out: &mut Rewriter<'_, impl Sink>,
     ) -> Result<Vec<(ScopeId, WriterId)>> {
-        assert!(self.touched.is_empty(), "the last transaction has ended");
+        assert!(self.open.touched.is_empty(), "the last transaction has ended");
         let mut changed = Vec::new();
         for lane @ (scope, writer) in BTreeSet::from_iter(self.heads.keys().chain(self.horizons.keys()).copied()) {
             let (stored, arriving) = (now.head(scope, writer)?, self.heads.remove(&lane));
@@ -111,7 +163,12 @@ impl Placer {
     }
 
     fn take(&mut self, scope: ScopeId) -> Result<Position> {
-        self.touched.insert(scope, true);
+        let position = self.advance(scope)?;
+        self.open.touched.entry(scope).or_default().get_or_insert(position);
+        Ok(position)
+    }
+
+    fn advance(&mut self, scope: ScopeId) -> Result<Position> {
         let head = self.own_head(scope)?;
         head.position += 1;
         head.signature = None;

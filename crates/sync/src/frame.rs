@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... | count | proof, like a need ... |
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
@@ -104,9 +104,13 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     bytes.extend_from_slice(&head.origin.node.0);
     bytes.put_u64(head.origin.nonce);
     bytes.extend_from_slice(head.signature.as_ref().map_or(&[0; 64], Signature::as_bytes));
-    bytes.put_varint(head.needs.len() as u64);
-    for need in &head.needs {
-        let is_another = need.writer != head.origin.writer();
+    [&head.needs, &head.proofs].into_iter().for_each(|needs| put_needs(bytes, needs, head.origin));
+}
+
+fn put_needs(bytes: &mut Vec<u8>, needs: &[Need], origin: Origin) {
+    bytes.put_varint(needs.len() as u64);
+    for need in needs {
+        let is_another = need.writer != origin.writer();
         bytes.put_varint(need.position << 1 | u64::from(is_another));
         bytes.put_u64(need.scope.0);
         if is_another {
@@ -118,10 +122,11 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
 fn read_head(reader: &mut Reader) -> Result<Head> {
     let origin = Origin { node: NodeId(reader.array()?), nonce: reader.u64()? };
     let signature = Some(Signature::from_bytes(reader.array()?));
-    let needs = reader.list(|reader| {
+    let read_need = |reader: &mut Reader| {
         let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
         let writer = if position & 1 == 1 { WriterId(reader.u64()?) } else { origin.writer() };
         Ok(Need { scope, writer, position: position >> 1 })
-    })?;
-    Ok(Head { position: 0, needs, horizon: 0, origin, signature })
+    };
+    let (needs, proofs) = (reader.list(read_need)?, reader.list(read_need)?);
+    Ok(Head { position: 0, needs, proofs, horizon: 0, origin, signature })
 }

@@ -41,6 +41,8 @@ pub(crate) struct Entry {
     pub cursor: Cursor,
     /// Of the heads so far.
     pub needs: Vec<Need>,
+    /// Each with the node whose head names it.
+    pub proofs: Vec<(Need, NodeId)>,
     pub catalog: Vec<Arc<Item>>,
     /// Whether a publication has it.
     pub is_claimed: bool,
@@ -71,6 +73,7 @@ impl Entry {
             stage: Stage::Arriving,
             cursor: Cursor::default(),
             needs: Vec::new(),
+            proofs: Vec::new(),
             catalog: Vec::new(),
             is_claimed: false,
             has_census: false,
@@ -89,6 +92,7 @@ impl Entry {
         self.cursor = addition.cursor;
         self.has_census |= addition.has_census;
         self.needs.extend(addition.needs);
+        self.proofs.extend(addition.proofs);
         self.catalog.extend(addition.catalog);
         self.positions_done = self.positions_done.saturating_add(addition.positions);
         if self.piece.manifest.mends.is_some() {

@@ -67,6 +67,7 @@ pub(crate) struct Addition {
     pub items: u64,
     pub has_census: bool,
     pub needs: Vec<Need>,
+    pub proofs: Vec<(Need, NodeId)>,
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
@@ -180,7 +181,8 @@ impl Contents {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            addition.memory += KEPT_BYTES + 2 * size_of_val(&head.needs[..]);
+            addition.proofs.extend(head.proofs.iter().map(|proof| (*proof, head.origin.node)));
+            addition.memory += KEPT_BYTES + 2 * size_of_val(&head.needs[..]) + 4 * size_of_val(&head.proofs[..]);
 
             self.heads.insert(span.lane, head);
         }

@@ -6,6 +6,8 @@
 //! 1. every head of every piece's snapshot is within reach, so that the result holds each of those snapshots whole; and
 //! 2. every need of those heads is within reach, unless it is in a scope that this node does not hold, or was released.
 //!
+//! The proofs of those heads count as needs if the sender could have invented a move, unless a depot has lost them.
+//!
 //! A complete batch meets the first by itself. A broken one meets it once another has brought the rest from a snapshot
 //! that covers its own. Two batches that each hold what the other needs meet the second together. A piece's conditions
 //! are fixed when it arrives, so later traffic cannot move them.
@@ -21,9 +23,11 @@ use crate::authority::{Authority, Review, is_believed};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
+use crate::replica::Replica;
 use crate::sets::{ALL_WRITERS, is_within, position};
 
 pub(crate) struct Judge<'a> {
+    node: NodeId,
     inbox: &'a Inbox,
     snapshot: &'a Snapshot,
     authority: &'a dyn Authority,
@@ -35,7 +39,8 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Group<'a> {
     pub entries: Vec<&'a Entry>,
     pub holdings: Holdings,
-    /// The peers whose pieces are let through by a release, if it was made for them or they are believed anyway.
+    /// The peers whose pieces are let through by a release, if it was made for them or they are believed anyway,
+    /// and those whose proofs are lost.
     pub excused: Vec<NodeId>,
 }
 
@@ -46,8 +51,9 @@ impl Group<'_> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, authority: &'a dyn Authority) -> Self {
-        Self { inbox, snapshot, authority, published: HashMap::new(), heeds_needs: true }
+    pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, replica: &'a Replica) -> Self {
+        let (node, authority) = (replica.store.node(), &*replica.authority);
+        Self { node, inbox, snapshot, authority, published: HashMap::new(), heeds_needs: true }
     }
 
     /// Whether all that the piece's batch has is published already.
@@ -112,8 +118,16 @@ impl<'a> Judge<'a> {
             group.entries.append(&mut waiting);
             awaited = self.unmet_by_gaining(&group)?;
             let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-            let conditions = group.entries.iter().flat_map(|entry| entry.piece.basis().chain(entry.needs.clone()));
-            for need in conditions.filter(|need| group.holdings.contains(need.scope) && !review.is_released(need)) {
+            let mut conditions = Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
+            for entry in &group.entries {
+                conditions.extend(&entry.needs);
+                conditions.extend(
+                    self.proofs(entry).filter(|(_, origin)| !self.has_lost(&*review, origin)).map(|(proof, _)| proof),
+                );
+            }
+            for need in
+                conditions.into_iter().filter(|need| group.holdings.contains(need.scope) && !review.is_released(need))
+            {
                 awaited.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
             }
             let helps =
@@ -140,25 +154,42 @@ impl<'a> Judge<'a> {
                 {
                     continue;
                 }
-                let needs = if self.heeds_needs { &entry.needs[..] } else { &[] };
-                let mut needs = needs.iter().copied().filter(|need| holdings.contains(need.scope));
-                let mut unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
-                while let Some(need) = unmet
-                    && let review = review.get_or_insert_with(|| self.review(&entries))
-                    && review.is_released(&need)
-                {
-                    if review.is_released_for(&need, &piece.peer) || is_believed(self.authority, &piece.peer) {
+                let needs = entry.needs.iter().map(|need| (*need, None));
+                let conditions = needs.chain(self.proofs(entry).map(|(proof, origin)| (proof, Some(origin))));
+                let (heeds_needs, mut is_ready) = (self.heeds_needs, true);
+                for (need, origin) in conditions.filter(|(need, _)| heeds_needs && holdings.contains(need.scope)) {
+                    if self.first_unmet([need].into_iter(), &entries, &mut reaches)?.is_none() {
+                        continue;
+                    }
+                    let review = &**review.get_or_insert_with(|| self.review(&entries));
+                    let is_lost = origin.is_some_and(|origin| self.has_lost(review, &origin));
+                    is_ready = is_lost || review.is_released(&need);
+                    if !is_ready {
+                        break;
+                    }
+                    if is_lost || review.is_released_for(&need, &piece.peer) || is_believed(self.authority, &piece.peer)
+                    {
                         excused.push(piece.peer);
                     }
-                    unmet = self.first_unmet(&mut needs, &entries, &mut reaches)?;
                 }
-                kept.extend(unmet.is_none().then_some(entry));
+                kept.extend(is_ready.then_some(entry));
             }
             if kept.len() == entries.len() {
                 return Ok(Group { entries, holdings, excused });
             }
             entries = kept;
         }
+    }
+
+    /// A depot is believed about moves without them.
+    fn proofs(&self, entry: &'a Entry) -> impl Iterator<Item = (Need, NodeId)> + use<'a> {
+        let are_needed = !entry.proofs.is_empty() && !is_believed(self.authority, &entry.piece.peer);
+        entry.proofs.iter().copied().filter(move |_| are_needed)
+    }
+
+    /// Whether what `origin` wrote and has not sent will never come from it. A tablet could claim that to get its moves believed.
+    fn has_lost(&self, review: &dyn Review, origin: &NodeId) -> bool {
+        (*origin == self.node && *self.snapshot.holdings() == Holdings::Everything) || review.is_former_depot(origin)
     }
 
     /// What is published was judged without the new scopes. These are its needs there that the group does not meet.

@@ -56,6 +56,11 @@ impl Config {
         self.chunk_positions.div_ceil(16)
     }
 
+    /// A part of a strict transaction is closed once it has this much, usually 256 KiB. It can be larger by one row.
+    pub(crate) fn part_bytes(&self) -> usize {
+        self.chunk_positions as usize * 8
+    }
+
     /// The rows of a backlog that are published at a time: about a million, or a few seconds' work.
     pub(crate) fn portion_rows(&self) -> u64 {
         self.chunk_positions * 32
@@ -155,7 +160,7 @@ impl Replica {
             return Vec::new();
         }
         // A store that cannot be read fails the pieces too, and that is where the error is reported.
-        Judge::new(&inbox, &snapshot, &*self.authority).awaited(*peer).unwrap_or_default()
+        Judge::new(&inbox, &snapshot, self).awaited(*peer).unwrap_or_default()
     }
 
     /// Waits for the frames that an earlier connection to `peer` left half checked, so that they are not asked for again.
@@ -182,7 +187,7 @@ impl Replica {
             inbox.discard_unwanted(&rights.read.union(snapshot.holdings()));
         }
         self.clear_redundant(inbox, &snapshot)?;
-        let mut judge = Judge::new(inbox, &snapshot, &*self.authority);
+        let mut judge = Judge::new(inbox, &snapshot, self);
         let hopeful = judge.largest_gaining_group()?;
         if mark_held(inbox, &hopeful) || inbox.entries.len() < count {
             (self.wake)();
@@ -199,7 +204,7 @@ impl Replica {
     }
 
     fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {
-        let (mut judge, mut redundant) = (Judge::new(inbox, snapshot, &*self.authority), BTreeSet::new());
+        let (mut judge, mut redundant) = (Judge::new(inbox, snapshot, self), BTreeSet::new());
         for entry in inbox.entries.values().filter(|entry| !entry.is_claimed) {
             let is_gone = |earlier: u64| redundant.contains(&earlier) || !inbox.entries.contains_key(&earlier);
             if entry.piece.after.is_none_or(is_gone) && judge.is_redundant(entry)? {

@@ -14,8 +14,6 @@ use super::{Channel, Clerk, Message, Rows, Votes};
 /// is what makes "committed but unconfirmed" rare.
 const STORED_BY: f64 = 0.6;
 const SHOWN_BY: f64 = 0.94;
-/// A part is closed once it has this much, so it can be larger by one row.
-const PART_BYTES: usize = 256 << 10;
 /// A transaction is held in memory while it is sent, and no larger one could be sent within a time-out anyway.
 const LARGEST_TRANSACTION: usize = 1 << 30;
 /// A peer that lacks more heads than this is waited for, rather than told which.
@@ -90,7 +88,7 @@ impl Commit {
         wake: Box<dyn Fn() + Send>,
         now: Instant,
     ) -> Result<Self> {
-        let ((parts, rows), id) = (encode_parts(proposal)?, proposal.version);
+        let ((parts, rows), id) = (encode_parts(proposal, clerk.replica.config().part_bytes())?, proposal.version);
         let (stored, shown, enquirers, asked) = Default::default();
         clerk.undecided.lock().insert(id, Votes { stored, shown, enquirers, wake });
         let phase = Phase::Storing { parts, rows, before: clerk.replica.store.snapshot() };
@@ -188,13 +186,13 @@ impl Drop for Commit {
 }
 
 /// The transaction's rows as frames, and how many rows there are.
-fn encode_parts(proposal: &Proposal) -> Result<(Arc<[Bytes]>, u64)> {
+fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>, u64)> {
     let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
     let (mut bytes, mut closed_bytes) = (0, 0);
     let mut close =
         |rows| parts.push(Message::Part { id: proposal.version, number: parts.len() as u32, rows }.encode());
     proposal.rows(|key, change| {
-        if bytes - closed_bytes >= PART_BYTES {
+        if bytes - closed_bytes >= part_bytes {
             close(std::mem::take(&mut open));
             closed_bytes = bytes;
         }

@@ -149,7 +149,11 @@ impl Keeper {
     }
 
     fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {
-        let snapshot = self.replica().store.snapshot();
+        let Replica { store, authority, .. } = self.replica();
+        let (snapshot, rights) = (store.snapshot(), authority.rights(&store.node()));
+        let is_lost = |need: &Need| {
+            rights.as_ref().is_some_and(|it| it.write.contains(need.scope) && !it.read.contains(need.scope))
+        };
         for (&id, open) in &mut self.open {
             match &open.wait {
                 Wait::Before(needs) if is_met(&snapshot, needs)? => {
@@ -160,6 +164,8 @@ impl Keeper {
                     self.channel.send(Message::Shown { id });
                     ended.push(id);
                 }
+                // The scope has been taken from this node, which will never show the transaction.
+                Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
                 Wait::Sync(ticket) if session.is_answered(*ticket) => ended.push(id),
                 _ => {}
             }

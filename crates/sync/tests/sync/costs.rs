@@ -12,7 +12,14 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
     let node = NodeKey::from_seed([1; 32]).unwrap().id();
     let head = |nonce| {
         let origin = Origin { node, nonce };
-        let head = Head { position: 1 + nonce % 900, needs: Vec::new(), horizon: 0, origin, signature: None };
+        let head = Head {
+            position: 1 + nonce % 900,
+            needs: Vec::new(),
+            proofs: Vec::new(),
+            horizon: 0,
+            origin,
+            signature: None,
+        };
         ((scope(if nonce % 4 == 0 { '*' } else { 'a' }), origin.writer()), head)
     };
     let heads = Heads::from_iter((0..count).map(head));

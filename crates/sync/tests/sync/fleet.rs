@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use siding_store::{
     ColumnId, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, ScopeId, Store, TableId, Unindexed,
 };
+use siding_store::{Position, WriterId};
+use siding_sync::strict::{Channel, Clerk};
 use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
 
@@ -30,9 +32,12 @@ pub fn holdings(names: &str) -> Holdings {
     if names == "all" { Holdings::Everything } else { Holdings::only(names.chars().map(scope)) }
 }
 
+pub type Positions = BTreeMap<(ScopeId, WriterId), Position>;
+
 pub struct Node {
     /// Handed out and not yet run.
     pub publications: Vec<Publication>,
+    pub clerk: Arc<Clerk>,
     pub replica: Arc<Replica>,
     pub membership: Arc<Membership>,
     pub store: Arc<Store>,
@@ -125,7 +130,10 @@ impl Fleet {
             staging_folder,
         };
         let replica = Replica::open(store.clone(), membership.clone(), config, Box::new(|| {}), self.now).unwrap();
-        self.nodes.insert(node, Node { publications: Vec::new(), replica, membership, store });
+        self.nodes.insert(
+            node,
+            Node { publications: Vec::new(), clerk: Clerk::new(replica.clone()), replica, membership, store },
+        );
         self.inform(node);
     }
 
@@ -175,8 +183,11 @@ impl Fleet {
     }
 
     pub fn connect(&mut self, dialler: usize, listener: usize) -> usize {
-        let end =
-            |node, peer, role| End::new(node, Session::new(self.nodes[&node].replica.clone(), self.id(peer), role));
+        let end = |node, peer, role| {
+            let Node { replica, clerk, .. } = &self.nodes[&node];
+            let channel = Channel::new(clerk.clone(), self.id(peer), Box::new(|| {}));
+            End::new(node, Session::new(replica.clone(), self.id(peer), role), channel)
+        };
         let ends = [end(dialler, listener, Role::Dialler), end(listener, dialler, Role::Listener)];
         self.serial += 1;
         self.links.insert(self.serial as usize, Link { ends, is_silent: false });
@@ -204,7 +215,7 @@ impl Fleet {
     /// Half a round trip: what each node has to say at once arrives, and is acted on.
     pub fn flight(&mut self) -> Result<bool> {
         let (now, mut has_moved) = (self.now, false);
-        for steps in [&Step::SENDING[..], &[Step::DeliverControl, Step::DeliverBulk]] {
+        for steps in [&Step::SENDING[..], &Step::DELIVERING] {
             for link in self.links.values_mut() {
                 has_moved |= link.exhaust(steps, now)?;
             }
@@ -270,6 +281,14 @@ impl Fleet {
             draft.update(*key, &seen, seen.location().unwrap(), [(VALUE, value)]).unwrap();
         }
         store.commit(draft).unwrap();
+    }
+
+    pub fn heads(&self, node: usize) -> Positions {
+        let snapshot = self.store(node).snapshot();
+        let of_scope =
+            |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
+        let heads = snapshot.scopes().unwrap().into_iter().flat_map(of_scope);
+        heads.map(|(scope, (writer, head))| ((scope, writer), head.position)).collect()
     }
 
     pub fn rows(&self, node: usize) -> u64 {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use siding_store::{Cell, ColumnId, Document, Holdings, Location, RowKey, ScopeId, Snapshot, Store, Version};
+use siding_store::{Cell, ColumnId, Document, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot, Store, Version};
 
 use crate::fleet::{TABLE, scope};
 
@@ -16,15 +16,20 @@ pub const SCOPES: &str = "*abc";
 
 /// One cell that a transaction wrote, and the scope that its row was in.
 #[derive(Clone, Copy, Debug)]
-struct Write {
+pub struct Write {
     key: RowKey,
     column: ColumnId,
     scope: ScopeId,
 }
 
+/// The number that a transaction wrote as its value, and where.
+pub type Transaction = (u64, Vec<Write>);
+
 #[derive(Default)]
 pub struct Ledger {
-    transactions: BTreeMap<Version, (u64, Vec<Write>)>,
+    /// Of the transactions that were begun.
+    count: u64,
+    transactions: BTreeMap<Version, Transaction>,
     /// Rows that some node has lost behind its heads. Until repair, they may be missing anywhere.
     pub damaged: BTreeSet<RowKey>,
     /// The transactions that deleted each row.
@@ -47,9 +52,16 @@ fn all_rows(snapshot: &Snapshot) -> Rows {
 }
 
 impl Ledger {
-    /// Commits a few inserts, updates, deletes and moves in `writable`.
-    pub fn commit(&mut self, store: &Store, writable: &Holdings, with_moves: bool, random: &mut StdRng) {
-        let (snapshot, number) = (store.snapshot(), self.transactions.len() as u64);
+    /// A few inserts, updates, deletes and moves in `writable`.
+    pub fn propose(
+        &mut self,
+        store: &Store,
+        writable: &Holdings,
+        with_moves: bool,
+        random: &mut StdRng,
+    ) -> (Proposal, Transaction) {
+        let (snapshot, number) = (store.snapshot(), self.count);
+        self.count += 1;
         let writable = snapshot.holdings().intersection(writable);
         let scopes = Vec::from_iter(SCOPES.chars().map(scope).filter(|scope| writable.contains(*scope)));
         let mut rows = Vec::from_iter(visible_rows(&snapshot));
@@ -92,8 +104,11 @@ impl Ledger {
                 record(*key, location.scope, columns);
             }
         }
-        store.commit(draft).unwrap();
-        let version = store.snapshot().document(writes[0].key).unwrap().cell(writes[0].column).unwrap().version;
+        (store.propose(draft).unwrap(), (number, writes))
+    }
+
+    /// Takes in that a transaction is committed.
+    pub fn record(&mut self, version: Version, (number, writes): Transaction) {
         for write in writes.iter().filter(|write| write.column == ColumnId::DELETED) {
             self.deleters.entry(write.key).or_default().push(version);
         }
@@ -118,6 +133,19 @@ impl Ledger {
         self.deleters.contains_key(key)
     }
 
+    pub fn committed(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// Whether the node shows each write of a transaction, or a later write of the same cell.
+    pub fn shows(&self, version: Version, snapshot: &Snapshot) -> bool {
+        self.transactions[&version].1.iter().filter(|write| !self.damaged.contains(&write.key)).all(|write| {
+            let row = snapshot.document(write.key).unwrap();
+            let is_collected = self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
+            is_collected || row.cell(write.column).is_some_and(|cell| cell.version >= version)
+        })
+    }
+
     /// A node that shows one write of a transaction in its scopes shows every other, or a later write of the same cell.
     pub fn find_torn(&self, snapshot: &Snapshot) -> Option<String> {
         let rows = all_rows(snapshot);
@@ -140,6 +168,10 @@ impl Ledger {
             {
                 return Some(format!("transaction {number} shows {shown:?} without {missing:?}"));
             }
+        }
+        let mut columns = rows.iter().flat_map(|(key, row)| row.columns().map(move |cell| (key, cell)));
+        if let Some(found) = columns.find(|(_, cell)| !self.transactions.contains_key(&cell.version)) {
+            return Some(format!("{found:?} was never committed"));
         }
         let is_partial = |row: &Document| row.is_visible() && row.columns().count() < COLUMNS.len();
         let partial = rows.iter().find(|(key, row)| is_partial(row) && !self.damaged.contains(key));

@@ -1,10 +1,12 @@
 //! A connection: two sessions, and the frames that are on their way between them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use siding_sync::{Job, Result, Session};
+use siding_sync::strict::{Channel, Keeper, Request};
+use siding_sync::{Error, Job, Result, Session};
 
 /// The steps by which a frame gets from one session to the other. A test may take them in any order.
 #[derive(Clone, Copy, Debug)]
@@ -14,11 +16,17 @@ pub enum Step {
     RunJob,
     DeliverControl,
     DeliverBulk,
+    SendStrict,
+    DeliverStrict,
+    Keep,
 }
 
 impl Step {
-    pub const SENDING: [Step; 4] = [Step::SendControl, Step::TakeJob, Step::RunJob, Step::SendControl];
-    pub const ALL: [Step; 5] =
+    pub const SENDING: [Step; 6] =
+        [Step::SendControl, Step::TakeJob, Step::RunJob, Step::Keep, Step::SendControl, Step::SendStrict];
+    pub const DELIVERING: [Step; 3] = [Step::DeliverControl, Step::DeliverBulk, Step::DeliverStrict];
+    pub const STRICT: [Step; 3] = [Step::SendStrict, Step::DeliverStrict, Step::Keep];
+    pub const SYNC: [Step; 5] =
         [Step::SendControl, Step::TakeJob, Step::RunJob, Step::DeliverControl, Step::DeliverBulk];
 }
 
@@ -29,15 +37,20 @@ pub struct End {
     jobs: VecDeque<Job>,
     pub control: VecDeque<Bytes>,
     pub bulk: VecDeque<Bytes>,
+    pub channel: Arc<Channel>,
+    keeper: Keeper,
+    strict: VecDeque<Bytes>,
+    /// What has arrived for the keeper.
+    requests: Vec<Request>,
     /// Delivered so far.
     pub control_bytes: usize,
     pub bulk_bytes: usize,
 }
 
 impl End {
-    pub fn new(node: usize, session: Session) -> Self {
-        let (jobs, control, bulk) = Default::default();
-        Self { node, session, jobs, control, bulk, control_bytes: 0, bulk_bytes: 0 }
+    pub fn new(node: usize, session: Session, channel: Arc<Channel>) -> Self {
+        let ((jobs, control, bulk, strict, requests), keeper) = (Default::default(), Keeper::new(channel.clone()));
+        Self { node, session, jobs, control, bulk, channel, keeper, strict, requests, control_bytes: 0, bulk_bytes: 0 }
     }
 }
 
@@ -83,6 +96,26 @@ impl Link {
                 let Some(frame) = sender.bulk.pop_front() else { return Ok(false) };
                 sender.bulk_bytes += frame.len();
                 receiver.session.receive_bulk(&frame, now)?;
+            }
+            Step::SendStrict => {
+                let Some(frame) = sender.channel.next_frame()? else { return Ok(false) };
+                sender.strict.push_back(frame);
+            }
+            Step::DeliverStrict => {
+                let Some(frame) = sender.strict.pop_front() else { return Ok(false) };
+                receiver.requests.extend(receiver.channel.receive(&frame)?);
+            }
+            Step::Keep => {
+                let requests = std::mem::take(&mut sender.requests);
+                let has_requests = !requests.is_empty();
+                if has_requests || sender.keeper.is_waiting() {
+                    match sender.keeper.step(requests, &sender.session, true) {
+                        // It has yet to hear of the writer's new scopes, and hangs up.
+                        Err(Error::Strict(why)) if why.contains("outside") => self.is_silent = true,
+                        stepped => _ = stepped?,
+                    }
+                }
+                return Ok(has_requests);
             }
         }
         Ok(true)

@@ -8,5 +8,10 @@ mod ledger;
 mod link;
 mod membership;
 mod simulation;
+mod strictness;
 mod transfers;
+
+/// As in the node. It makes the simulation a good deal quicker.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod undertaker;

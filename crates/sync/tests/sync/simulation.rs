@@ -1,11 +1,16 @@
 //! Random fleets write, sync over links that break, crash, come back from old disks and change their scopes. After
 //! every publish no node may show a torn transaction, and once the faults end all nodes must agree.
 //!
-//! A seed replays a run exactly. `SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync simulation` runs others,
-//! and a single one also prints each step.
+//! A seed replays a run exactly. This runs others, and a single one also prints each step:
+//!
+//! ```text
+//! SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync mixture -- --nocapture
+//! ```
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::panic::catch_unwind;
+mod strict;
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,11 +24,14 @@ use crate::fleet::{Fleet, Tuning, scope};
 use crate::ledger::{Ledger, SCOPES, differences, query, visible_rows};
 use crate::link::Step;
 use crate::membership::release;
+use crate::strictness::{Outcomes, Strictness};
 use crate::undertaker::{Undertaker, tombstones};
 
 /// The first never loses anything.
 const NODES: [&str; 7] = ["all", "all", "a", "a", "b", "ab", "bc"];
 const EVENTS: usize = 500;
+/// The depot that may lose its disk.
+const RELAY: usize = 1;
 
 /// Each run has only some kinds of trouble, since a bug that needs two of them is easily drowned by a third.
 #[derive(Debug)]
@@ -37,6 +45,9 @@ struct Troubles {
     lost_rows: bool,
     corruption: bool,
     unfollowing: bool,
+    strict: bool,
+    /// One depot has no clients, and loses what it has forwarded. That must need no release.
+    lost_forwarding: bool,
 }
 
 /// A call of `ask`, and the heads that both nodes must cover when it is answered.
@@ -50,6 +61,7 @@ struct Question {
 struct Simulation {
     fleet: Fleet,
     ledger: Ledger,
+    strictness: Strictness,
     random: StdRng,
     troubles: Troubles,
     backups: BTreeSet<usize>,
@@ -65,20 +77,56 @@ impl Simulation {
         let [moves, crashes, restores, scope_changes, corruption, unfollowing] =
             [(); 6].map(|()| random.random_bool(0.5));
         let (losses, lost_rows) = (restores && random.random_bool(0.3), random.random_bool(0.2));
-        let troubles = Troubles { moves, crashes, restores, losses, scope_changes, lost_rows, corruption, unfollowing };
+        let (strict, lost_forwarding, strictness) = Default::default();
+        let troubles = Troubles {
+            moves,
+            crashes,
+            restores,
+            losses,
+            scope_changes,
+            lost_rows,
+            corruption,
+            unfollowing,
+            strict,
+            lost_forwarding,
+        };
         let (chunk_positions, small_rows) =
             (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
         let fleet = Fleet::seeded(seed, Tuning { chunk_positions, small_rows, ..Tuning::REAL }, &NODES);
         // Some say that they have one peer, so that batches are sent unoffered too.
         fleet.nodes.iter().for_each(|(index, node)| node.replica.set_alone((seed + *index as u64).is_multiple_of(3)));
         let (ledger, backups, questions) = Default::default();
-        Self { fleet, ledger, random, troubles, backups, questions, has_released: false, undertaker: None, is_traced }
+        Self {
+            fleet,
+            ledger,
+            strictness,
+            random,
+            troubles,
+            backups,
+            questions,
+            has_released: false,
+            undertaker: None,
+            is_traced,
+        }
     }
 
     fn collecting(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::new(seed, is_traced);
         simulation.undertaker = Some(Undertaker::new(seed, !simulation.troubles.lost_rows));
         simulation.ledger.is_collecting = true;
+        simulation
+    }
+
+    /// Any mixture of the above, strict nodes, and a depot that loses what it forwarded.
+    fn mixed(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = if seed.is_multiple_of(5) { Self::collecting } else { Self::new }(seed, is_traced);
+        let Self { troubles, random, .. } = &mut simulation;
+        let is_calm = !troubles.losses && !troubles.lost_rows && !troubles.scope_changes;
+        (troubles.strict, troubles.lost_forwarding) =
+            (random.random_bool(0.5), troubles.moves && is_calm && random.random_bool(0.5));
+        if troubles.strict {
+            simulation.strictness = Strictness::new(random);
+        }
         simulation
     }
 
@@ -89,12 +137,12 @@ impl Simulation {
     }
 
     fn run(&mut self) {
-        self.trace(|| format!("{:?}", self.troubles));
+        self.trace(|| format!("{:?} {}", self.troubles, self.strictness.describe()));
         for _ in 0..EVENTS {
             self.fleet.pass(Duration::from_millis(*[1, 1, 1, 20, 20, 2500].choose(&mut self.random).unwrap()));
             let node = self.random.random_range(0..NODES.len());
             match self.random.random_range(0..100) {
-                0..20 => self.commit(node),
+                0..20 => _ = self.commit(node),
                 20..28 => self.connect(node),
                 28..36 => self.disturb_link(),
                 36..39 => self.disturb_node(node),
@@ -103,9 +151,16 @@ impl Simulation {
                 _ => self.work_link(),
             }
             self.check_answers();
+            if self.troubles.strict {
+                self.be_strict();
+            }
+            if self.troubles.lost_forwarding {
+                self.trouble_relay();
+            }
             self.undertake();
         }
         self.heal();
+        self.assert_strict_mode_works();
         self.assert_converged();
         if self.undertaker.is_some() {
             self.collect_everything();
@@ -118,7 +173,7 @@ impl Simulation {
         let node = random.random_range(0..NODES.len());
         match random.random_range(0..400) {
             0..80 => self.collect(node),
-            80..86 => {
+            80..86 if node != RELAY || !self.troubles.lost_forwarding => {
                 let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
                 self.ledger.dismiss(self.fleet.store(node), &writable, random);
             }
@@ -134,7 +189,7 @@ impl Simulation {
     }
 
     fn collect(&mut self, node: usize) {
-        let is_orderly = !self.troubles.restores && !self.troubles.scope_changes;
+        let is_orderly = !self.troubles.restores && !self.troubles.lost_forwarding && !self.troubles.scope_changes;
         let count = self.undertaker.as_mut().unwrap().collect(&self.fleet, node, is_orderly);
         if count > 0 {
             self.trace(|| format!("node {node} collected {count}"));
@@ -156,19 +211,51 @@ impl Simulation {
         assert_eq!(tombstones(&self.fleet), 0, "tombstones are left");
     }
 
-    fn commit(&mut self, node: usize) {
-        self.trace(|| format!("commit on {node}"));
+    /// Tells whether it must succeed if nothing goes wrong from now on.
+    fn commit(&mut self, node: usize) -> bool {
+        if !self.has_clients(node) {
+            return false;
+        }
         let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
-        self.ledger.commit(self.fleet.store(node), &writable, self.troubles.moves, &mut self.random);
+        let (proposal, transaction) =
+            self.ledger.propose(self.fleet.store(node), &writable, self.troubles.moves, &mut self.random);
+        self.trace(|| format!("transaction {} on {node}: {:?}", transaction.0, proposal.version));
+        if self.strictness.is_strict(node) {
+            return self.strictness.begin(&self.fleet, node, proposal, transaction);
+        }
+        self.ledger.record(proposal.version, transaction);
+        self.fleet.store(node).decide(proposal).unwrap();
         self.check_whole(node);
+        true
+    }
+
+    fn has_clients(&self, node: usize) -> bool {
+        node != RELAY || !self.troubles.lost_forwarding
     }
 
     fn connect(&mut self, node: usize) {
         let peer = (node + self.random.random_range(1..NODES.len())) % NODES.len();
+        self.connect_to(node, peer);
+    }
+
+    fn connect_to(&mut self, node: usize, peer: usize) -> usize {
         let link = self.fleet.connect(node, peer);
         self.trace(|| format!("link {link} from {node} to {peer}"));
         if self.fleet.links.len() > 6 {
             self.fleet.links.pop_first();
+        }
+        link
+    }
+
+    fn trouble_relay(&mut self) {
+        match self.random.random_range(0..100) {
+            0..6 => {
+                let node = self.random.random_range(2..NODES.len());
+                let link = self.connect_to(node, RELAY);
+                (0..3).for_each(|_| self.work(link, &Step::SYNC));
+            }
+            6 => self.back_up_or_restore(RELAY),
+            _ => {}
         }
     }
 
@@ -177,10 +264,15 @@ impl Simulation {
     }
 
     fn work_link(&mut self) {
-        let Some((link, _)) = self.any_link() else { return };
+        if let Some((link, _)) = self.any_link() {
+            self.work(link, &Step::SYNC);
+        }
+    }
+
+    fn work(&mut self, link: usize, steps: &[Step]) {
         for _ in 0..*[3, 10, 40, 150].choose(&mut self.random).unwrap() {
             let (now, from, step) =
-                (self.fleet.now, self.random.random_range(0..2), *Step::ALL.choose(&mut self.random).unwrap());
+                (self.fleet.now, self.random.random_range(0..2), *steps.choose(&mut self.random).unwrap());
             if self.fleet.link(link).step(from, step, now).unwrap() {
                 self.trace(|| format!("link {link} end {from}: {step:?}"));
             }
@@ -230,12 +322,16 @@ impl Simulation {
         let dice = self.random.random_range(0..5);
         self.trace(|| format!("node {node} disturbed by {dice}"));
         match dice {
-            0 if self.troubles.crashes => self.fleet.restart(node),
+            0 if self.troubles.crashes => {
+                self.strictness.crash(&mut self.fleet, node);
+                self.fleet.restart(node);
+            }
             1 | 2 if self.troubles.restores && node != 0 => self.back_up_or_restore(node),
             3 if self.troubles.scope_changes && node != 0 => {
                 self.fleet.set_scopes(node, ["a", "b", "ab", "bc", "abc", "all"].choose(&mut self.random).unwrap());
                 self.trace(|| format!("{:?}", self.fleet.roll[&self.fleet.id(node)]));
                 self.questions.clear();
+                self.strictness.rescope(node);
             }
             4 if self.troubles.lost_rows && node != 0 => {
                 let (safe, rows) = (self.fleet.store(0).snapshot(), visible_rows(&self.fleet.store(node).snapshot()));
@@ -253,32 +349,23 @@ impl Simulation {
 
     fn back_up_or_restore(&mut self, node: usize) {
         if self.backups.insert(node) {
+            self.strictness.crash(&mut self.fleet, node);
             return self.fleet.back_up(node);
         }
-        if !self.troubles.losses {
+        if !self.troubles.losses && self.has_clients(node) {
             let links = [1, node].map(|other| self.fleet.connect(other, 0));
             self.settle();
             self.fleet.links.retain(|number, _| !links.contains(number));
-            let safe = self.heads(0);
-            if self.heads(node).iter().any(|(lane, position)| safe.get(lane) < Some(position)) {
+            let safe = self.fleet.heads(0);
+            if self.fleet.heads(node).iter().any(|(lane, position)| safe.get(lane) < Some(position)) {
                 return;
             }
         }
         self.trace(|| format!("node {node} restored"));
+        self.strictness.crash(&mut self.fleet, node);
+        self.strictness.lose_disk(node);
         self.fleet.restore(node);
         self.undertaker.iter_mut().for_each(|undertaker| undertaker.forget(node));
-    }
-
-    fn heads(&self, node: usize) -> BTreeMap<(ScopeId, WriterId), Position> {
-        let snapshot = self.fleet.store(node).snapshot();
-        let of_scope =
-            |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
-        SCOPES
-            .chars()
-            .map(scope)
-            .flat_map(of_scope)
-            .map(|(scope, (writer, head))| ((scope, writer), head.position))
-            .collect()
     }
 
     fn ask(&mut self, link: usize, end: usize) {
@@ -287,7 +374,7 @@ impl Simulation {
         let is_informed = |node| *self.fleet.nodes[&node].membership.roll.lock() == self.fleet.roll;
         let is_shared = |scope| nodes.iter().all(|node| self.fleet.roll[&self.fleet.id(*node)].read.contains(scope));
         let heads =
-            nodes.iter().flat_map(|node| self.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
+            nodes.iter().flat_map(|node| self.fleet.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
         if nodes.into_iter().all(is_informed) {
             self.questions.push(Question { link, end, ticket, heads });
         }
@@ -300,7 +387,7 @@ impl Simulation {
                 self.questions.push(question);
                 continue;
             }
-            for heads in link.ends.iter().map(|end| self.heads(end.node)) {
+            for heads in link.ends.iter().map(|end| self.fleet.heads(end.node)) {
                 let lacking = question.heads.iter().find(|(lane, position)| heads.get(lane) < Some(position));
                 assert_eq!(lacking, None, "a question on link {} is answered too soon", question.link);
             }
@@ -326,6 +413,7 @@ impl Simulation {
                 }
             }
             self.check_answers();
+            self.strictness.check(&self.fleet, &self.ledger);
             if !has_moved {
                 break;
             }
@@ -338,15 +426,18 @@ impl Simulation {
         self.trace(|| "healing".into());
         self.fleet.links.retain(|_, link| !link.is_silent);
         self.fleet.links.values().flat_map(|link| &link.ends).for_each(|end| end.session.follow(true));
-        for node in 0..NODES.len() {
-            self.fleet.inform(node);
-            if !self.fleet.links.values().any(|link| link.has(0) && link.has(node)) && node != 0 {
-                self.fleet.connect(node, 0);
+        (0..NODES.len()).for_each(|node| self.fleet.inform(node));
+        let mut pairs = Vec::from_iter((1..NODES.len()).map(|node| (node, 0)).chain(self.strictness.pairs()));
+        pairs.extend((2..NODES.len()).map(|node| (node, RELAY)).filter(|_| self.troubles.lost_forwarding));
+        for (node, peer) in pairs {
+            if !self.fleet.links.values().any(|link| link.has(node) && link.has(peer)) {
+                self.fleet.connect(node, peer);
             }
         }
         for _ in 0..12 {
             self.settle();
             self.fleet.pass(Duration::from_secs(5));
+            self.poll_clients(1.0);
             if self.troubles.losses {
                 self.release_all();
             }
@@ -415,17 +506,33 @@ fn collecting_tombstones_brings_no_row_back_and_loses_no_write() {
     run_seeds(Simulation::collecting);
 }
 
+#[test]
+fn strict_mode_and_all_else_hold_in_any_mixture() {
+    run_seeds(Simulation::mixed);
+}
+
 fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
-    let (is_traced, seeds, failed) = (seeds().len() == 1, Mutex::new(seeds().into_iter()), Mutex::new(Vec::new()));
+    let (count, seeds, failed) = (seeds().len(), Mutex::new(seeds().into_iter()), Mutex::new(Vec::new()));
+    let totals = Mutex::new((0, 0, Outcomes::default()));
+    let run = |seed| {
+        let mut simulation = simulation(seed, count == 1);
+        simulation.run();
+        let (runs, commits, outcomes) = &mut *totals.lock();
+        (*runs, *commits) = (*runs + 1, *commits + simulation.ledger.committed());
+        *outcomes += simulation.strictness.outcomes;
+        if *runs % 1000 == 0 || *runs == count {
+            println!("{runs} of {count} seeds have passed, with {commits} commits. Strict: {outcomes:?}");
+        }
+    };
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            if catch_unwind(|| simulation(seed, is_traced).run()).is_err() {
+            if catch_unwind(AssertUnwindSafe(|| run(seed))).is_err() {
                 eprintln!("that was seed {seed}");
                 failed.lock().push(seed);
             }
         }
     };
-    let threads = std::thread::available_parallelism().map_or(2, usize::from).min(12);
+    let threads = std::thread::available_parallelism().map_or(2, usize::from).min(16);
     std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
     assert_eq!(failed.into_inner(), [], "these seeds fail");
 }

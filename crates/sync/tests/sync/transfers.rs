@@ -190,7 +190,7 @@ fn a_small_batch_does_not_wait_for_a_large_publication() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "b"]);
     fleet.insert(1, "a", ROWS as usize);
     let (link, now) = (fleet.connect(1, 0), fleet.now);
-    while fleet.link(link).exhaust(&Step::ALL, now).unwrap() {}
+    while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
     let large = fleet.nodes[&0].replica.next_publication(now).unwrap();
     fleet.insert(2, "b", 1);
     fleet.sync(2, 0);
@@ -264,7 +264,7 @@ fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
     for (tablet, scope) in scopes.into_iter().enumerate().skip(1) {
         fleet.insert(tablet, scope, 300);
         let (link, now) = (fleet.connect(tablet, 0), fleet.now);
-        while fleet.link(link).exhaust(&Step::ALL, now).unwrap() {}
+        while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
     }
     for expected in [[300, 300, 0], [600, 300, 300], [900, 600, 300]] {
         fleet.publish();
