@@ -31,7 +31,7 @@ impl Specimen {
         let database = Database::new(store.clone()).unwrap();
         let config = siding_net::Config::new("specimen", folder.path().join("staging"));
         let network = Arc::new(Network::start(store.clone(), config).unwrap());
-        let engine = Engine::new(database, network.clone(), LOGIN).unwrap();
+        let engine = Engine::new(database, network.clone(), LOGIN, 1 << 30).unwrap();
         engine.set_administrator(LOGIN, LOGIN).unwrap();
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -207,7 +207,7 @@ impl<'p> Execution<'p> {
             plan,
             snapshot,
             parameters,
-            memory: Memory::new(host.memory_limit()),
+            memory: Memory::new(host.memory_pool()),
             subqueries: plan.subqueries.iter().map(|_| RefCell::new(None)).collect(),
             common_tables: plan.common_tables.iter().map(|_| RefCell::new(None)).collect(),
             rounds: RefCell::default(),

@@ -10,6 +10,8 @@ use siding_tables::catalog::{Timing, Trigger, View};
 use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
+use crate::MemoryPool;
+
 /// The session. Its methods may run further statements, so none of them may hold a lock or a borrow for long.
 pub trait Host: Context {
     fn transaction(&self) -> &Transaction;
@@ -35,10 +37,8 @@ pub trait Host: Context {
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
 
-    /// How many bytes one statement's sorts, hash tables and buffers may take together.
-    fn memory_limit(&self) -> usize {
-        1 << 30
-    }
+    /// What sorts, hash tables and buffers draw on.
+    fn memory_pool(&self) -> &Arc<MemoryPool>;
 }
 
 /// Something that FROM can name.

@@ -12,6 +12,7 @@ mod bind;
 mod execute;
 mod explain;
 mod host;
+mod memory;
 mod plan;
 mod planner;
 mod statement;
@@ -21,6 +22,7 @@ pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;
 pub use host::{Event, Firing, Host, Relation, VirtualRelation};
+pub use memory::{Memory, MemoryPool, Reservation};
 pub use statement::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression};
 
 /// The stack that must be left whenever a query or an expression is entered, for all that does not look again.

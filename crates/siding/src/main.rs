@@ -8,6 +8,7 @@ mod fleet;
 mod import;
 mod logging;
 mod lose_rows;
+mod memory;
 mod past_writers;
 mod progress;
 mod serve;

@@ -23,6 +23,7 @@ use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
 use crate::control::{self, Request};
+use crate::memory::Shares;
 use crate::settings::{Settings, TlsMode, host_name};
 use crate::{backup, damage, logging};
 
@@ -89,7 +90,9 @@ fn start(
     let database = Database::new(store.clone())?;
     database.look_for_copying(network_config.listen.is_some() || !network_config.peers.is_empty())?;
     let network = Arc::new(Network::start(store.clone(), network_config)?);
-    let engine = Engine::new(database.clone(), network.clone(), &settings.database)?;
+    let shares = Shares::new(megabytes(settings.cache_mb), settings.memory_mb.map(megabytes));
+    database.limit_pending_writes(shares.transactions);
+    let engine = Engine::new(database.clone(), network.clone(), &settings.database, shares.statements)?;
     set_first_login(&engine, &settings.user)?;
     Ok((database, network, engine))
 }

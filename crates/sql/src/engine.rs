@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use parking_lot::Mutex;
 use siding_net::Network;
+use siding_query::MemoryPool;
 use siding_tables::Database;
 use siding_values::{Result, bail, error, timestamp_now};
 
@@ -20,6 +21,7 @@ pub struct Engine {
     pub(crate) network: Arc<Network>,
     pub(crate) database_name: String,
     pub(crate) logins: Logins,
+    pub(crate) memory: Arc<MemoryPool>,
     pub(crate) started_at: i64,
     pub(crate) catalog_cache: crate::system::Cache,
     last_transaction_id: AtomicI64,
@@ -46,14 +48,15 @@ pub struct Startup {
 }
 
 impl Engine {
-    /// Serves `database` under the given name.
-    pub fn new(database: Arc<Database>, network: Arc<Network>, database_name: &str) -> Result<Arc<Self>> {
+    /// Serves `database` under the given name. Running statements may take `memory` bytes together.
+    pub fn new(database: Arc<Database>, network: Arc<Network>, database_name: &str, memory: usize) -> Result<Arc<Self>> {
         let started_at = timestamp_now();
         let engine = Arc::new(Self {
             logins: Logins::open(Arc::clone(database.store()))?,
             database,
             network,
             database_name: database_name.to_owned(),
+            memory: MemoryPool::new(memory),
             started_at,
             catalog_cache: Default::default(),
             // Starting from the clock keeps them rising across restarts.

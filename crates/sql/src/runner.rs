@@ -519,6 +519,10 @@ impl Host for Runner {
         Ok(Arc::new(rows))
     }
 
+    fn memory_pool(&self) -> &Arc<siding_query::MemoryPool> {
+        &self.engine().memory
+    }
+
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
         self.fire(firing)
     }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
+use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Memory, Prepared, Reservation, Rows};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::{Oid, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
@@ -329,17 +329,15 @@ impl Results {
     }
 }
 
-/// The memory that is left for rows which must be kept rather than streamed.
-pub struct Budget(usize);
+/// The memory of rows which must be kept rather than streamed.
+pub struct Budget(Reservation);
 
 impl Budget {
     pub fn new(runner: &Runner) -> Self {
-        Self(siding_query::Host::memory_limit(runner))
+        Self(Memory::new(&runner.engine().memory).reserve())
     }
 
     pub fn spend(&mut self, row: &[Value]) -> Result<()> {
-        let size = size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>();
-        self.0 = self.0.checked_sub(size).ok_or_else(|| error!(OUT_OF_MEMORY, "too many rows to keep in memory"))?;
-        Ok(())
+        self.0.grow(size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>())
     }
 }

@@ -58,7 +58,7 @@ impl Database {
             checker: Checker::new(&store, &sequences),
             sequences,
             pending_bytes: AtomicUsize::new(0),
-            pending_bytes_max: AtomicUsize::new(half_of_memory()),
+            pending_bytes_max: AtomicUsize::new(usize::MAX),
             connections: AtomicU32::new(0),
             temporary_objects: AtomicU32::new(0),
             store,
@@ -104,7 +104,7 @@ impl Database {
         self.checker.settle()
     }
 
-    /// Limits the memory of all uncommitted writes and temporary tables. The default is half of the machine's.
+    /// Limits the memory of all uncommitted writes and temporary tables.
     pub fn limit_pending_writes(&self, bytes: usize) {
         self.pending_bytes_max.store(bytes, Ordering::Relaxed);
     }
@@ -142,13 +142,4 @@ impl Drop for Database {
     fn drop(&mut self) {
         self.close();
     }
-}
-
-/// Of the machine, or of the container if that is less.
-fn half_of_memory() -> usize {
-    const IF_UNKNOWN: usize = 4 << 30;
-    let first_number =
-        |path| std::fs::read_to_string(path).ok()?.split_whitespace().find_map(|word| word.parse::<usize>().ok());
-    let machine = first_number("/proc/meminfo").map_or(IF_UNKNOWN, |kilobytes| kilobytes.saturating_mul(1024));
-    machine.min(first_number("/sys/fs/cgroup/memory.max").unwrap_or(usize::MAX)) / 2
 }

@@ -1,68 +1,14 @@
-//! Rows that are kept in memory, and the budget that they are charged to.
-//!
-//! A statement that outgrows its budget fails, and the node carries on. Only a sort can go to disk instead.
+//! Rows that are kept in memory, and charged to their statement's budget.
 
-use std::cell::Cell;
 use std::hash::BuildHasher;
-use std::rc::Rc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use siding_values::{Result, Value, error};
+use siding_values::{Result, Value};
 
+pub use crate::memory::{Memory, Reservation};
 use crate::plan::Slot;
-
-/// One statement's budget. Clones share it.
-#[derive(Clone)]
-pub struct Memory {
-    used: Rc<Cell<usize>>,
-    limit: usize,
-}
-
-impl Memory {
-    pub fn new(limit: usize) -> Self {
-        Self { used: Rc::default(), limit }
-    }
-
-    pub fn limit(&self) -> usize {
-        self.limit
-    }
-
-    pub fn reserve(&self) -> Reservation {
-        Reservation { memory: self.clone(), bytes: 0 }
-    }
-}
-
-/// A share of the budget, which is given back when this is dropped.
-pub struct Reservation {
-    memory: Memory,
-    bytes: usize,
-}
-
-impl Reservation {
-    #[inline]
-    pub fn grow(&mut self, bytes: usize) -> Result<()> {
-        self.bytes += bytes;
-        self.memory.used.set(self.memory.used.get() + bytes);
-        if self.memory.used.get() > self.memory.limit {
-            return Err(error!(OUT_OF_MEMORY, "out of memory")
-                .with_detail(format!("The statement needs more than its limit of {} MB.", self.memory.limit >> 20))
-                .with_hint("Make it work on fewer rows at a time."));
-        }
-        Ok(())
-    }
-
-    pub fn release(&mut self) {
-        self.memory.used.set(self.memory.used.get() - std::mem::take(&mut self.bytes));
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.release();
-    }
-}
 
 pub fn size_of_row(row: &[Value]) -> usize {
     row.iter().map(Value::memory_size).sum()
@@ -107,7 +53,7 @@ impl Buffer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.reservation.bytes
+        self.reservation.bytes()
     }
 
     #[inline]
@@ -131,7 +77,7 @@ impl Buffer {
 
     /// Leaves an empty buffer in this one's place.
     pub fn take(&mut self) -> Self {
-        std::mem::replace(self, Self::new(self.width, &self.reservation.memory))
+        std::mem::replace(self, Self::new(self.width, self.reservation.memory()))
     }
 }
 

@@ -348,7 +348,7 @@ impl Loader {
         let others = (0..table.columns.len()).filter(|position| !columns.contains(position));
         let defaults =
             others.map(|position| Ok((position, binder.default_of(table, position)?))).collect::<Result<_>>()?;
-        let mut effects = Effects::new(host, &Memory::new(host.memory_limit()));
+        let mut effects = Effects::new(host, &Memory::new(host.memory_pool()));
         let writer = effects.begin(host, &WriteTarget::Table(table.clone()), Event::Insert, &[])?;
         Ok(Self {
             effects,

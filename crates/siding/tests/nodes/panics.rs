@@ -37,7 +37,7 @@ fn the_transaction_is_rolled_back_its_locks_go_and_the_session_lives() {
     let folder = tempfile::tempdir().unwrap();
     let store = Arc::new(Store::open(folder.path(), Options::default(), Database::empty_schema()).unwrap());
     let network = Network::start(store.clone(), Config::new("node", folder.path().join("staging"))).unwrap();
-    let engine = Engine::new(Database::new(store).unwrap(), Arc::new(network), "siding").unwrap();
+    let engine = Engine::new(Database::new(store).unwrap(), Arc::new(network), "siding", 1 << 30).unwrap();
     engine.set_administrator("siding", "siding").unwrap();
     let [mut unlucky, mut other] = [(); 2].map(|()| {
         let (login, wake) = (engine.login("siding").unwrap().unwrap(), Box::new(|| ()));
