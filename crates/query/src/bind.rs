@@ -16,6 +16,7 @@ mod naming;
 mod query;
 mod relation;
 mod scope;
+mod search;
 mod select;
 mod subquery;
 mod target;

@@ -99,10 +99,10 @@ pub enum Event {
     Delete,
 }
 
-/// Whether a trigger fires at this time for this event.
+/// Whether a trigger is one for this time and this event.
 pub(crate) fn fires(trigger: &Trigger, timing: Timing, event: Event) -> bool {
     let events = trigger.events;
-    trigger.enabled && trigger.timing == timing && [events.insert, events.update, events.delete][event as usize]
+    trigger.timing == timing && [events.insert, events.update, events.delete][event as usize]
 }
 
 /// Implements the session's part of [`Context`] for a type whose `host` field is a `&dyn Host`.

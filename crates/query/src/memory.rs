@@ -61,8 +61,12 @@ impl Memory {
     fn draw(&self) -> Result<()> {
         let (total, size) = (self.settle(), self.0.pool.size);
         let detail = match self.limit() {
-            limit if self.0.used.get() > limit => format!("The statement needs more than its limit of {} MB.", limit >> 20),
-            _ if total > size => format!("Running statements together need more than their limit of {} MB.", size >> 20),
+            limit if self.0.used.get() > limit => {
+                format!("The statement needs more than its limit of {} MB.", limit >> 20)
+            }
+            _ if total > size => {
+                format!("Running statements together need more than their limit of {} MB.", size >> 20)
+            }
             _ => return Ok(()),
         };
         let hint = "Make it work on fewer rows at a time, or start the node with a larger --cache-mb.";

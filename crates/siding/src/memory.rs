@@ -23,7 +23,10 @@ impl Shares {
         let memory = memory.unwrap_or_else(available);
         let spare = memory.saturating_sub(cache).max(memory / 4);
         let cache = cache.max(128 << 20);
-        Self { statements: cache.saturating_mul(4).min(spare / 3), transactions: cache.saturating_mul(32).min(spare / 3) }
+        Self {
+            statements: cache.saturating_mul(4).min(spare / 3),
+            transactions: cache.saturating_mul(32).min(spare / 3),
+        }
     }
 }
 

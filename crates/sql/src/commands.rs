@@ -186,8 +186,8 @@ impl Runner {
             bail!(INVALID_PARAMETER_VALUE, "payload string too long");
         }
         let process_id = self.session.activity.process_id;
-        self.defer(Effect::Notify(Notification { process_id, channel: channel.into(), payload: payload.into() }));
-        Ok(())
+        let notification = Notification { process_id, channel: channel.into(), payload: payload.into() };
+        self.defer_holding(Effect::Notify(notification), &[channel.into(), payload.into()])
     }
 
     fn discard(&self, what: Discard) -> Result<&'static str> {

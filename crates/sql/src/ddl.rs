@@ -4,6 +4,7 @@
 //! the matter: which definitions a statement stands for, what unnamed things are called, what depends on what, and
 //! which mistakes get which errors.
 
+mod advice;
 mod alter;
 mod bound_body;
 mod column;
@@ -40,7 +41,7 @@ impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         let tag = tag(statement);
-        if !matches!(statement, Written::AlterRole { .. }) {
+        if !matches!(statement, Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }) {
             self.check_may_write(&tag)?;
         }
         match statement {
@@ -75,7 +76,7 @@ impl Runner {
                 }
                 self.drop_objects(objects, *if_exists, *cascade)
             }
-            Written::Rename { object, new_name, if_exists } => {
+            Written::Rename { object, new_name, if_exists, .. } => {
                 self.keeping_bound_bodies(|| self.rename(object, new_name, *if_exists))
             }
             Written::SetSchema { object, schema, if_exists } => {
@@ -87,6 +88,9 @@ impl Runner {
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
             Written::CreateRole { name, options } => self.create_role(name, options),
             Written::AlterRole { role, options } => self.alter_role(&self.role_name(role), options),
+            Written::SetDefault { database, role, setting } => {
+                self.set_default(database.as_deref(), role.as_ref(), setting.as_ref())
+            }
             Written::DropRole { roles, if_exists } => {
                 roles.iter().try_for_each(|role| self.drop_role(&self.role_name(role), *if_exists))
             }
@@ -143,6 +147,9 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::AlterTable(alter) => return about("ALTER", &ast::Object::Relation(alter.kind, alter.name.clone())),
         Written::AlterFunction { function, .. } => return about("ALTER", &ast::Object::Function(function.clone())),
         Written::Drop { objects, .. } => return objects.first().map_or("DROP".into(), |object| about("DROP", object)),
+        Written::Rename { within: Some(kind), .. } => {
+            return about("ALTER", &ast::Object::Relation(*kind, Default::default()));
+        }
         Written::Rename { object, .. } | Written::SetSchema { object, .. } | Written::SetOwner { object, .. } => {
             return about("ALTER", object);
         }
@@ -165,7 +172,9 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::CreateExtension { .. } => "CREATE EXTENSION",
         Written::Comment { .. } => "COMMENT",
         Written::CreateRole { .. } => "CREATE ROLE",
-        Written::AlterRole { .. } => "ALTER ROLE",
+        Written::SetDefault { role: None, .. } => "ALTER DATABASE",
+        Written::AlterRole { .. } | Written::SetDefault { .. } => "ALTER ROLE",
+        Written::Grant(grant) if grant.target == ast::GrantTarget::Future => "ALTER DEFAULT PRIVILEGES",
         Written::DropRole { .. } => "DROP ROLE",
         Written::Grant(grant) if grant.revoke => "REVOKE",
         Written::Grant(_) => "GRANT",

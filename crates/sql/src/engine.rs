@@ -24,6 +24,8 @@ pub struct Engine {
     pub(crate) memory: Arc<MemoryPool>,
     pub(crate) started_at: i64,
     pub(crate) catalog_cache: crate::system::Cache,
+    /// The settings that describe this server, such as its port.
+    pub(crate) facts: Mutex<Vec<(&'static str, String)>>,
     last_transaction_id: AtomicI64,
     sessions: Mutex<Sessions>,
 }
@@ -43,13 +45,20 @@ pub struct Startup {
     /// The other parameters of the startup message, `options` among them.
     pub parameters: Vec<(String, String)>,
     pub address: Option<std::net::SocketAddr>,
+    /// The address that the client connected to.
+    pub server_address: Option<std::net::SocketAddr>,
     /// Called from other threads when [`Session::poll`] has something to do. It must not block.
     pub wake: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Engine {
     /// Serves `database` under the given name. Running statements may take `memory` bytes together.
-    pub fn new(database: Arc<Database>, network: Arc<Network>, database_name: &str, memory: usize) -> Result<Arc<Self>> {
+    pub fn new(
+        database: Arc<Database>,
+        network: Arc<Network>,
+        database_name: &str,
+        memory: usize,
+    ) -> Result<Arc<Self>> {
         let started_at = timestamp_now();
         let engine = Arc::new(Self {
             logins: Logins::open(Arc::clone(database.store()))?,
@@ -61,11 +70,17 @@ impl Engine {
             catalog_cache: Default::default(),
             // Starting from the clock keeps them rising across restarts.
             last_transaction_id: AtomicI64::new(started_at),
+            facts: Mutex::default(),
             sessions: Mutex::default(),
         });
         engine.database.start_upkeep(Arc::new(Unattended(Arc::downgrade(&engine))))?;
         crate::merges::announce(&engine);
         Ok(engine)
+    }
+
+    /// Says what sessions are to show for a setting that describes the server.
+    pub fn describe(&self, setting: &'static str, value: impl ToString) {
+        self.facts.lock().push((setting, value.to_string()));
     }
 
     /// The login with this name.

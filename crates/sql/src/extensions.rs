@@ -17,8 +17,8 @@ pub struct Available {
     pub comment: &'static str,
     pub ty: Option<Type>,
     functions: &'static str,
-    /// What Siding has of it, if that is only a little.
-    only: Option<&'static str>,
+    /// Those of its functions that Siding lacks.
+    missing: &'static str,
 }
 
 pub static AVAILABLE: [Available; 4] = [
@@ -28,7 +28,7 @@ pub static AVAILABLE: [Available; 4] = [
         comment: "data type for case-insensitive character strings",
         ty: Some(Type::CITEXT),
         functions: "",
-        only: None,
+        missing: "citext_cmp citext_eq citext_ge citext_gt citext_hash citext_le citext_lt citext_ne",
     },
     Available {
         name: "hstore",
@@ -36,23 +36,27 @@ pub static AVAILABLE: [Available; 4] = [
         comment: "data type for storing sets of (key, value) pairs",
         ty: Some(Type::HSTORE),
         functions: "akeys avals defined delete each exist hstore hstore_to_json hstore_to_jsonb skeys slice svals",
-        only: None,
+        missing: "exists_all exists_any fetchval hs_concat hs_contained hs_contains hstore_to_array hstore_to_json_loose \
+            hstore_to_jsonb_loose hstore_to_matrix isdefined isexists populate_record slice_array tconvert",
     },
     Available {
         name: "pgcrypto",
         version: "1.3",
         comment: "cryptographic functions",
         ty: None,
-        functions: "gen_random_uuid",
-        only: Some("gen_random_uuid()"),
+        functions: "crypt digest gen_random_bytes gen_random_uuid gen_salt hmac",
+        missing: "armor dearmor decrypt decrypt_iv encrypt encrypt_iv pgp_armor_headers pgp_key_id pgp_pub_decrypt \
+            pgp_pub_decrypt_bytea pgp_pub_encrypt pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea \
+            pgp_sym_encrypt pgp_sym_encrypt_bytea",
     },
     Available {
         name: "uuid-ossp",
         version: "1.1",
         comment: "generate universally unique identifiers (UUIDs)",
         ty: None,
-        functions: "uuid_generate_v4",
-        only: Some("uuid_generate_v4()"),
+        functions: "uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v4 uuid_generate_v5 uuid_nil \
+            uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500",
+        missing: "",
     },
 ];
 
@@ -87,6 +91,20 @@ pub fn of_function<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Extension
     installed(catalog).find(|(_, available)| available.has_function(name)).map(|(extension, _)| extension)
 }
 
+/// Whether the built-in functions of this name belong to an extension that has not been created.
+pub fn is_dormant(catalog: &Catalog, name: &str) -> bool {
+    // PostgreSQL has this one itself, as well as in `pgcrypto`.
+    name != "gen_random_uuid"
+        && AVAILABLE.iter().any(|available| available.has_function(name))
+        && of_function(catalog, name).is_none()
+}
+
+/// The error for a function that an extension should have brought.
+pub fn missing_function(catalog: &Catalog, name: &str) -> Option<Error> {
+    let lacks = installed(catalog).any(|(_, available)| available.missing.split(' ').any(|missing| missing == name));
+    lacks.then(|| Error::unsupported(format_args!("the function {name}")))
+}
+
 impl Runner {
     pub fn create_extension(&self, name: &str, schema: Option<&str>, if_not_exists: bool) -> Result<()> {
         if name == "plpgsql" || self.extension(name).is_ok() {
@@ -94,9 +112,6 @@ impl Runner {
         }
         let available = AVAILABLE.iter().find(|available| available.name == name);
         let available = available.ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
-        if let Some(only) = available.only {
-            self.warn(error!(WARNING, "of the extension \"{name}\" there is only {only}"));
-        }
         let schema = self.creation_schema(&Name { schema: schema.map(str::to_owned), ..Name::bare(name) }, false)?;
         let oid = self.transaction.new_oid(ObjectKind::Extension, 0, name)?;
         self.transaction.define(Definition::Extension(Extension { oid, schema, name: name.to_owned() }), self)?;

@@ -61,8 +61,21 @@ fn declare_session(library: &mut Library) {
             Ok(Value::TimestampTz(runner(call)?.engine().started_at))
         })
         .stable();
-    library.scalar("inet_client_addr() -> inet", client_address).stable();
+    library.scalar("inet_client_addr() -> inet", |call| inet(call, runner(call)?.session.activity.address)).stable();
     library.scalar("pg_backend_pid() -> int4", |call| Ok(runner(call)?.session.activity.process_id.into())).stable();
+    library
+        .scalar("inet_client_port() -> int4", |call| {
+            Ok(runner(call)?.session.activity.address.map(|it| i32::from(it.port())).into())
+        })
+        .stable();
+    library
+        .scalar("inet_server_addr() -> inet", |call| inet(call, runner(call)?.session.activity.server_address))
+        .stable();
+    library
+        .scalar("inet_server_port() -> int4", |call| {
+            Ok(runner(call)?.session.activity.server_address.map(|it| i32::from(it.port())).into())
+        })
+        .stable();
     library.scalar("pg_cancel_backend(int4) -> bool", |call| signal(call, Activity::cancel)).volatile();
     library
         .scalar("pg_terminate_backend(pid int4, timeout int8 = 0) -> bool", |call| {
@@ -112,8 +125,7 @@ fn set_config(call: &Call) -> Result<Value> {
     runner(call)?.show(name).map(Value::from)
 }
 
-fn client_address(call: &Call) -> Result<Value> {
-    let address = runner(call)?.session.activity.address;
+fn inet(call: &Call, address: Option<std::net::SocketAddr>) -> Result<Value> {
     address.map_or(Ok(Value::Null), |address| Value::from_text(&address.ip().to_string(), call.result, call.context))
 }
 
@@ -141,6 +153,7 @@ fn declare_sequences(library: &mut Library) {
     library.scalar("lastval() -> int8", |call| current_value(call, None)).volatile();
     library.scalar("setval(regclass, int8) -> int8", |call| set_value(call, true)).volatile();
     library.scalar("setval(regclass, int8, bool) -> int8", |call| set_value(call, call.bool(2))).volatile();
+    library.scalar("pg_sequence_last_value(regclass) -> int8", last_value).volatile();
     library.scalar("pg_get_serial_sequence(text, text) -> text", serial_sequence).stable();
 }
 
@@ -172,7 +185,16 @@ fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
         let what = name.map_or("lastval".to_owned(), |name| format!("currval of sequence \"{name}\""));
         error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{what} is not yet defined in this session")
     };
-    runner.session.connection.current_value(sequence).map(Value::from).ok_or_else(missing)
+    let current = runner.session.connection.current_value(sequence);
+    current
+        .filter(|(oid, _)| runner.catalog().sequence(*oid).is_some())
+        .map(|(_, value)| value.into())
+        .ok_or_else(missing)
+}
+
+fn last_value(call: &Call) -> Result<Value> {
+    let (last_value, is_called) = runner(call)?.transaction.sequence_position(sequence(call)?)?;
+    Ok(is_called.then_some(last_value).into())
 }
 
 fn set_value(call: &Call, is_called: bool) -> Result<Value> {

@@ -48,6 +48,8 @@ pub struct Role {
     pub superuser: bool,
     /// It may write rows and change the schema.
     pub writes: bool,
+    /// What `ALTER ROLE .. SET` has set.
+    pub settings: BTreeMap<String, String>,
 }
 
 pub type Roles = BTreeMap<String, Role>;
@@ -179,7 +181,9 @@ impl Logins {
         let mut roles = Roles::clone(&self.roles());
         let oid = roles.get(name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
         let verifier = Some(Verifier::new(password));
-        let role = Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true };
+        let settings = roles.get(name).map(|role| role.settings.clone()).unwrap_or_default();
+        let role =
+            Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true, settings };
         roles.insert(name.to_owned(), role);
         let mut draft = self.store.draft(&self.store.snapshot());
         draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);

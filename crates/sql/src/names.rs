@@ -306,7 +306,10 @@ impl Runner {
             if let Some(system) = system_schema_name(schema).filter(|_| schema != TEMPORARY_SCHEMA) {
                 let libraries = [builtins(), functions::library(), system::functions()];
                 let named = libraries.into_iter().flat_map(|library| library.named(&name.name));
-                found.extend(named.filter(|function| function.schema == system).cloned());
+                let is_there = |function: &&Arc<Function>| {
+                    function.schema == system && !extensions::is_dormant(&catalog, &name.name)
+                };
+                found.extend(named.filter(is_there).cloned());
             } else if schema != TEMPORARY_SCHEMA || name.schema.is_some() {
                 if name.schema.is_some()
                     && extensions::of_function(&catalog, &name.name).is_some_and(|it| it.schema == schema)

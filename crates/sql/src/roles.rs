@@ -3,6 +3,8 @@
 //! Roles belong to one node while tables belong to the whole fleet, so rights are not kept for single objects. A role
 //! has one of three: it reads; with `pg_write_all_data` it also writes and changes the schema; or it is a superuser.
 
+use std::collections::BTreeMap;
+
 use siding_syntax::ast::{self, RoleOptions};
 use siding_values::{Error, Result, bail, error};
 
@@ -111,6 +113,17 @@ impl Runner {
         }
         let role = self.role(name)?;
         self.change_role(name, Some(role.clone()), Some(self.with_options(role, options)?));
+        Ok(())
+    }
+
+    pub fn change_role_settings(&self, name: &str, change: impl FnOnce(&mut BTreeMap<String, String>)) -> Result<()> {
+        if name != self.current_user() {
+            self.check_superuser("alter roles")?;
+        }
+        let before = self.role(name)?;
+        let mut after = before.clone();
+        change(&mut after.settings);
+        self.change_role(name, Some(before), Some(after));
         Ok(())
     }
 

@@ -21,14 +21,18 @@ use crate::logins::RoleChange;
 use crate::procedural::{Postponed, TriggerState};
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
+use crate::statement::Budget;
 use crate::unattended::Confinement;
 use crate::{Engine, Notice, Notification};
 
 /// How much of its thread's stack a chain of functions and triggers may use, leaving room for the deepest query.
 const STACK_LIMIT: usize = 16 << 20;
 
-/// Notices are sent between rows and statements, so one statement's pile up. This many are kept.
-const NOTICE_LIMIT: usize = 100_000;
+/// Notices are sent between rows and statements, so one statement's pile up. They are kept up to this many bytes.
+const NOTICE_LIMIT: usize = 64 << 20;
+
+/// About what a notice takes besides its texts.
+const NOTICE_OVERHEAD: usize = 512;
 
 /// One transaction of a session. Dropping it rolls it back.
 pub struct Runner {
@@ -65,6 +69,7 @@ pub struct Runner {
     formats: FrozenVec<Rc<Settings>>,
     lasting_values: RefCell<Rc<Values>>,
     effects: RefCell<Vec<Effect>>,
+    effects_memory: RefCell<Option<Budget>>,
     first_portal: Cell<u64>,
 }
 
@@ -105,9 +110,11 @@ fn stack_position() -> usize {
 impl Runner {
     pub fn begin(session: &Rc<SessionState>, now: i64) -> Self {
         let values = Rc::clone(&session.values.borrow());
+        let transaction = session.connection.begin(values.default_modes.isolation());
+        transaction.set_replica(values.is_replica);
         Self {
             session: Rc::clone(session),
-            transaction: session.connection.begin(values.default_modes.isolation()),
+            transaction,
             in_block: Cell::new(false),
             depth: Cell::new(0),
             statement_started_at: Cell::new(now),
@@ -128,6 +135,7 @@ impl Runner {
             values: RefCell::new(Rc::clone(&values)),
             lasting_values: RefCell::new(values),
             effects: RefCell::default(),
+            effects_memory: RefCell::default(),
             first_portal: session.portals_opened.clone(),
         }
     }
@@ -174,6 +182,7 @@ impl Runner {
         if !std::ptr::eq(self.settings(), &*values.formats) {
             self.formats.push(Rc::clone(&values.formats));
         }
+        self.transaction.set_replica(values.is_replica);
         self.values.replace(values);
     }
 
@@ -250,7 +259,11 @@ impl Runner {
     /// Queues a message that is not an error, if the client wants such messages.
     pub fn report(&self, severity: &'static str, report: Error) {
         let mut notices = self.session.notices.borrow_mut();
-        if self.values().shows(severity) && notices.len() < NOTICE_LIMIT {
+        let texts = [&report.detail, &report.hint, &report.context].into_iter().flatten().chain([&report.message]);
+        let size = NOTICE_OVERHEAD + texts.map(String::len).sum::<usize>();
+        let before = if notices.is_empty() { 0 } else { self.session.notice_bytes.get() };
+        if self.values().shows(severity) && before < NOTICE_LIMIT {
+            self.session.notice_bytes.set(before + size);
             notices.push(Notice { severity, report });
         }
     }
@@ -270,6 +283,13 @@ impl Runner {
 
     pub fn defer(&self, effect: Effect) {
         self.effects.borrow_mut().push(effect);
+    }
+
+    /// As [`Self::defer`], for an effect that holds these values and of which there can be any number.
+    pub fn defer_holding(&self, effect: Effect, values: &[Value]) -> Result<()> {
+        self.effects_memory.borrow_mut().get_or_insert_with(|| Budget::new(self)).spend(values)?;
+        self.defer(effect);
+        Ok(())
     }
 
     /// The roles that this transaction has defined or dropped, in order.
@@ -369,6 +389,7 @@ impl Runner {
         self.current_snapshot.take();
         self.id.take();
         self.new_labels.take();
+        self.effects_memory.take();
         self.started_at.set(siding_values::timestamp_now());
         self.first_portal.set(self.session.portals_opened.get());
         Ok(())
@@ -498,7 +519,8 @@ impl Host for Runner {
         if let Some(confinement) = &self.confinement {
             found.iter().try_for_each(|function| confinement.admit(function))?;
         }
-        found.is_empty().then(|| crate::missing::function(name)).flatten().map_or(Ok(found), Err)
+        let of_extension = || crate::extensions::missing_function(&self.catalog(), &name.name);
+        found.is_empty().then(|| crate::missing::function(name).or_else(of_extension)).flatten().map_or(Ok(found), Err)
     }
 
     fn inline_functions(&self, expr: &mut siding_values::Expr) {

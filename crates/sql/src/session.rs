@@ -46,8 +46,10 @@ impl Session {
         activity: Arc<Activity>,
         parameters: &[(String, String)],
     ) -> Result<Self> {
-        let superuser = engine.logins.roles().get(&activity.user).is_some_and(|role| role.superuser);
-        let mut values = Values::new(&activity.user, superuser);
+        let role = engine.logins.roles().get(&activity.user).cloned().unwrap_or_default();
+        let mut values = Values::new(&activity.user, role.superuser);
+        engine.facts.lock().iter().for_each(|(name, value)| values.describe(name, value));
+        values.apply_defaults(&connection.catalog(), &role);
         for (name, value) in parameters {
             let settings =
                 if name == "options" { command_line_settings(value)? } else { vec![(name.clone(), value.clone())] };
@@ -58,6 +60,9 @@ impl Session {
                 }
                 values.set(&name, &value)?;
             }
+        }
+        if values.is_replica && !role.superuser {
+            return Err(siding_values::error!(INSUFFICIENT_PRIVILEGE, "must be superuser to turn triggers off"));
         }
         let state = Rc::new(SessionState::new(engine, connection, activity, values));
         let status = TransactionStatus::Idle;

@@ -3,6 +3,7 @@
 //! One [`Values`] is an immutable version of all settings, so undoing a SET is putting a pointer back. A transaction
 //! has two: the one in force, and the one that a commit leaves behind, which SET LOCAL does not touch.
 
+mod defaults;
 mod table;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,8 @@ pub struct Values {
     pub idle_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: Modes,
+    /// `session_replication_role = replica`.
+    pub is_replica: bool,
 }
 
 /// The characteristics of a transaction.
@@ -92,7 +95,13 @@ impl Values {
             idle_timeout: None,
             idle_in_transaction_timeout: None,
             default_modes: Modes { isolation: IsolationLevel::ReadCommitted, read_only: false, deferrable: false },
+            is_replica: false,
         }
+    }
+
+    /// Gives one of the settings that describe the server its value.
+    pub fn describe(&mut self, name: &str, value: &str) {
+        self.texts.insert(name.to_owned(), value.to_owned());
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
@@ -148,6 +157,7 @@ impl Values {
                 self.search_path =
                     crate::names::split_identifiers(&text, ',').ok_or_else(|| setting.invalid(&text))?.into();
             }
+            "session_replication_role" => self.is_replica = text == "replica",
             "statement_timeout" => self.statement_timeout = limit,
             "TimeZone" => {
                 let (zone, name) = parse_time_zone(&text)?;
@@ -231,6 +241,7 @@ impl Runner {
             "transaction_deferrable" => modes.deferrable = Some(normal()? == "on"),
             "role" if value == "none" => {}
             "role" | "session_authorization" => self.check_may_become(value)?,
+            "session_replication_role" if normal()? == "replica" => self.check_superuser("turn triggers off")?,
             _ => {}
         }
         if modes != TransactionModes::default() {

@@ -32,6 +32,8 @@ pub struct SessionState {
     pub portals_opened: Cell<u64>,
     /// Those that the client has yet to be sent.
     pub notices: RefCell<Vec<Notice>>,
+    /// Their size, if there are any.
+    pub notice_bytes: Cell<usize>,
     /// The temporary tables that a commit empties or drops.
     pub on_commit: RefCell<BTreeMap<Oid, OnCommit>>,
     pub routines: RoutineCache,
@@ -50,6 +52,7 @@ impl SessionState {
             portals: RefCell::default(),
             portals_opened: Cell::new(0),
             notices: RefCell::default(),
+            notice_bytes: Cell::new(0),
             on_commit: RefCell::default(),
             routines: RoutineCache::default(),
         }

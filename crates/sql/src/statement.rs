@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Memory, Prepared, Reservation, Rows};
+use siding_query::{Command, Memory, OnAmbiguity, OutputColumn, Parameters, Prepared, Reservation, Rows};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::{Oid, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};

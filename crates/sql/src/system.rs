@@ -138,9 +138,9 @@ impl Reader<'_> {
             "pg_authid" | "pg_roles" => self.pg_roles(rows),
             "pg_available_extensions" => self.pg_available_extensions(rows),
             "pg_cursors" => self.pg_cursors(rows),
+            "pg_db_role_setting" => self.pg_db_role_setting(rows),
             "pg_indexes" => self.pg_indexes(rows),
-            // The lock table keeps only hashes, and no rows would be a wrong answer.
-            "pg_locks" => return Err(Error::unsupported("pg_locks")),
+            "pg_locks" => self.pg_locks(rows),
             "pg_matviews" => self.pg_matviews(rows),
             "pg_namespace" => self.pg_namespace(rows),
             "pg_prepared_statements" => self.pg_prepared_statements(rows),
@@ -148,8 +148,11 @@ impl Reader<'_> {
             "pg_settings" => self.pg_settings(rows),
             "pg_shadow" | "pg_user" => self.pg_user(rows),
             "pg_stat_activity" => self.pg_stat_activity(rows),
-            "pg_stat_user_indexes" => self.pg_stat_user_indexes(rows),
-            "pg_stat_user_tables" => self.pg_stat_user_tables(rows),
+            "pg_stat_database" => self.pg_stat_database(rows),
+            "pg_stat_all_indexes" | "pg_stat_user_indexes" | "pg_statio_user_indexes" => {
+                self.pg_stat_user_indexes(rows)
+            }
+            "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_user_tables" => self.pg_stat_user_tables(rows),
             "pg_tables" => self.pg_tables(rows),
             "pg_timezone_names" => self.pg_timezone_names(rows),
             "pg_views" => self.pg_views(rows),

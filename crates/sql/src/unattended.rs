@@ -30,7 +30,14 @@ impl Unattended {
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_read_only, Some(LOCK_PATIENCE));
         let database = engine.database_name.clone();
-        let startup = Startup { login, database, parameters: Vec::new(), address: None, wake: Box::new(|| ()) };
+        let startup = Startup {
+            login,
+            database,
+            parameters: Vec::new(),
+            address: None,
+            server_address: None,
+            wake: Box::new(|| ()),
+        };
         let activity = Arc::new(Activity::new(0, startup, &connection));
         Ok(Rc::new(SessionState::new(engine, connection, activity, values)))
     }

@@ -11,7 +11,14 @@ pub(crate) fn rows<T: DeserializeOwned>(engine: &Arc<Engine>, login: Login, quer
     let parameters = [("application_name", "siding status"), ("search_path", "pg_catalog"), ("timezone", "UTC")];
     let parameters = parameters.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
     let database = engine.database_name().to_owned();
-    let mut session = engine.connect(Startup { login, database, parameters, address: None, wake: Box::new(|| ()) })?;
+    let mut session = engine.connect(Startup {
+        login,
+        database,
+        parameters,
+        address: None,
+        server_address: None,
+        wake: Box::new(|| ()),
+    })?;
     let mut collector = Collector(Vec::new());
     session.simple_query(&format!("SELECT row_to_json(found) FROM ({query}) found"), &mut collector)?;
     Ok(collector.0)

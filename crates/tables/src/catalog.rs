@@ -4,6 +4,7 @@
 //! tables with one name, an index on a dropped column. A [`Catalog`] is a function of that set which never fails and
 //! never contradicts itself (see `resolve`), so nodes that hold the same documents have the same catalog.
 
+mod advice;
 mod definition;
 pub(crate) mod identity;
 mod objects;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use siding_values::Type;
 
+pub use advice::*;
 pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 use objects::Objects;
@@ -43,6 +45,7 @@ pub struct Catalog {
     data_types: BTreeMap<Oid, Type>,
     functions: BTreeMap<Oid, Arc<Function>>,
     extensions: Vec<Extension>,
+    settings: Vec<Setting>,
     comments: BTreeMap<(Oid, i16), Arc<Comment>>,
     /// Of tables and views, in the order of their names.
     triggers: BTreeMap<Oid, Vec<Arc<Trigger>>>,
@@ -273,6 +276,11 @@ impl Catalog {
         self.extensions.iter()
     }
 
+    /// What `ALTER DATABASE .. SET` has set.
+    pub fn settings(&self) -> impl Iterator<Item = &Setting> {
+        self.settings.iter()
+    }
+
     pub fn functions(&self) -> impl Iterator<Item = &Arc<Function>> {
         self.functions.values()
     }
@@ -326,7 +334,9 @@ impl Catalog {
                 UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
             },
             ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
-            ObjectKind::Comment | ObjectKind::EnumLabel | ObjectKind::Extension => self.objects.live(oid)?.clone(),
+            ObjectKind::Comment | ObjectKind::EnumLabel | ObjectKind::Extension | ObjectKind::Setting => {
+                self.objects.live(oid)?.clone()
+            }
         })
     }
 }

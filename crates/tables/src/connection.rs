@@ -86,9 +86,15 @@ impl Connection {
     }
 
     /// `currval`, or with no sequence `lastval`.
-    pub fn current_value(&self, sequence: Option<Oid>) -> Option<i64> {
+    pub fn current_value(&self, sequence: Option<Oid>) -> Option<(Oid, i64)> {
         let state = self.0.state.lock();
-        state.current_values.get(&sequence.or(state.last_sequence)?).copied()
+        let sequence = sequence.or(state.last_sequence)?;
+        state.current_values.get(&sequence).map(|value| (sequence, *value))
+    }
+
+    /// The newest committed schema.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.0.catalog()
     }
 
     /// `DISCARD SEQUENCES`.
@@ -181,7 +187,7 @@ impl Shared {
     }
 
     fn release_advisory(&self, key: AdvisoryKey, shared: bool) {
-        self.database.locks.release(self.id, Subject::Advisory(key).into(), Mode::advisory(shared, true).bit);
+        self.database.locks.release(self.id, Subject::Advisory(key).into(), Mode::advisory(key, shared, true).bit);
     }
 
     fn unlock_all_advisory(&self) {

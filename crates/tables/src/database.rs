@@ -84,6 +84,11 @@ impl Database {
         self.locks.blockers_of(connection)
     }
 
+    /// The locks on this catalog's relations, the advisory locks, and all waits.
+    pub fn list_locks(&self, catalog: &Catalog) -> Vec<crate::ListedLock> {
+        self.locks.list(catalog)
+    }
+
     /// For a clean stop: saves where sequences stand, so that they go on without a gap, and ends background work.
     pub fn close(&self) {
         self.checker.stop();

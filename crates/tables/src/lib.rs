@@ -37,7 +37,7 @@ pub use errors::from_store;
 pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use keys::KeyRange;
-pub use locks::{AdvisoryKey, RowLock, TableLock, Wait};
+pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use scan::Scan;
 pub use siding_store::{RowId, Store};
 pub use snapshot::{Disagreement, Snapshot};

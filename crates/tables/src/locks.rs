@@ -6,6 +6,7 @@
 //! Waiters are served in order, so that a stream of readers cannot starve an `ALTER TABLE`. A cycle can only close when
 //! someone starts to wait, so that is when one is looked for, and the newcomer is the victim.
 
+mod listing;
 mod mode;
 
 use std::hash::{BuildHasher, Hash};
@@ -20,6 +21,7 @@ use siding_store::RowId;
 use siding_values::{Result, error};
 use smallvec::SmallVec;
 
+pub use listing::{ListedLock, LockedThing};
 pub(crate) use mode::Mode;
 pub use mode::{AdvisoryKey, RowLock, TableLock, Wait};
 
@@ -76,6 +78,7 @@ type Holds = HashMap<Target, Entry>;
 struct Entry {
     holders: SmallVec<[(Owner, u8); 2]>,
     waiting: u32,
+    key: Option<Box<AdvisoryKey>>,
 }
 
 struct Waiter {
@@ -124,7 +127,7 @@ impl Locks {
     /// Takes a lock. With an `interrupt` it waits, until that says to stop or the wait would be a deadlock.
     pub fn acquire(&self, owner: Owner, target: Target, mut mode: Mode, wait: Option<&Interrupt>) -> Result<Grant> {
         let mut shard = self.shard(target).lock();
-        let entry = shard.entry(target).or_default();
+        let entry = shard.entry(target).or_insert_with(|| Entry { key: mode.key.map(Box::new), ..Entry::default() });
         let held = entry.bits_of(owner);
         if held & mode.bit != 0 {
             return Ok(Grant::AlreadyHeld);

@@ -68,6 +68,10 @@ struct State {
     isolation: Isolation,
     has_read: bool,
     is_over: bool,
+    /// `session_replication_role = replica`.
+    is_replica: bool,
+    /// How many advisory locks it has taken for itself.
+    advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
     participant: Option<Arc<Participant>>,

@@ -7,6 +7,7 @@ mod array;
 mod bits;
 mod bytes;
 mod comparison;
+mod crypto;
 mod format;
 mod general;
 mod hash;
@@ -46,4 +47,5 @@ pub(crate) fn declare(library: &mut Library) {
     string::declare(library);
     template::declare(library);
     time::declare(library);
+    crypto::declare(library);
 }

@@ -75,6 +75,9 @@ impl Server {
         tls: Option<Tls>,
         limits: Limits,
     ) -> io::Result<Arc<Self>> {
+        engine.describe("max_connections", limits.connections);
+        engine.describe("port", listener.local_addr()?.port());
+        engine.describe("ssl", if tls.is_some() { "on" } else { "off" });
         let (connections, connection_ended) = Default::default();
         let server = Arc::new(Self { listener, engine, tls, limits, connections, connection_ended });
         let accepting = server.clone();
@@ -138,18 +141,19 @@ struct Connection {
     server: Arc<Server>,
     number: u64,
     address: SocketAddr,
+    server_address: Option<SocketAddr>,
 }
 
 impl Connection {
     fn register(server: &Arc<Server>, stream: Arc<TcpStream>, address: SocketAddr) -> Self {
         let mut connections = server.connections.lock();
         connections.accepted += 1;
-        let number = connections.accepted;
+        let (number, server_address) = (connections.accepted, stream.local_addr().ok());
         connections.logging_in.insert(number, stream);
         if connections.logging_in.len() > server.limits.connections {
             connections.logging_in.pop_first().inspect(|(_, oldest)| close(oldest));
         }
-        Self { server: server.clone(), number, address }
+        Self { server: server.clone(), number, address, server_address }
     }
 
     fn serve(&self, channel: &mut Channel) -> Result<()> {
@@ -162,7 +166,8 @@ impl Connection {
         channel.admit(limits.message_size);
         let waker = channel.socket.waker();
         let wake = Box::new(move || waker.wake());
-        converse(channel, engine.connect(Startup { login, database, parameters, address: Some(self.address), wake })?)
+        let (address, server_address) = (Some(self.address), self.server_address);
+        converse(channel, engine.connect(Startup { login, database, parameters, address, server_address, wake })?)
     }
 
     fn admit(&self) -> Result<()> {

@@ -98,6 +98,7 @@ impl Binder<'_> {
                 let ty =
                     self.host.data_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false });
                 return match (only, ty) {
+                    (Some(only), _) if only.ty.is_record() => only.field(&name.name).map_err(|_| error),
                     (Some(only), Ok(ty)) if siding_values::can_coerce(&only.ty, &ty, Coercion::Explicit) => {
                         only.coerce(&ty, Coercion::Explicit, self)
                     }

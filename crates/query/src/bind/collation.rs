@@ -4,8 +4,8 @@
 use siding_syntax::ast::Expr;
 use siding_values::{Result, bail};
 
-/// The collations that order text by its bytes.
-const COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.utf8"];
+/// The collations that order text by its bytes, and know only ASCII's letters.
+const COLLATIONS: [&str; 4] = ["C", "POSIX", "default", "ucs_basic"];
 
 /// Functions whose result is text with the collation of their arguments.
 const TEXT_FUNCTIONS: [&str; 9] = ["btrim", "concat", "initcap", "lower", "max", "min", "replace", "substr", "upper"];
@@ -14,7 +14,7 @@ const TEXT_FUNCTIONS: [&str; 9] = ["btrim", "concat", "initcap", "lower", "max",
 pub fn check_collation(name: &str) -> Result<()> {
     if COLLATIONS.contains(&name) {
         Ok(())
-    } else if name.ends_with("-x-icu") || name.find('_') == Some(2) {
+    } else if name.ends_with("-x-icu") || name.starts_with("C.") || name.find('_') == Some(2) {
         // The names of locales, such as `de-x-icu` and `en_US`.
         bail!(FEATURE_NOT_SUPPORTED, "the collation \"{name}\" is not supported: text is ordered by its bytes")
     } else {

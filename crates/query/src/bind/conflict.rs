@@ -3,7 +3,7 @@
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
 use siding_tables::catalog::{Deferral, Index};
 use siding_tables::{Oid, Table};
-use siding_values::{Error, Expr, Result, bail, error};
+use siding_values::{Error, Expr, Result, Type, bail, error};
 
 use super::scope::{Item, Place};
 use super::target::Target;
@@ -48,6 +48,14 @@ impl Binder<'_> {
         self.level().items.pop();
         let visible = target.view_conditions.iter().map(|(view, shown, _)| (view.clone(), shown.clone())).collect();
         Ok(OnConflict { indexes, excluded, update: Some(Clause { matched: true, condition, action }), visible })
+    }
+
+    /// Zero for a row that was inserted, and one for a row that ON CONFLICT updated, whose id it left in `excluded`.
+    pub(super) fn xmax(&self, target: &Target, clause: Option<&OnConflict>) -> Result<Expr> {
+        let [zero, one] = [0u32, 1].map(|number| Expr::constant(number, Type::XID));
+        let Some(clause) = clause else { return Ok(zero) };
+        let [own, updated] = [target.first, clause.excluded].map(|first| self.read(first + target.relation.width()));
+        Expr::case(None, vec![(Expr::binary("=", own, updated, self)?, one)], Some(zero), self)
     }
 
     fn watched_indexes(&mut self, table: &Table, first: Slot, named: &ConflictTarget) -> Result<Vec<Oid>> {

@@ -81,6 +81,8 @@ pub struct Item {
     pub whole_row: WholeRow,
     /// On the nullable side of an outer join: a column that is NULL exactly where the join made the row up.
     pub presence: Option<Expr>,
+    /// For the RETURNING of an INSERT: `xmax`, which applications test for zero to tell an inserted row from an updated one.
+    pub xmax: Option<Expr>,
     /// The slots that were handed out while it was bound.
     pub slots: Range<Slot>,
 }
@@ -124,6 +126,7 @@ impl Item {
             (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
                 Ok(Some(Column::new(name, self.where_present(Expr::constant(*oid, Type::OID)))))
             }
+            (None, ..) if name == "xmax" => Ok(self.xmax.clone().map(|xmax| Column::new(name, xmax))),
             (found, ..) => Ok(found.cloned()),
         }
     }
@@ -189,10 +192,19 @@ impl Binder<'_> {
             }
             (None, None) if qualifiers.is_empty() => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
             (None, None) => match self.item(qualifiers)? {
+                Some(place) if let Some(call) = self.call_as_field(place, name) => Ok(Column::new(name, call)),
                 Some(_) => bail!(UNDEFINED_COLUMN, "column {} does not exist", names[names.len() - 2..].join(".")),
                 None => Err(self.missing_item(qualifiers)),
             },
         }
+    }
+
+    /// `t.f` can mean `f(t)`, if that is a plain function.
+    fn call_as_field(&mut self, item: (usize, usize), name: &str) -> Option<Expr> {
+        let row = self.whole_row(item).ok()?;
+        let call = self.resolve_call(&ast::Name::bare(name), vec![row].into()).ok()?;
+        let is_plain = |function: &siding_values::Function| !function.is_aggregate() && !function.returns_set;
+        matches!(&call.kind, ExprKind::Call { function, .. } if is_plain(function)).then_some(call)
     }
 
     fn has_tables(&self) -> bool {

@@ -19,6 +19,16 @@ pub struct NamedQuery {
     meaning: Meaning,
     columns: Vec<Column>,
     references: usize,
+    /// How many of its last columns SEARCH and CYCLE have added, while its own recursive term is bound.
+    added: usize,
+    /// Those columns, as that term reads them.
+    trail: Vec<Column>,
+}
+
+impl NamedQuery {
+    fn new(name: Text, meaning: Meaning, columns: Vec<Column>) -> Self {
+        Self { name, meaning, columns, references: 0, added: 0, trail: Vec::new() }
+    }
 }
 
 #[derive(Clone)]
@@ -62,6 +72,9 @@ impl Binder<'_> {
             }
             write => self.statement(write)?,
         };
+        if (table.search.is_some() || table.cycle.is_some()) && !matches!(output.node.step, Step::Recursive { .. }) {
+            bail!(SYNTAX_ERROR, "WITH query is not recursive");
+        }
         let Output { node, mut columns } = self.put_in_slots(output, &name)?;
         rename(&mut columns, &table.columns, "WITH query", &name)?;
         let is_query = matches!(table.statement, DataStatement::Query(_));
@@ -72,14 +85,14 @@ impl Binder<'_> {
             false => Meaning::NoRows,
         };
         self.common_tables.push(Some(CommonTable { name: name.clone(), node, slots: slots_of(&columns), inline }));
-        self.level().named_queries.push(NamedQuery { name, meaning, columns, references: 0 });
+        self.level().named_queries.push(NamedQuery::new(name, meaning, columns));
         Ok(())
     }
 
     /// Binds a query of WITH RECURSIVE, which need not refer to itself.
     fn recursive(&mut self, table: &ast::CommonTable, query: &ast::Query) -> Result<Output> {
         let name = Text::new(&table.name);
-        let unfinished = NamedQuery { name, meaning: Meaning::Unfinished, columns: Vec::new(), references: 0 };
+        let unfinished = NamedQuery::new(name, Meaning::Unfinished, Vec::new());
         self.level().named_queries.push(unfinished);
         let depth = self.levels.len() - 1;
         let is_bare = query.order_by.is_empty() && query.limit.is_none() && query.offset.is_none();
@@ -106,16 +119,27 @@ impl Binder<'_> {
         let mut seeds = seeds.iter().map(|seed| self.query(seed)).collect::<Result<Vec<_>>>()?;
         let mut columns = self.shared_columns(&seeds, "UNION")?;
         rename(&mut columns, &table.columns, "WITH query", &table.name)?;
-        let generation = self.new_slot("", "", Type::INT8);
+        let (generation, declared) = (self.new_slot("", "", Type::INT8), columns.len());
+        if table.search.is_some() || table.cycle.is_some() {
+            seeds =
+                seeds.into_iter().map(|seed| self.with_trail(table, seed, &columns, None)).collect::<Result<_>>()?;
+            columns = self.shared_columns(&seeds, "UNION")?;
+        }
         let own = self.levels[depth].named_queries.len() - 1;
         let named = &mut self.levels[depth].named_queries[own];
         (named.meaning, named.columns) = (Meaning::Work { generation }, columns.clone());
-        let term = self.query(last)?;
-        if self.levels[depth].named_queries[own].references == 0 {
+        named.added = columns.len() - declared;
+        let mut term = self.query(last)?;
+        if self.levels[depth].named_queries[own].references == 0 && columns.len() == declared {
             seeds.push(term);
             return self.set_operation(SetOperator::Union, all, seeds);
         }
-        check_term(&term, &columns, generation, &table.name)?;
+        check_term(&term, &columns[..declared], generation, &table.name)?;
+        if columns.len() > declared {
+            let trail = std::mem::take(&mut self.levels[depth].named_queries[own].trail);
+            super::search::check_term(last, &table.name)?;
+            term = self.with_trail(table, term, &columns[..declared], Some(trail))?;
+        }
         if !all {
             columns.iter().try_for_each(|column| check_equality(&column.expr.ty))?;
         }
@@ -129,14 +153,16 @@ impl Binder<'_> {
         let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
         let Some(named) = in_sight.find(|named| named.name == name) else { return Ok(None) };
         named.references += 1;
-        let NamedQuery { name, meaning, mut columns, references } = named.clone();
+        let NamedQuery { name, meaning, mut columns, references, added, .. } = named.clone();
         // The first reference has the query's own slots, so that the query can take its place if it is the only one.
         if references > 1 || matches!(meaning, Meaning::Work { .. }) {
             for column in &mut columns {
                 column.expr = self.new_column(alias, &column.name, column.expr.ty.clone()).expr;
             }
         }
-        let slots = slots_of(&columns);
+        let (slots, trail) = (slots_of(&columns), columns.split_off(columns.len() - added));
+        let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
+        in_sight.find(|named| named.name == name).expect("it was just found").trail = trail;
         let node = match meaning {
             Meaning::Bound { id, outer } => {
                 let table = self.common_tables[id].as_mut().expect("nothing is dropped before planning");

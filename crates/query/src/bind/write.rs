@@ -162,6 +162,10 @@ impl Binder<'_> {
 
     fn write(&mut self, target: Target, parts: Parts, returning: &[ast::Target]) -> Result<Output> {
         let Parts { command, input, clauses, on_conflict, recheck } = parts;
+        if command == Command::Insert && !returning.is_empty() {
+            let xmax = self.xmax(&target, on_conflict.as_ref())?;
+            self.level().items.iter_mut().for_each(|item| item.xmax = item.table.as_ref().map(|_| xmax.clone()));
+        }
         let mut columns = self.targets(Place::plain("RETURNING"), returning)?;
         if columns.is_empty() && !returning.is_empty() {
             return Err(Error::unsupported("RETURNING with no columns"));

@@ -122,7 +122,7 @@ impl Effects {
             let watches = event != Event::Update
                 || trigger.columns.is_empty()
                 || trigger.columns.iter().any(|it| columns.contains(it));
-            watches && fires(trigger, trigger.timing, event)
+            watches && fires(trigger, trigger.timing, event) && host.transaction().is_enabled(trigger)
         };
         let triggers: Vec<Arc<Trigger>> = self.catalog.triggers(target.oid()).iter().filter(applies).cloned().collect();
         let is_same = |known: &&Writer| {
@@ -220,6 +220,9 @@ impl Effects {
             let is_kept = new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
             if is_kept || matches!(action_of(key, new.is_some()), Action::NoAction | Action::Restrict) {
                 continue;
+            }
+            if host.transaction().ignores_foreign_keys(writer.table()?) {
+                break;
             }
             let rows = host.transaction().referencing_rows(constraint, old)?;
             let children: Vec<_> =

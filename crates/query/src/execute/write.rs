@@ -175,6 +175,7 @@ impl<'p> WriteRows<'p> {
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
+            frame[on_conflict.excluded + self.row.len()] = row_id_value(id);
             for (view, condition) in &on_conflict.visible {
                 if !condition.test(frame, run)? {
                     bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "conflicting row is not visible through view \"{view}\"");

@@ -41,7 +41,16 @@ fn the_transaction_is_rolled_back_its_locks_go_and_the_session_lives() {
     engine.set_administrator("siding", "siding").unwrap();
     let [mut unlucky, mut other] = [(); 2].map(|()| {
         let (login, wake) = (engine.login("siding").unwrap().unwrap(), Box::new(|| ()));
-        engine.connect(Startup { login, database: "siding".into(), parameters: vec![], address: None, wake }).unwrap()
+        engine
+            .connect(Startup {
+                login,
+                database: "siding".into(),
+                parameters: vec![],
+                address: None,
+                server_address: None,
+                wake,
+            })
+            .unwrap()
     });
 
     count(&mut unlucky, "CREATE TABLE t (id int PRIMARY KEY)").unwrap();

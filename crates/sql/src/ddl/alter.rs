@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, ColumnAction, TableAction, TriggerChoice};
-use siding_tables::catalog::{Constraint, ConstraintKind, Definition, Index, Relation, Trigger};
+use siding_tables::catalog::{
+    Constraint, ConstraintKind, Definition, Enabled, Index, Relation, TableDefinition, Trigger, View,
+};
 use siding_tables::{Table, TableLock};
 use siding_values::{Error, Result, bail};
 
@@ -36,15 +38,20 @@ fn lock_for(action: &TableAction) -> TableLock {
             TableLock::ShareRowExclusive
         }
         TableAction::EnableTriggers { .. } => TableLock::ShareRowExclusive,
-        TableAction::ValidateConstraint(_) | TableAction::SetStorage(_) | TableAction::ResetStorage(_) => {
-            TableLock::ShareUpdateExclusive
-        }
+        TableAction::ValidateConstraint(_) => TableLock::ShareUpdateExclusive,
+        _ if only_advises(action) => TableLock::ShareUpdateExclusive,
         _ => TableLock::AccessExclusive,
     }
 }
 
-fn changes_storage(action: &TableAction) -> bool {
-    matches!(action, TableAction::SetStorage(_) | TableAction::ResetStorage(_))
+fn only_advises(action: &TableAction) -> bool {
+    matches!(
+        action,
+        TableAction::SetStorage(_)
+            | TableAction::ResetStorage(_)
+            | TableAction::TuneColumn { .. }
+            | TableAction::Cluster(_)
+    )
 }
 
 /// In PostgreSQL each USING sees the rows as they were before the statement. Here it sees them after the drops and the
@@ -95,14 +102,19 @@ impl Runner {
         actions.sort_by_key(|action| pass(action));
         for action in actions {
             match (&relation, action) {
-                // No object has an owner, and every table is logged.
-                (_, TableAction::Owner(_) | TableAction::SetLogged(_)) => {}
-                (Relation::Table(table), _) if table.materialized.is_none() || changes_storage(action) => {
+                // No object has an owner, and every sequence is logged.
+                (_, TableAction::Owner(_) | TableAction::AsItIs)
+                | (Relation::Sequence(_), TableAction::SetLogged(_)) => {}
+                (Relation::Table(table), _) if table.materialized.is_none() || only_advises(action) => {
                     self.apply(&self.table(table.oid)?, action)?;
                 }
                 (Relation::Index(index), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
                     let options = changed_options(&index.method, &index.options, action)?;
                     self.store(Definition::Index(Index { options, ..Index::clone(index) }))?;
+                }
+                (Relation::View(view), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
+                    let options = changed_options("view", &view.options, action)?;
+                    self.store(Definition::View(View { options, ..View::clone(view) }))?;
                 }
                 (Relation::View(_), TableAction::AlterColumn { action: ColumnAction::SetDefault(_), .. }) => {
                     return Err(Error::unsupported("a default for a column of a view"));
@@ -161,20 +173,33 @@ impl Runner {
                 definition.options = changed_options("heap", &table.options, action)?;
                 self.store(Definition::Table(definition))
             }
-            TableAction::Owner(_) | TableAction::SetLogged(_) => Ok(()),
+            TableAction::TuneColumn { column, tuning } => self.tune_column(table, column, tuning),
+            TableAction::SetLogged(logged) => self.set_logged(table, *logged),
+            TableAction::Cluster(index) => self.cluster_on(table, index.as_deref()),
+            TableAction::ReplicaIdentity(identity) => self.set_replica_identity(table, identity),
+            TableAction::Owner(_) | TableAction::AsItIs => Ok(()),
         }
     }
 
-    fn enable_triggers(&self, table: &Table, choice: &TriggerChoice, enabled: bool) -> Result<()> {
+    fn enable_triggers(&self, table: &Table, choice: &TriggerChoice, enabled: (bool, bool)) -> Result<()> {
+        let enabled = match enabled {
+            (false, false) => Enabled::Never,
+            (true, false) => Enabled::AtOrigin,
+            (false, true) => Enabled::AtReplica,
+            (true, true) => Enabled::Always,
+        };
         let catalog = self.catalog();
         let has_foreign_keys = table.foreign_keys().next().is_some() || !catalog.references_to(table.oid).is_empty();
         let mut triggers = catalog.triggers(table.oid).to_vec();
         match choice {
-            TriggerChoice::All if has_foreign_keys && !enabled => {
-                return Err(Error::unsupported("disabling the triggers of foreign keys")
-                    .with_hint("Use DISABLE TRIGGER USER, and make the foreign keys deferrable."));
+            TriggerChoice::All => {
+                let ignores_foreign_keys = has_foreign_keys && enabled == Enabled::Never;
+                if ignores_foreign_keys {
+                    self.check_superuser("disable the triggers of foreign keys")?;
+                }
+                self.store(Definition::Table(TableDefinition { ignores_foreign_keys, ..table.definition.clone() }))?;
             }
-            TriggerChoice::All | TriggerChoice::User => {}
+            TriggerChoice::User => {}
             TriggerChoice::Named(name) => triggers = vec![super::routine::trigger_named(&catalog, table.oid, name)?],
         }
         triggers

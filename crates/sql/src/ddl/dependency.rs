@@ -84,6 +84,7 @@ impl Target {
                 format!("function {}", routine::with_arguments(&function.name, &function.routine))
             }
             Definition::Extension(extension) => format!("extension {}", extension.name),
+            Definition::Setting(setting) => format!("setting {}", setting.name),
             Definition::Comment(_) => "a comment".to_owned(),
         }
     }

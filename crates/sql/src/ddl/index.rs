@@ -100,11 +100,11 @@ impl Runner {
     ) -> Result<Index> {
         match written.method.as_str() {
             "btree" => {}
-            method @ ("hash" | "gin" | "brin") if written.unique => {
+            method @ ("hash" | "gin" | "gist" | "brin") if written.unique => {
                 bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support unique indexes")
             }
-            "hash" | "gin" | "brin" => {}
-            method @ ("gist" | "spgist") => {
+            "hash" | "gin" | "gist" | "brin" => {}
+            method @ "spgist" => {
                 return Err(Error::unsupported(format_args!("the access method \"{method}\"")));
             }
             method => bail!(UNDEFINED_OBJECT, "access method \"{method}\" does not exist"),

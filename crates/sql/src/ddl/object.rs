@@ -144,6 +144,11 @@ impl Runner {
         let (oid, part) = match object {
             // Old dumps give the built-in extension the comment that it has.
             Object::Extension(name) if name == "plpgsql" => return Ok(()),
+            Object::Column { table, .. }
+                if self.find_relation(table)?.is_none() && self.find_type(table)?.is_some() =>
+            {
+                return Err(Error::unsupported("a comment on a field of a type"));
+            }
             Object::Column { table, name } => match self.relation_to_change(table, TableLock::ShareUpdateExclusive)? {
                 Relation::View(view) => {
                     let missing = || {

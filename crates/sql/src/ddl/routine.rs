@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
-    Definition, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
+    Definition, Enabled, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
 };
 use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, Type, Volatility, bail, error};
@@ -86,6 +86,7 @@ impl Runner {
             strict: false,
             security_definer: false,
             settings: Vec::new(),
+            advice: Default::default(),
         };
         if routine.inputs().skip_while(|input| input.default.is_none()).any(|input| input.default.is_none()) {
             bail!(
@@ -122,7 +123,6 @@ impl Runner {
         Ok(Parameter { name: written.name.clone(), data_type, mode, default })
     }
 
-    /// COST, ROWS, PARALLEL and LEAKPROOF only advise PostgreSQL's planner, and are not kept.
     fn apply_function_options(&self, routine: &mut Routine, options: &ast::FunctionOptions) -> Result<()> {
         routine.volatility = match options.volatility {
             Some(ast::Volatility::Immutable) => Volatility::Immutable,
@@ -130,6 +130,15 @@ impl Runner {
             Some(ast::Volatility::Volatile) => Volatility::Volatile,
             None => routine.volatility,
         };
+        let advice = &mut routine.advice;
+        (advice.cost, advice.rows) = (options.cost.or(advice.cost), options.rows.or(advice.rows));
+        advice.leakproof = options.leakproof.unwrap_or(advice.leakproof);
+        advice.parallel = options.parallel.clone().or(advice.parallel.take()).filter(|parallel| parallel != "unsafe");
+        if options.rows.is_some() && !routine.returns_set {
+            bail!(INVALID_PARAMETER_VALUE, "ROWS is not applicable when function does not return a set");
+        } else if !matches!(advice.parallel.as_deref(), None | Some("safe" | "restricted")) {
+            bail!(SYNTAX_ERROR, "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE");
+        }
         routine.strict = options.strict.unwrap_or(routine.strict);
         if options.security_definer == Some(true) {
             self.warn(error!(WARNING, "functions have no owner here, so this one runs with its caller's rights"));
@@ -222,7 +231,7 @@ impl Runner {
             old_table: create.old_table.clone(),
             new_table: create.new_table.clone(),
             deferral: create.constraint.map(|(deferrable, deferred)| super::constraint::deferral(deferrable, deferred)),
-            enabled: true,
+            enabled: Enabled::AtOrigin,
         }))
     }
 

@@ -16,7 +16,7 @@ enum Values {
 
 const MOST: f64 = i32::MAX as f64;
 
-/// `method` is an index's access method, or `heap`, `toast` or `view`.
+/// `method` is an index's access method, or `heap`, `toast`, `view` or `column`.
 fn values_of(method: &str, name: &str) -> Option<Values> {
     let autovacuum = name.strip_prefix("autovacuum_").unwrap_or_default();
     Some(match (method, name, autovacuum) {
@@ -47,13 +47,14 @@ fn values_of(method: &str, name: &str) -> Option<Values> {
         ("gin", "gin_pending_list_limit", _) => Values::Between(64.0, MOST),
         ("gist", "buffering", _) => Values::Words(&["auto", "on", "off"]),
         ("brin", "pages_per_range", _) => Values::Between(1.0, 131_072.0),
+        ("column", "n_distinct" | "n_distinct_inherited", _) => Values::Between(-1.0, f64::MAX),
         ("view", "security_barrier" | "security_invoker", _) => Values::Flag,
         ("view", "check_option", _) => Values::Words(&["local", "cascaded"]),
         _ => return None,
     })
 }
 
-/// Checks the parameters of a table (`heap`), a `view` or an index with this access method, and gives those to keep.
+/// Checks the parameters of a table (`heap`), a `view`, a `column` or an index with this access method, and gives those to keep.
 pub fn parameters(method: &str, options: &[NamedOption]) -> Result<Vec<(String, String)>> {
     let mut kept = Vec::new();
     for NamedOption { name, value } in options {
@@ -71,7 +72,7 @@ pub fn parameters(method: &str, options: &[NamedOption]) -> Result<Vec<(String, 
         } else if kept.iter().any(|(known, _)| known == name) {
             bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
         }
-        kept.push((name.clone(), text.to_owned()));
+        kept.push((name.clone(), if name == "check_option" { text.to_ascii_lowercase() } else { text.to_owned() }));
     }
     Ok(kept)
 }
@@ -96,7 +97,7 @@ pub fn check_operator_class(method: &str, class: Option<&str>, ty: &Type) -> Res
     let ty = ty.base();
     let Some(class) = class else {
         let suits_gin = ty.is_array() || ty.is(&Type::JSONB) || ty.is(&Type::HSTORE);
-        if !ty.is_comparable() || (method == "gin" && !suits_gin) {
+        if !ty.is_comparable() || (method == "gin" && !suits_gin) || (method == "gist" && ty.subtype().is_none()) {
             bail!(UNDEFINED_OBJECT, "data type {ty} has no default operator class for access method \"{method}\"");
         }
         return Ok(());

@@ -6,11 +6,11 @@ use siding_query::{Event, Firing, Loader};
 use siding_syntax::ast::{self, DataStatement, NamedOption, OnCommit, Persistence, TableElement};
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence, TEMPORARY_SCHEMA, TableDefinition,
-    Timing,
+    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence, TEMPORARY_SCHEMA, TableAdvice,
+    TableDefinition, Timing,
 };
 use siding_tables::{Oid, Table, TableLock};
-use siding_values::{Result, bail, error};
+use siding_values::{Field, Result, bail, error};
 
 use super::{column, constraint, naming, storage};
 use crate::runner::Runner;
@@ -44,6 +44,8 @@ impl Runner {
             scope: ScopeRule::Global,
             options,
             materialized: None,
+            ignores_foreign_keys: false,
+            advice: TableAdvice { unlogged: persistence == Persistence::Unlogged, ..TableAdvice::default() },
         }))?;
         Ok(Some(oid))
     }
@@ -62,6 +64,11 @@ impl Runner {
                     generated.extend(written.generated.clone().map(|expr| (written.name.clone(), expr)));
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
+                TableElement::Like(name, _) if let Some(fields) = self.fields_without_table(name)? => {
+                    for field in fields {
+                        self.store(Definition::Column(self.new_column(table, &field.name, field.ty)?))?;
+                    }
+                }
                 TableElement::Like(name, options) => {
                     let model = self.lock_any_table(name, TableLock::AccessShare)?;
                     for column in &model.columns {
@@ -84,6 +91,14 @@ impl Runner {
         others.into_iter().try_for_each(add)?;
         models.iter().try_for_each(|(model, options)| self.copy_constraints(table, model, options))?;
         foreign_keys.into_iter().try_for_each(add)
+    }
+
+    /// The columns of a view or a composite type, which have nothing else for LIKE to copy.
+    fn fields_without_table(&self, name: &ast::Name) -> Result<Option<Vec<Field>>> {
+        if self.find_relation(name)?.is_some_and(|found| self.catalog().view(found.oid()).is_none()) {
+            return Ok(None);
+        }
+        Ok(self.find_type(name)?.and_then(|ty| ty.fields().map(<[Field]>::to_vec)))
     }
 
     fn copy_column(&self, table: Oid, model: &Column, options: &ast::LikeOptions) -> Result<()> {
@@ -227,7 +242,7 @@ impl Runner {
     fn fire_truncate_triggers(&self, table: &Table, timing: Timing) -> Result<()> {
         let catalog = self.catalog();
         for trigger in catalog.triggers(table.oid) {
-            if trigger.enabled && trigger.events.truncate && trigger.timing == timing {
+            if self.transaction.is_enabled(trigger) && trigger.events.truncate && trigger.timing == timing {
                 let row_type = &siding_query::row_type(&catalog, table.oid).unwrap_or(siding_values::Type::RECORD);
                 let firing = Firing {
                     trigger,

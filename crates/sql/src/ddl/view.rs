@@ -36,7 +36,7 @@ impl Runner {
                 self.transaction.new_oid(ObjectKind::View, schema, name)?
             }
         };
-        let options = create.check_option.iter().map(|option| ("check_option".to_owned(), option.clone())).collect();
+        let options = super::storage::parameters("view", &create.options)?;
         self.store(Definition::View(View { oid, schema, name: name.clone(), query, options }))?;
         self.check_whole_row_views(oid)
     }

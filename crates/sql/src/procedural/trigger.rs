@@ -141,14 +141,8 @@ impl Runner {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
         } else if self.is_deferred(trigger) {
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
-            self.defer(Effect::Postponed(Rc::new(Postponed {
-                trigger,
-                row_type,
-                rows,
-                operation,
-                has_fired: Cell::new(false),
-            })));
-            return Ok(None);
+            let postponed = Rc::new(Postponed { trigger, row_type, rows, operation, has_fired: Cell::new(false) });
+            return self.defer_holding(Effect::Postponed(Rc::clone(&postponed)), &postponed.rows).map(|()| None);
         }
         let result = self.run_trigger(trigger, row_type, rows, operation, transition_tables(firing))?;
         Ok(result.as_record().map(|record| record.values.clone()))

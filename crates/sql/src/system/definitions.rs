@@ -259,12 +259,19 @@ impl Reader<'_> {
         let routine = &*function.routine;
         let word = if routine.is_procedure { "procedure" } else { "function" };
         let name = self.qualified(function.schema, function.name);
-        let mut properties = Text::default();
+        let unusual = |word: &str, number: Option<f32>, usual| {
+            number.filter(|number| *number != usual).map_or_else(String::new, |number| format!(" {word} {number}"))
+        };
+        let (mut properties, advice) = (Text::default(), &routine.advice);
         properties
             .add_if(routine.volatility == Volatility::Immutable, " IMMUTABLE")
             .add_if(routine.volatility == Volatility::Stable, " STABLE")
+            .add(advice.parallel.as_ref().map_or_else(String::new, |word| format!(" PARALLEL {}", word.to_uppercase())))
             .add_if(routine.strict, " STRICT")
-            .add_if(routine.security_definer, " SECURITY DEFINER");
+            .add_if(routine.security_definer, " SECURITY DEFINER")
+            .add_if(advice.leakproof, " LEAKPROOF")
+            .add(unusual("COST", advice.cost, 100.0))
+            .add(unusual("ROWS", advice.rows, 1000.0));
         let mut text = Text::default();
         text.add(format!(
             "CREATE OR REPLACE {} {name}({})\n",

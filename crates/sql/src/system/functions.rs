@@ -84,6 +84,12 @@ fn names(library: &mut Library) {
         let found = ENCODINGS.iter().find(|(_, name)| name.eq_ignore_ascii_case(&call.text(0).replace('-', "")));
         Ok(found.map_or(-1, |(number, _)| *number).into())
     });
+    stable(library, &["oidvectortypes(oidvector) -> text"], |call| {
+        let reader = reader(call)?;
+        let types = call.array(0).elements().iter().map(|oid| reader.runner.type_by_oid(oid.as_int()? as Oid));
+        let names = types.map(|ty| ty.map_or("???".to_owned(), |ty| reader.plain_type_name(&ty)));
+        Ok(names.collect::<Vec<_>>().join(", ").into())
+    });
     library.set("pg_options_to_table(text[]) -> (option_name text, option_value text)", |call| {
         call.rows(call.array(0).elements().iter().filter_map(Value::as_str).map(|option| {
             let (name, value) = option.split_once('=').map_or((option, None), |(name, value)| (name, Some(value)));

@@ -1,7 +1,8 @@
 //! The catalogs that describe relations and their parts.
 
 use siding_tables::catalog::{
-    Action, Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, Relation, Timing, Trigger,
+    Action, Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, Relation, ReplicaIdentity, Timing,
+    Trigger,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{Type, Value};
@@ -52,7 +53,7 @@ impl Reader<'_> {
                 reltype: relation.row_type().unwrap_or(0),
                 relam: if matches!(relation.kind, 'r' | 'm') { HEAP } else { 0 },
                 relfilenode: if matches!(relation.kind, 'v' | 'c') { 0 } else { relation.oid },
-                relpersistence: if relation.is_temporary() { 't' } else { 'p' },
+                relpersistence: self.persistence(&relation),
                 relnatts: self.attributes(&relation).last().map_or(0, |last| last.number),
                 relhasrules: matches!(relation.kind, 'v' | 'm'), relhastriggers: self.has_triggers(&relation),
             );
@@ -61,7 +62,8 @@ impl Reader<'_> {
                     let checks =
                         table.constraints.iter().filter(|found| matches!(found.kind, ConstraintKind::Check(_)));
                     set!(rows,
-                        relhasindex: !table.indexes.is_empty(), relchecks: checks.count(), relreplident: 'd',
+                        relhasindex: !table.indexes.is_empty(), relchecks: checks.count(),
+                        relreplident: replica_identity_letter(table.advice.replica_identity),
                         reloptions: options(&table.options),
                         relispopulated: table.materialized.as_ref().is_none_or(|view| view.populated),
                     );
@@ -75,6 +77,15 @@ impl Reader<'_> {
                 Origin::User(Relation::Sequence(_)) => set!(rows, relpages: 1, reltuples: 1.0f32),
                 Origin::System(_) | Origin::Composite(_) => {}
             }
+        }
+    }
+
+    fn persistence(&self, relation: &Listed) -> char {
+        let table = self.catalog.index(relation.oid).map_or(relation.oid, |index| index.table);
+        match self.catalog.table(table) {
+            _ if relation.is_temporary() => 't',
+            Some(table) if table.advice.unlogged => 'u',
+            _ => 'p',
         }
     }
 
@@ -197,7 +208,7 @@ impl Reader<'_> {
             row!(rows,
                 oid: trigger.oid, tgrelid: trigger.table, tgname: &trigger.name, tgfoid: trigger.function,
                 tgtype: (0..).zip(bits).map(|(place, bit)| i32::from(bit) << place).sum::<i32>(),
-                tgenabled: if trigger.enabled { 'O' } else { 'D' },
+                tgenabled: ['D', 'O', 'R', 'A'][trigger.enabled as usize],
                 tgdeferrable: trigger.deferral.is_some_and(|deferral| deferral != Deferral::NotDeferrable),
                 tginitdeferred: trigger.deferral == Some(Deferral::InitiallyDeferred),
                 tgattr: Value::vector(table.into_iter().flat_map(|table| numbers(table, &trigger.columns))),
@@ -238,6 +249,9 @@ fn add_attribute(rows: &mut Rows, relation: &Listed, attribute: &Attribute) {
         set!(rows,
             attnotnull: column.not_null, atthasdef: column.default.is_some() || column.generated.is_some(),
             attidentity: column.identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
+            attstattarget: column.advice.statistics.unwrap_or(-1), attoptions: options(&column.advice.options),
+            attstorage: column.advice.storage.unwrap_or(layout.storage),
+            attcompression: String::from_iter(column.advice.compression),
             attgenerated: if column.generated.is_some() { "s" } else { "" },
         );
     }
@@ -267,6 +281,8 @@ fn add_index(rows: &mut Rows, table: &Table, index: &Index) {
         indnkeyatts: index.keys.len(), indisunique: index.unique, indnullsnotdistinct: index.nulls_not_distinct,
         indisprimary: constraint.is_some_and(|owner| matches!(owner.kind, ConstraintKind::PrimaryKey { .. })),
         indimmediate: constraint.is_none_or(|owner| owner.deferral == Deferral::NotDeferrable),
+        indisclustered: table.advice.clustered == Some(index.oid),
+        indisreplident: table.advice.replica_identity == ReplicaIdentity::Index(index.oid),
         indkey: Value::vector(key_numbers.chain(numbers(table, &index.include))),
         indcollation: Value::vector(collations),
         indclass: Value::vector(keys().map(|key| operator_class(key_type(table, key), key.operator_class.as_deref()))),
@@ -274,6 +290,15 @@ fn add_index(rows: &mut Rows, table: &Table, index: &Index) {
         indexprs: keys().any(|key| key.position().is_none()).then(|| node_tree("KEYS", index.oid)),
         indpred: index.predicate.as_ref().map(|_| node_tree("PREDICATE", index.oid)),
     );
+}
+
+fn replica_identity_letter(identity: ReplicaIdentity) -> char {
+    match identity {
+        ReplicaIdentity::PrimaryKey => 'd',
+        ReplicaIdentity::Nothing => 'n',
+        ReplicaIdentity::Full => 'f',
+        ReplicaIdentity::Index(_) => 'i',
+    }
 }
 
 fn action_letter(action: Action) -> char {

@@ -1,10 +1,10 @@
 //! The views of `pg_catalog`: summaries of the schema, and the state of the node and of the session.
 
 use siding_syntax::Brackets;
-use siding_tables::{Oid, Table};
+use siding_tables::{AdvisoryKey, LockedThing, Oid, Table};
 use siding_values::{Context, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::declaration::{Rows, row, set};
+use super::declaration::{Rows, options, row, set};
 use super::pg_objects::DATABASE_OWNER;
 use super::relations::Listed;
 use super::{DATABASE, Reader};
@@ -103,15 +103,17 @@ impl Reader<'_> {
 
     /// Fills `pg_roles` or `pg_authid`. Neither shows a password's verifier.
     pub(super) fn pg_roles(&self, rows: &mut Rows) {
-        let mut add = |oid: Oid, name: &str, superuser: bool, login: bool| {
+        let mut add = |oid: Oid, name: &str, superuser: bool, login: bool, settings: Vec<_>| {
             row!(rows,
                 oid: oid, rolname: name, rolsuper: superuser, rolinherit: true, rolcreaterole: superuser,
                 rolcreatedb: superuser, rolcanlogin: login, rolreplication: superuser, rolbypassrls: superuser,
-                rolconnlimit: -1, rolpassword: "********",
+                rolconnlimit: -1, rolpassword: "********", rolconfig: options(&settings),
             );
         };
-        add(DATABASE_OWNER, "pg_database_owner", false, false);
-        self.runner.roles().values().for_each(|role| add(role.oid, &role.name, role.superuser, role.can_login));
+        add(DATABASE_OWNER, "pg_database_owner", false, false, Vec::new());
+        for role in self.runner.roles().into_values() {
+            add(role.oid, &role.name, role.superuser, role.can_login, Vec::from_iter(role.settings));
+        }
     }
 
     /// Fills `pg_user` or `pg_shadow`.
@@ -150,6 +152,7 @@ impl Reader<'_> {
 
     pub(super) fn pg_stat_activity(&self, rows: &mut Rows) {
         let (roles, user) = (self.runner.roles(), self.runner.current_user());
+        let locks = self.runner.engine().database.list_locks(&self.catalog);
         for activity in self.runner.engine().activities() {
             let progress = activity.progress.lock().clone();
             row!(rows,
@@ -161,7 +164,9 @@ impl Reader<'_> {
                 continue;
             }
             let address = activity.address.map(|address| address.ip().to_string());
-            let is_blocked = !self.runner.engine().blockers_of(activity.process_id).is_empty();
+            let awaited = locks.iter().find(|lock| !lock.granted && lock.connection == activity.connection);
+            let wait =
+                awaited.map(|lock| ("Lock", lock_type(lock.thing))).or(progress.idle.map(|_| ("Client", "ClientRead")));
             let state = match progress.idle {
                 None => "active",
                 Some(TransactionStatus::Idle) => "idle",
@@ -175,8 +180,49 @@ impl Reader<'_> {
                 query_start: progress.query_started_at.map(Value::TimestampTz), backend_type: "client backend",
                 xact_start: progress.transaction_started_at.map(Value::TimestampTz),
                 state_change: progress.changed_at.map(Value::TimestampTz),
-                wait_event_type: is_blocked.then_some("Lock"),
+                wait_event_type: wait.map(|(kind, _)| kind), wait_event: wait.map(|(_, event)| event),
             );
+        }
+    }
+
+    /// A transaction that is waited for goes by its session's process id.
+    pub(super) fn pg_locks(&self, rows: &mut Rows) {
+        let (engine, activities) = (self.runner.engine(), self.runner.engine().activities());
+        let process = |connection| activities.iter().find(|it| it.connection == connection).map(|it| it.process_id);
+        for lock in engine.database.list_locks(&self.catalog) {
+            let Some(pid) = process(lock.connection) else { continue };
+            row!(rows,
+                pid: pid, virtualtransaction: format!("{pid}/0"), mode: format!("{:?}Lock", lock.mode),
+                granted: lock.granted, fastpath: false, locktype: lock_type(lock.thing),
+            );
+            let (high, low, form) = match lock.thing {
+                LockedThing::Advisory(AdvisoryKey::One(key)) => ((key >> 32) as u32, key as u32, 1),
+                LockedThing::Advisory(AdvisoryKey::Two(high, low)) => (high as u32, low as u32, 2),
+                LockedThing::Relation(oid) => {
+                    set!(rows, database: DATABASE, relation: oid);
+                    continue;
+                }
+                LockedThing::Transaction(holder) => {
+                    set!(rows, transactionid: process(holder));
+                    continue;
+                }
+            };
+            set!(rows, database: DATABASE, classid: high, objid: low, objsubid: form);
+        }
+    }
+
+    /// Nothing is counted but sessions.
+    pub(super) fn pg_stat_database(&self, rows: &mut Rows) {
+        row!(rows, datid: DATABASE, datname: self.database_name(), numbackends: self.runner.engine().activities().len());
+    }
+
+    pub(super) fn pg_db_role_setting(&self, rows: &mut Rows) {
+        let of_database = self.catalog.settings().map(|setting| (setting.name.clone(), setting.value.clone()));
+        let of_roles = self.runner.roles().into_values().map(|role| (0, role.oid, Vec::from_iter(role.settings)));
+        for (database, role, settings) in of_roles.chain([(DATABASE, 0, of_database.collect())]) {
+            if !settings.is_empty() {
+                row!(rows, setdatabase: database, setrole: role, setconfig: options(&settings));
+            }
         }
     }
 
@@ -211,5 +257,13 @@ impl Reader<'_> {
                 name: name.as_str(), abbrev: info.abbreviation(), utc_offset: offset, is_dst: info.dst().is_dst(),
             );
         }
+    }
+}
+
+fn lock_type(thing: LockedThing) -> &'static str {
+    match thing {
+        LockedThing::Relation(_) => "relation",
+        LockedThing::Advisory(_) => "advisory",
+        LockedThing::Transaction(_) => "transactionid",
     }
 }

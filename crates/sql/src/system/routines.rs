@@ -86,6 +86,7 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         strict: function.strict,
         security_definer: false,
         settings: Vec::new(),
+        advice: Default::default(),
     };
     let kind = match function.body {
         Body::Aggregate(_) | Body::OrderedAggregate(_) => 'a',

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, DataStatement, Expr, Name, Persistence, Query,
-    RelationKind, SequenceOptions, SetValue, TypeName,
+    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, DataStatement, Expr, Name, NamedOption,
+    Persistence, Query, RelationKind, SequenceOptions, SetValue, TypeName,
 };
 
 /// A statement that changes the schema, a role or a privilege.
@@ -78,6 +78,8 @@ pub enum Definition {
         object: Object,
         new_name: String,
         if_exists: bool,
+        /// For a column, the word after ALTER.
+        within: Option<RelationKind>,
     },
     SetSchema {
         object: Object,
@@ -101,6 +103,12 @@ pub enum Definition {
     AlterRole {
         role: Role,
         options: RoleOptions,
+    },
+    /// `ALTER DATABASE .. SET`, or with a role `ALTER ROLE .. SET`. With no setting, it is `RESET ALL`.
+    SetDefault {
+        database: Option<String>,
+        role: Option<Role>,
+        setting: Option<(String, SetValue)>,
     },
     DropRole {
         roles: Vec<Role>,
@@ -151,8 +159,8 @@ pub struct CreateView {
     pub or_replace: bool,
     pub columns: Vec<String>,
     pub query: Query,
-    /// `local` or `cascaded`, for `WITH CHECK OPTION`.
-    pub check_option: Option<String>,
+    /// `WITH CHECK OPTION` arrives as the option `check_option`.
+    pub options: Vec<NamedOption>,
 }
 
 /// What ALTER TYPE does to an enum.
@@ -352,4 +360,6 @@ pub enum GrantTarget {
     AllTablesIn(Vec<String>),
     AllSequencesIn(Vec<String>),
     AllRoutinesIn(Vec<String>),
+    /// `ALTER DEFAULT PRIVILEGES`.
+    Future,
 }

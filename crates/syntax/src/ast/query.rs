@@ -135,7 +135,27 @@ pub struct CommonTable {
     /// `[NOT] MATERIALIZED`, if given.
     pub materialized: Option<bool>,
     pub statement: DataStatement,
+    pub search: Option<Search>,
+    pub cycle: Option<Box<Cycle>>,
     pub position: Position,
+}
+
+/// `SEARCH {BREADTH | DEPTH} FIRST BY columns SET sequence`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Search {
+    pub breadth_first: bool,
+    pub columns: Vec<String>,
+    pub sequence: String,
+}
+
+/// `CYCLE columns SET mark TO marked DEFAULT unmarked USING path`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cycle {
+    pub columns: Vec<String>,
+    pub mark: String,
+    pub marked: Expr,
+    pub unmarked: Expr,
+    pub path: String,
 }
 
 /// A statement that reads or writes rows, and so has a plan.

@@ -181,6 +181,10 @@ pub enum TableAction {
         column: String,
         action: ColumnAction,
     },
+    TuneColumn {
+        column: String,
+        tuning: ColumnTuning,
+    },
     AddConstraint(Box<Constraint>),
     DropConstraint {
         name: String,
@@ -196,13 +200,38 @@ pub enum TableAction {
     /// `ENABLE TRIGGER` or `DISABLE TRIGGER`.
     EnableTriggers {
         triggers: TriggerChoice,
-        enabled: bool,
+        /// Whether they are to fire in ordinary sessions, and whether where `session_replication_role` is `replica`.
+        enabled: (bool, bool),
     },
     Owner(Role),
     SetStorage(Vec<NamedOption>),
     ResetStorage(Vec<String>),
     /// `SET LOGGED` or `SET UNLOGGED`.
     SetLogged(bool),
+    /// `CLUSTER ON index`, or `SET WITHOUT CLUSTER`.
+    Cluster(Option<String>),
+    ReplicaIdentity(ReplicaIdentity),
+    /// Asks for what is so of every table: no OIDs, no row-level security, the default tablespace.
+    AsItIs,
+}
+
+/// What follows `REPLICA IDENTITY`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplicaIdentity {
+    Default,
+    Nothing,
+    Full,
+    Index(String),
+}
+
+/// What `ALTER COLUMN` can say of how to store or analyse a column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnTuning {
+    Statistics(i32),
+    Storage(String),
+    Compression(String),
+    SetOptions(Vec<NamedOption>),
+    ResetOptions(Vec<String>),
 }
 
 /// Which triggers to enable or disable.

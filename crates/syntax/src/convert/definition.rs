@@ -65,7 +65,13 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             concurrently: drop.concurrent,
         },
         Node::RenameStmt(node) => {
-            Definition::Rename { object: renamed(node)?, new_name: text(node.newname()), if_exists: node.missing_ok }
+            let within = relation_kind(node.relation_type).filter(|_| node.rename_type == ObjectType::OBJECT_COLUMN);
+            Definition::Rename {
+                object: renamed(node)?,
+                new_name: text(node.newname()),
+                if_exists: node.missing_ok,
+                within,
+            }
         }
         Node::AlterObjectSchemaStmt(alter) => Definition::SetSchema {
             object: object(alter.object_type, alter.relation().map_or(alter.object(), Node::RangeVar))?,
@@ -85,6 +91,12 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             Definition::DropRole { roles: rights::roles(drop.roles())?, if_exists: drop.missing_ok }
         }
         Node::GrantStmt(grant) => Definition::Grant(rights::grant(grant)?),
+        Node::AlterDefaultPrivilegesStmt(alter) => Definition::Grant(rights::grant(required(alter.action())?)?),
+        Node::AlterDatabaseSetStmt(alter) => set_default(alter.dbname(), None, alter.setstmt())?,
+        Node::AlterRoleSetStmt(alter) => {
+            refuse_if(alter.role().is_none(), "ALTER ROLE ALL")?;
+            set_default(alter.database(), Some(role(alter.role())?), alter.setstmt())?
+        }
         Node::GrantRoleStmt(grant) => rights::grant_role(grant)?,
         _ => return Err(unsupported_statement(node)),
     })
@@ -96,9 +108,7 @@ fn unsupported_statement(node: Node) -> Error {
             return Error::unsupported("creating or dropping a database")
                 .with_hint("A node holds one database. Use a schema, or start another node.");
         }
-        Node::AlterDatabaseStmt(_) | Node::AlterDatabaseSetStmt(_) => "ALTER DATABASE",
-        Node::AlterRoleSetStmt(_) => "ALTER ROLE ... SET",
-        Node::AlterDefaultPrivilegesStmt(_) => "ALTER DEFAULT PRIVILEGES",
+        Node::AlterDatabaseStmt(_) => "this form of ALTER DATABASE",
         Node::AlterSystemStmt(_) => "ALTER SYSTEM",
         Node::DefineStmt(_) => "defining an aggregate, a base type, a collation or an operator",
         Node::CreateCastStmt(_) => "CREATE CAST",
@@ -111,6 +121,15 @@ fn unsupported_statement(node: Node) -> Error {
     })
 }
 
+fn set_default(database: Option<&str>, role: Option<Role>, set: Option<&nodes::VariableSetStmt>) -> Result<Definition> {
+    let setting = match super::statement::set_variable(required(set)?)? {
+        Statement::Set { name, value, .. } => Some((name, value)),
+        Statement::Reset(name) => name.map(|name| (name, SetValue::Default)),
+        _ => return Err(Error::unsupported("this form of SET as a default")),
+    };
+    Ok(Definition::SetDefault { database: optional_text(database), role, setting })
+}
+
 fn create_table_as(node: &nodes::CreateTableAsStmt) -> Result<Definition> {
     refuse_if(matches!(node.query(), Node::ExecuteStmt(_)), "CREATE TABLE ... AS EXECUTE")?;
     let into = required(nodes::CreateTableAsStmt::into(node))?;
@@ -121,7 +140,15 @@ fn create_table_as(node: &nodes::CreateTableAsStmt) -> Result<Definition> {
 }
 
 fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
-    refuse_if(!view.options().is_empty(), "a view with options")?;
+    let check_option = match view.with_check_option {
+        ViewCheckOption::LOCAL_CHECK_OPTION => Some("local"),
+        ViewCheckOption::CASCADED_CHECK_OPTION => Some("cascaded"),
+        _ => None,
+    };
+    let mut options = table::storage(view.options())?;
+    let option =
+        |word: &str| NamedOption { name: "check_option".to_owned(), value: OptionValue::Text(word.to_owned()) };
+    options.extend(check_option.map(option));
     let persistence = persistence(view.view());
     if persistence == Persistence::Unlogged {
         bail!(SYNTAX_ERROR, "views cannot be unlogged because they do not have storage");
@@ -132,11 +159,7 @@ fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
         or_replace: view.replace,
         columns: words(view.aliases())?,
         query: *Depth::TOP.query_node(view.query())?,
-        check_option: match view.with_check_option {
-            ViewCheckOption::LOCAL_CHECK_OPTION => Some("local".to_owned()),
-            ViewCheckOption::CASCADED_CHECK_OPTION => Some("cascaded".to_owned()),
-            _ => None,
-        },
+        options,
     })
 }
 

@@ -122,8 +122,6 @@ impl Depth {
     pub(super) fn with(self, with: Option<&nodes::WithClause>) -> Result<Option<With>> {
         let Some(with) = with else { return Ok(None) };
         let tables = each(with.ctes(), |table| {
-            refuse_if(table.search_clause().is_some(), "SEARCH in a recursive query")?;
-            refuse_if(table.cycle_clause().is_some(), "CYCLE in a recursive query")?;
             refuse_if(matches!(table.ctequery(), Node::MergeStmt(_)), "MERGE in a WITH query")?;
             Ok(CommonTable {
                 name: text(table.ctename()),
@@ -131,10 +129,22 @@ impl Depth {
                 materialized: (table.ctematerialized != CTEMaterialize::CTEMaterializeDefault)
                     .then_some(table.ctematerialized == CTEMaterialize::CTEMaterializeAlways),
                 statement: self.data_statement(table.ctequery())?,
+                search: table.search_clause().map(search).transpose()?,
+                cycle: table.cycle_clause().map(|clause| self.cycle(clause)).transpose()?,
                 position: position(table.location),
             })
         })?;
         Ok(Some(With { recursive: with.recursive, tables }))
+    }
+
+    fn cycle(self, clause: &nodes::CTECycleClause) -> Result<Box<Cycle>> {
+        Ok(Box::new(Cycle {
+            columns: words(clause.cycle_col_list())?,
+            mark: text(clause.cycle_mark_column()),
+            marked: self.expression(clause.cycle_mark_value())?,
+            unmarked: self.expression(clause.cycle_mark_default())?,
+            path: text(clause.cycle_path_column()),
+        }))
     }
 
     pub(super) fn sources(self, items: &NodeList) -> Result<Vec<FromItem>> {
@@ -207,6 +217,11 @@ pub(super) fn into_clause(mut select: &nodes::SelectStmt) -> Option<&nodes::Into
         select = left;
     }
     select.into_clause()
+}
+
+fn search(clause: &nodes::CTESearchClause) -> Result<Search> {
+    let (columns, sequence) = (words(clause.search_col_list())?, text(clause.search_seq_column()));
+    Ok(Search { breadth_first: clause.search_breadth_first, columns, sequence })
 }
 
 fn has_trailing_clauses(select: &nodes::SelectStmt) -> bool {

@@ -66,6 +66,7 @@ pub(super) fn grant(grant: &nodes::GrantStmt) -> Result<Grant> {
     let objects = granted_objects(grant);
     let target = match (grant.targtype, grant.objtype) {
         (GrantTargetType::ACL_TARGET_OBJECT, kind) => GrantTarget::Objects(each(objects, |node| object(kind, node))?),
+        (GrantTargetType::ACL_TARGET_DEFAULTS, _) => GrantTarget::Future,
         (_, ObjectType::OBJECT_TABLE) => GrantTarget::AllTablesIn(words(objects)?),
         (_, ObjectType::OBJECT_SEQUENCE) => GrantTarget::AllSequencesIn(words(objects)?),
         _ => GrantTarget::AllRoutinesIn(words(objects)?),

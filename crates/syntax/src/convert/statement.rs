@@ -170,12 +170,15 @@ fn declare(declare: &nodes::DeclareCursorStmt) -> Result<DeclareCursor> {
     if has(cursor::SCROLL) && has(cursor::NO_SCROLL) {
         bail!(INVALID_CURSOR_DEFINITION, "cannot specify both SCROLL and NO SCROLL");
     }
+    let statement = Depth::TOP.data_statement(declare.query())?;
+    let locks = matches!(&statement, DataStatement::Query(query) if !query.locking.is_empty());
+    refuse_if(locks && has(cursor::SCROLL | cursor::HOLD), "FOR UPDATE in a cursor that scrolls or is held")?;
     Ok(DeclareCursor {
         name: text(declare.portalname()),
         binary: has(cursor::BINARY),
         scroll: has(cursor::SCROLL | cursor::NO_SCROLL).then_some(has(cursor::SCROLL)),
         hold: has(cursor::HOLD),
-        statement: Depth::TOP.data_statement(declare.query())?,
+        statement,
     })
 }
 

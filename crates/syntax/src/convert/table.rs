@@ -48,7 +48,7 @@ fn check_placement(tablespace: Option<&str>, method: Option<&str>) -> Result<()>
     refuse_if(method.is_some_and(|name| name != "heap"), "a table access method")
 }
 
-fn storage(options: &NodeList) -> Result<Vec<NamedOption>> {
+pub(super) fn storage(options: &NodeList) -> Result<Vec<NamedOption>> {
     named_options(option_elements(options)?)
 }
 
@@ -240,7 +240,10 @@ pub(super) fn alter_table(alter: &nodes::AlterTableStmt) -> Result<AlterTable> {
 fn table_action(command: &nodes::AlterTableCmd) -> Result<TableAction> {
     use AlterTableType::*;
     let (name, if_exists, cascade) = (text(command.name()), command.missing_ok, cascades(command.behavior));
-    let triggers = |triggers, enabled| TableAction::EnableTriggers { triggers, enabled };
+    let triggers = |triggers, at_origin| TableAction::EnableTriggers { triggers, enabled: (at_origin, false) };
+    let tune = |tuning| TableAction::TuneColumn { column: text(command.name()), tuning };
+    let options = || storage(list(command.def())?);
+    let names = |options: Vec<NamedOption>| options.into_iter().map(|option| option.name).collect();
     Ok(match command.subtype {
         AT_AddColumn => {
             let column = Box::new(column_definition(expect_node!(ColumnDef, command.def()))?);
@@ -262,10 +265,32 @@ fn table_action(command: &nodes::AlterTableCmd) -> Result<TableAction> {
         AT_EnableTrigAll | AT_DisableTrigAll => triggers(TriggerChoice::All, command.subtype == AT_EnableTrigAll),
         AT_EnableTrigUser | AT_DisableTrigUser => triggers(TriggerChoice::User, command.subtype == AT_EnableTrigUser),
         AT_ChangeOwner => TableAction::Owner(role(command.newowner())?),
-        AT_SetRelOptions => TableAction::SetStorage(storage(list(command.def())?)?),
-        AT_ResetRelOptions => {
-            TableAction::ResetStorage(storage(list(command.def())?)?.into_iter().map(|option| option.name).collect())
+        AT_EnableAlwaysTrig | AT_EnableReplicaTrig => {
+            let enabled = (command.subtype == AT_EnableAlwaysTrig, true);
+            TableAction::EnableTriggers { triggers: TriggerChoice::Named(name), enabled }
         }
+        AT_SetRelOptions => TableAction::SetStorage(options()?),
+        AT_ResetRelOptions => TableAction::ResetStorage(names(options()?)),
+        AT_SetStatistics if command.name().is_some() => {
+            tune(ColumnTuning::Statistics(expect_node!(Integer, command.def()).ival))
+        }
+        AT_SetStorage => tune(ColumnTuning::Storage(simple_value(command.def())?)),
+        AT_SetCompression => tune(ColumnTuning::Compression(simple_value(command.def())?)),
+        AT_SetOptions => tune(ColumnTuning::SetOptions(options()?)),
+        AT_ResetOptions => tune(ColumnTuning::ResetOptions(names(options()?))),
+        AT_ClusterOn | AT_DropCluster => TableAction::Cluster(optional_text(command.name())),
+        AT_ReplicaIdentity => {
+            let identity = expect_node!(ReplicaIdentityStmt, command.def());
+            TableAction::ReplicaIdentity(match letter(identity.identity_type) {
+                'd' => ReplicaIdentity::Default,
+                'n' => ReplicaIdentity::Nothing,
+                'f' => ReplicaIdentity::Full,
+                _ => ReplicaIdentity::Index(text(identity.name())),
+            })
+        }
+        AT_DropOids | AT_DisableRowSecurity | AT_NoForceRowSecurity => TableAction::AsItIs,
+        AT_SetTableSpace => check_placement(command.name(), None).map(|()| TableAction::AsItIs)?,
+        AT_SetAccessMethod => check_placement(None, command.name()).map(|()| TableAction::AsItIs)?,
         AT_SetLogged | AT_SetUnLogged => TableAction::SetLogged(command.subtype == AT_SetLogged),
         _ => TableAction::AlterColumn { column: name, action: column_action(command)? },
     })

@@ -87,6 +87,9 @@ impl Depth {
 
     fn merge(self, merge: &nodes::MergeStmt) -> Result<Box<Merge>> {
         refuse_if(merge.returning_clause().is_some(), "RETURNING in MERGE")?;
+        if merge.with_clause().is_some_and(|with| with.recursive) {
+            bail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
+        }
         Ok(Box::new(Merge {
             with: self.with(merge.with_clause())?,
             table: target_table(merge.relation())?,

@@ -75,9 +75,41 @@ impl Printer {
             printer.data_statement(&table.statement);
             printer.new_line(printer.indent);
             printer.put(")");
+            printer.search_and_cycle(table);
         });
         self.indent -= QUERY_INDENT;
         self.new_line(self.indent);
+    }
+
+    fn search_and_cycle(&mut self, table: &CommonTable) {
+        if let Some(search) = &table.search {
+            self.put(if search.breadth_first { " SEARCH BREADTH FIRST BY " } else { " SEARCH DEPTH FIRST BY " });
+            self.separated(&search.columns, ", ", |printer, name| printer.identifier(name));
+            self.put(" SET ");
+            self.identifier(&search.sequence);
+        }
+        let Some(cycle) = &table.cycle else { return };
+        self.put(" CYCLE ");
+        self.separated(&cycle.columns, ", ", |printer, name| printer.identifier(name));
+        self.put(" SET ");
+        self.identifier(&cycle.mark);
+        let usual = [true, false].map(|flag| Expr::literal(Literal::Boolean(flag)));
+        for (word, value) in [(" TO ", &cycle.marked), (" DEFAULT ", &cycle.unmarked)] {
+            if [&cycle.marked, &cycle.unmarked] != usual.each_ref() {
+                self.put(word);
+                // Only a constant may stand here, so a cast is written as in `date '2020-01-01'`.
+                let constant = if let Expr::Cast { operand, target } = value {
+                    self.type_name(target);
+                    self.put(" ");
+                    operand
+                } else {
+                    value
+                };
+                self.expression(constant);
+            }
+        }
+        self.put(" USING ");
+        self.identifier(&cycle.path);
     }
 
     fn set_operation(&mut self, operator: SetOperator, all: bool, operands: &[Query]) {

@@ -12,6 +12,7 @@ use siding_store::ColumnId;
 use siding_values::{Expr, Type, Volatility};
 
 use super::identity::cell_id;
+use super::{ColumnAdvice, RoutineAdvice, TableAdvice};
 
 /// The identity of a catalog object: the same on all nodes, for as long as the object lives.
 pub type Oid = u32;
@@ -33,6 +34,7 @@ pub enum Definition {
     Comment(Comment),
     Composite(Composite),
     Extension(Extension),
+    Setting(Setting),
 }
 
 impl Definition {
@@ -68,6 +70,9 @@ pub struct TableDefinition {
     pub options: Vec<(String, String)>,
     /// Set if this table is a materialized view.
     pub materialized: Option<Materialized>,
+    /// After `DISABLE TRIGGER ALL`: writes to it are not held to foreign keys, and set off no referential action.
+    pub ignores_foreign_keys: bool,
+    pub advice: TableAdvice,
 }
 
 /// Where the rows of a materialized view come from. In all else it is a table, and replicates as one.
@@ -107,6 +112,7 @@ pub struct Column {
     pub identity: Option<Identity>,
     /// The expression of a generated column, cast to its type. It is computed when a row is read.
     pub generated: Option<Expression>,
+    pub advice: ColumnAdvice,
     pub(crate) storage: Storage,
 }
 
@@ -139,6 +145,7 @@ impl Column {
             default: None,
             identity: None,
             generated: None,
+            advice: ColumnAdvice::default(),
             storage: Storage {
                 cell: cell_id(oid, 0),
                 rewrites: 0,
@@ -301,7 +308,16 @@ pub struct Trigger {
     pub new_table: Option<String>,
     /// Set for a constraint trigger.
     pub deferral: Option<Deferral>,
-    pub enabled: bool,
+    pub enabled: Enabled,
+}
+
+/// In which sessions a trigger fires, by their `session_replication_role`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enabled {
+    Never,
+    AtOrigin,
+    AtReplica,
+    Always,
 }
 
 /// When a trigger fires.
@@ -393,6 +409,14 @@ pub struct Extension {
     pub name: String,
 }
 
+/// The value that a setting has at the start of every session.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Setting {
+    pub oid: Oid,
+    pub name: String,
+    pub value: String,
+}
+
 /// A domain.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Domain {
@@ -440,6 +464,7 @@ pub struct Routine {
     pub security_definer: bool,
     /// Its `SET` clauses.
     pub settings: Vec<(String, String)>,
+    pub advice: RoutineAdvice,
 }
 
 /// What is kept of a body that is bound as a view is, besides its statements.

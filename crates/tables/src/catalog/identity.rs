@@ -26,6 +26,7 @@ pub enum ObjectKind {
     EnumLabel,
     Composite,
     Extension,
+    Setting,
 }
 
 /// PostgreSQL's own objects are below this.
@@ -108,6 +109,7 @@ impl Definition {
             Self::Enum(object) => (ObjectKind::Enum, object.oid, object.schema, &object.name),
             Self::Domain(object) => (ObjectKind::Domain, object.oid, object.schema, &object.name),
             Self::Composite(object) => (ObjectKind::Composite, object.oid, object.schema, &object.name),
+            Self::Setting(object) => (ObjectKind::Setting, object.oid, 0, &object.name),
             Self::Extension(object) => (ObjectKind::Extension, object.oid, object.schema, &object.name),
             Self::Function(object) => (ObjectKind::Function, object.oid, object.schema, &object.name),
             Self::Comment(object) => (ObjectKind::Comment, object.oid, object.object, ""),

@@ -58,7 +58,7 @@ impl Catalog {
 
         let objects = next.objects.clone();
         next.resolve_schemas(&objects);
-        next.resolve_extensions(&objects);
+        next.resolve_extensions_and_settings(&objects);
         next.resolve_types(&objects);
         next.resolve_functions(&objects);
         next.resolve_relations(&objects, |oid| (!all_touched && !touched.contains(&oid)).then_some(self));
@@ -80,10 +80,12 @@ impl Catalog {
         }
     }
 
-    fn resolve_extensions(&mut self, objects: &Objects) {
+    fn resolve_extensions_and_settings(&mut self, objects: &Objects) {
         for definition in objects.roots() {
-            if let Definition::Extension(extension) = definition {
-                self.extensions.push(extension.clone());
+            match definition {
+                Definition::Extension(extension) => self.extensions.push(extension.clone()),
+                Definition::Setting(setting) => self.settings.push(setting.clone()),
+                _ => {}
             }
         }
     }

@@ -77,10 +77,10 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; }
+    1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column) {
         32: name; 33: table; 34: number; 35: data_type, storage; 36: collation; 37: not_null; 38: default; 39: identity;
-        40: generated;
+        40: generated; 41: advice;
     }
     3 Index(Index) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
     4 Constraint(Constraint) { 32: name; 33: table; 34: kind; 35: deferral; 36: validated; }
@@ -96,6 +96,7 @@ formats! {
     11 Comment(Comment) { 32: object, part; 33: text; }
     12 Composite(Composite) { 32: name; 33: schema; 34: fields; }
     13 Extension(Extension) { 32: name; 33: schema; }
+    14 Setting(Setting) { 32: name; 33: value; }
 }
 
 /// The SQL in one cell.

@@ -15,7 +15,7 @@ use siding_values::{NoSession, Result, Value};
 
 use super::rows::Change;
 use super::{Locked, LockedRow, Transaction};
-use crate::catalog::{Action, Catalog, Constraint, Deferral, Oid, Table};
+use crate::catalog::{Action, Catalog, Constraint, Deferral, Enabled, Oid, Table, Trigger};
 use crate::errors::schema_moved;
 use crate::keys::{Link, Membership, Reference};
 use crate::layout::Decoder;
@@ -103,6 +103,35 @@ impl Transaction {
         Ok(())
     }
 
+    /// Turns off foreign keys and ordinary triggers, or turns them on again.
+    pub fn set_replica(&self, is_replica: bool) {
+        self.state.lock().is_replica = is_replica;
+    }
+
+    pub fn is_enabled(&self, trigger: &Trigger) -> bool {
+        match trigger.enabled {
+            Enabled::Never => false,
+            Enabled::AtOrigin => !self.state.lock().is_replica,
+            Enabled::AtReplica => self.state.lock().is_replica,
+            Enabled::Always => true,
+        }
+    }
+
+    /// Whether writes to a table leave its parents and children alone.
+    pub fn ignores_foreign_keys(&self, table: &Table) -> bool {
+        table.ignores_foreign_keys || self.state.lock().is_replica
+    }
+
+    /// Whether a write to a table is checked against a foreign key of `child`. If not, the commit leaves notes as a merge does,
+    /// so that orphans are listed here too. A row cannot do without the parent that it takes its scope from.
+    fn enforces(&self, written: &Table, child: &Table, key: Oid) -> bool {
+        let enforces = !self.ignores_foreign_keys(written) || child.scope_key.as_ref().is_some_and(|it| it.oid == key);
+        if !enforces {
+            self.state.lock().keeps_notes = true;
+        }
+        enforces
+    }
+
     /// Whether a write to this table has left a check that has yet to run.
     pub fn has_pending_checks(&self, table: Oid) -> bool {
         self.state.lock().checks.iter().any(|check| check.pending_on == Some(table))
@@ -143,7 +172,10 @@ impl Transaction {
         }
         for (constraint, key) in table.foreign_keys() {
             let has_value = |new: &[Value]| key.columns.iter().any(|position| !new[*position].is_null());
-            if change.new.is_some_and(has_value) && change.touches(&key.columns) {
+            if change.new.is_some_and(has_value)
+                && change.touches(&key.columns)
+                && self.enforces(table, table, constraint.oid)
+            {
                 queue(table.oid, constraint.oid, Demand::Row(change.row));
             }
         }
@@ -166,7 +198,7 @@ impl Transaction {
                 if change.new.is_some() { link.key.on_update } else { link.key.on_delete } == Action::Restrict;
             let is_free =
                 referenced.iter().any(Value::is_null) || restrict && self.has_other_parent(&link, &referenced)?;
-            if !is_free {
+            if !is_free && self.enforces(table, link.child, constraint.oid) {
                 queue(constraint.table, constraint.oid, Demand::NoChildren { referenced: referenced.into(), restrict });
             }
         }

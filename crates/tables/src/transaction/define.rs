@@ -104,7 +104,9 @@ impl Transaction {
                 [*table, key.parent].into_iter().try_for_each(|table| lock(table, TableLock::ShareRowExclusive))
             }
             _ if heading.is_part() => lock(heading.parent, TableLock::AccessExclusive),
-            Definition::Comment(_) | Definition::Schema(_) => lock(heading.oid, TableLock::AccessExclusive),
+            Definition::Comment(_) | Definition::Schema(_) | Definition::Setting(_) => {
+                lock(heading.oid, TableLock::AccessExclusive)
+            }
             // So that the schema is not dropped under it.
             _ => lock(heading.parent, TableLock::AccessShare)
                 .and_then(|()| lock(heading.oid, TableLock::AccessExclusive)),
@@ -217,7 +219,7 @@ impl Catalog {
                     .find(|other| other.routine.has_inputs_of(&function.routine));
                 other.map(|_| error!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types"))
             }
-            Definition::Comment(_) | Definition::Extension(_) => None,
+            Definition::Comment(_) | Definition::Extension(_) | Definition::Setting(_) => None,
         }
     }
 }

@@ -14,6 +14,9 @@ use crate::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, Tick};
 
+/// Other locks are on things that take memory of their own, and so have a limit already.
+const ADVISORY_LOCKS_MAX: usize = 200_000;
+
 /// What [`Transaction::lock_row`] found.
 #[derive(Debug)]
 pub enum Locked {
@@ -113,9 +116,16 @@ impl Transaction {
 
     /// Takes an advisory lock, for the session or else for the transaction. False if it was skipped.
     pub fn lock_advisory(&self, key: AdvisoryKey, shared: bool, for_session: bool, wait: Wait) -> Result<bool> {
-        let (target, mode) = (Target::from(Subject::Advisory(key)), Mode::advisory(shared, for_session));
-        if !for_session {
-            return self.acquire(target, mode, wait);
+        let (target, mode) = (Target::from(Subject::Advisory(key)), Mode::advisory(key, shared, for_session));
+        let of_transaction = self.state.lock().advisory_locks;
+        if of_transaction + self.connection.0.state.lock().advisory.len() >= ADVISORY_LOCKS_MAX {
+            bail!(OUT_OF_MEMORY, "a session can hold at most {ADVISORY_LOCKS_MAX} advisory locks");
+        } else if !for_session {
+            let before = self.locks_held();
+            let is_granted = self.acquire(target, mode, wait)?;
+            let taken = self.locks_held() - before;
+            self.state.lock().advisory_locks += taken;
+            return Ok(is_granted);
         }
         let is_granted = self.request(target, mode, wait)? != Grant::Refused;
         if is_granted {

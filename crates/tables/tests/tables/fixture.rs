@@ -31,6 +31,8 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
     let oid = transaction.new_oid(ObjectKind::Table, schema, "t").unwrap();
     let table = TableDefinition {
         materialized: None,
+        ignores_foreign_keys: false,
+        advice: Default::default(),
         oid,
         schema,
         name: "t".into(),

@@ -37,6 +37,14 @@ pub(super) fn declare(library: &mut Library) {
             Ok(call.value(0).as_str().map(|key| from_pairs([(key, call.value(1).as_str())])).into())
         })
         .accepts_null();
+    library.scalar("hstore(record) -> hstore", |call| {
+        let Some(row) = call.value(0).as_record() else { return Ok(Value::Null) };
+        let text = |(value, field): (&Value, &crate::Field)| {
+            (!value.is_null()).then(|| value.to_text(&field.ty, call.context))
+        };
+        let texts: Vec<_> = row.values.iter().zip(row.fields()).map(text).collect();
+        Ok(from_pairs(row.fields().iter().zip(&texts).map(|(field, text)| (field.name.as_str(), text.as_deref()))))
+    });
     library.scalar("hstore(text[], text[]) -> hstore", |call| {
         let (keys, values) = (call.array(0).elements(), call.array(1).elements());
         if keys.len() != values.len() {

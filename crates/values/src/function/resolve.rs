@@ -191,6 +191,9 @@ fn failure(name: &str, arguments: &Arguments, ambiguous: bool) -> Error {
     let problem = if ambiguous { "is not unique" } else { "does not exist" };
     let message =
         if kind == "operator" { format!("{kind} {problem}: {call}") } else { format!("{kind} {call} {problem}") };
+    if !ambiguous && is_missing_overload(name, arguments) {
+        return Error::unsupported(format_args!("the {kind} {call}"));
+    }
     let (error, reason) = match ambiguous {
         true => (error!(AMBIGUOUS_FUNCTION, "{message}"), format!("Could not choose a best candidate {kind}.")),
         false => {
@@ -198,6 +201,26 @@ fn failure(name: &str, arguments: &Arguments, ambiguous: bool) -> Error {
         }
     };
     error.with_hint(reason + " You might need to add explicit type casts.")
+}
+
+/// Whether PostgreSQL has a function or an operator for this call, of a name under which only others are declared here.
+fn is_missing_overload(name: &str, arguments: &Arguments) -> bool {
+    let types = Vec::from_iter(arguments.values.iter().map(|value| value.ty.name()));
+    let types = Vec::from_iter(types.iter().map(String::as_str));
+    matches!(
+        (name, &types[..]),
+        ("*<" | "*<=" | "*=" | "*<>" | "*>=" | "*>" | "~<~" | "~<=~" | "~>=~" | "~>~" | "#=" | "%#" | "%%", _)
+            | ("#<#" | "#<=#" | "#>#" | "#>=#", ["hstore", _])
+            | ("@@", ["text" | "varchar", "text" | "varchar" | "unknown"])
+            | ("&" | "|", ["macaddr", "macaddr"])
+            | ("~" | "trunc", ["macaddr"])
+            | ("+" | "-", ["pg_lsn", "numeric"])
+            | ("-", ["pg_lsn", "pg_lsn"])
+            | ("age", ["xid"])
+            | ("min" | "max", ["xid8"])
+            | ("hstore", ["_text"])
+            | ("like_escape", ["bytea", "bytea"])
+    )
 }
 
 impl<'a> Candidate<'a> {

@@ -22,9 +22,10 @@ use crate::samples;
 const MOST_CASES: usize = 300;
 const MOST_ROWS: usize = 20;
 
-/// Functions that cannot be compared: their results depend on the clock or are our own by design.
+/// Functions that cannot be compared: their results depend on the clock or are our own by design. Of `crypt`'s algorithms
+/// there is only one, whose salts no sample is.
 const INCOMPARABLE: &str = "now transaction_timestamp statement_timestamp current_timestamp current_date current_time \
-    localtime localtimestamp pg_column_size";
+    localtime localtimestamp pg_column_size crypt";
 
 /// Functions of floats whose last digit depends on the system's maths library in PostgreSQL.
 const APPROXIMATE: &str = "sin cos tan cot asin acos atan atan2 sind cosd tand cotd asind acosd atand atan2d sinh \
@@ -83,7 +84,9 @@ impl Oracle {
         let server = Postgres::start(&["fsync=off", "timezone=Europe/London", "log_min_messages=fatal"]).unwrap();
         let settings = Settings { time_zone: parse_time_zone("Europe/London").unwrap().0, ..Settings::default() };
         let mut client = server.connect().unwrap();
-        client.batch_execute("CREATE EXTENSION citext; CREATE EXTENSION hstore").unwrap();
+        for extension in ["citext", "hstore", "pgcrypto", "uuid-ossp"] {
+            client.batch_execute(&format!("CREATE EXTENSION \"{extension}\"")).unwrap();
+        }
         Self { client, settings, differences: BTreeMap::new(), _server: server }
     }
 

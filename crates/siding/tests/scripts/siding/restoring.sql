@@ -5,7 +5,6 @@ SELECT pg_catalog.set_config('search_path', '', false);
 SET check_function_bodies = false;
 > SET
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
-> WARNING 01000
 > CREATE EXTENSION
 COMMENT ON EXTENSION "uuid-ossp" IS 'generate universally unique identifiers (UUIDs)';
 > COMMENT

@@ -13,7 +13,7 @@ SET client_encoding = 'LATIN1';
 > ERROR 0A000
 SET standard_conforming_strings = off;
 > ERROR 0A000
-SET session_replication_role = replica;
+SET array_nulls = off;
 > ERROR 0A000
 CREATE ROLE temporary_worker VALID UNTIL '2030-01-01';
 > ERROR 0A000
@@ -33,7 +33,7 @@ SELECT pg_export_snapshot();
 > ERROR 0A000
 SELECT * FROM pg_stat_bgwriter;
 > ERROR 0A000
-SHOW wal_level;
+SHOW wal_buffers;
 > ERROR 0A000
 SELECT xmax FROM pg_class;
 > ERROR 0A000

@@ -18,6 +18,9 @@ pub fn declare(library: &mut Library) {
     for signature in ["pg_relation_size(regclass) -> int8", "pg_table_size(regclass) -> int8"] {
         library.scalar(signature, |call| size(call, true, false)).volatile();
     }
+    // There are no forks besides the main one.
+    let of_fork = |call: &Call| size(call, call.text(1) == "main", false);
+    library.scalar("pg_relation_size(regclass, text) -> int8", of_fork).volatile();
     library.scalar("pg_indexes_size(regclass) -> int8", |call| size(call, false, true)).volatile();
     library.scalar("pg_total_relation_size(regclass) -> int8", |call| size(call, true, true)).volatile();
     library.scalar("pg_database_size pg_tablespace_size(T) -> int8 for oid name", database_size).volatile();

@@ -89,6 +89,9 @@ impl Parts {
             "MON" => month()?[..3].to_owned(),
             "DAY" => padded(day()?, 9),
             "DY" => day()?[..3].to_owned(),
+            "RM" if self.date.month == 0 && self.date.year != 0 => {
+                padded(if self.date.year > 0 { "XII" } else { "I" }, 4)
+            }
             "RM" => roman(&(self.date.month + if self.date.month < 0 { 13 } else { 0 }).into())
                 .map(|month| padded(&month, 4))
                 .unwrap_or_default(),
