@@ -18,7 +18,8 @@ scope was entitled to, but they take space.
 **Scoping a table that has rows** would that way leave all of it on every tablet, and was refused at first. Deleting and inserting the rows
 again would lose offline edits and leave as many graves. So this one kind of move does erase, which is safe because the copies in the new
 scope are *conversions*: they beat the erasure and no other write. A stub for each row remains, except on a node that has never had a peer,
-which forgets them. One flaw is known: a column that another depot drops at the same time is listed as `schema` for the moved rows.
+which forgets them. A column that another depot dropped at the same time came back as a late write, so a drop now erases the
+conversions of what it saw as well.
 
 **Children.** Giving a dragged child a fresh version was our first idea, and is wrong twice over: two depots would write different
 cells for the same drag, and a drag could beat a real change of parent, leaving the child in a scope that its foreign key does not

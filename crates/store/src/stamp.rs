@@ -40,6 +40,11 @@ impl Version {
         Self { author: WriterId(self.author.0.saturating_add(1)), ..self }
     }
 
+    /// The version of an erasure that is to beat this write's conversions too, whoever makes them.
+    pub fn beyond_conversions(self) -> Self {
+        Self { author: WriterId(self.author.0.saturating_add(Self::CONVERSIONS_MAX)), ..self }
+    }
+
     /// This version, and then each that it may have been [`converted`](Self::converted) from.
     pub(crate) fn sources(self) -> impl Iterator<Item = Self> {
         let source = move |steps| Some(Self { author: WriterId(self.author.0.checked_sub(steps)?), ..self });

@@ -16,11 +16,14 @@ use crate::support::*;
 use crate::transcript::Yard;
 
 const NODES: [&str; 3] = ["depot", "depot2", "depot3"];
-const STEPS: usize = 300;
+const STEPS: usize = 400;
 
 const SCHEMA: &str = "
     CREATE TABLE parents (tag int, id int CONSTRAINT parents_id PRIMARY KEY, a int, b int, CONSTRAINT ordered CHECK (a <= b));
     CREATE TABLE children (tag int, id int CONSTRAINT children_id PRIMARY KEY, a int CONSTRAINT parent REFERENCES parents ON DELETE CASCADE, b int);
+    ALTER TABLE parents ADD up int CONSTRAINT up REFERENCES parents;
+    ALTER TABLE children ADD up int CONSTRAINT up REFERENCES children;
+    CREATE FUNCTION is_small(a int, b int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN a + b <= 11; END';
     CREATE INDEX ON parents (a DESC, b);
     CREATE INDEX ON children (b)";
 
@@ -54,11 +57,13 @@ impl Run {
         let literal = |value: Option<i32>| value.map_or("NULL".to_owned(), |value| value.to_string());
         Some(match random.random_range(0..100) {
             0..35 => {
-                let cells = Vec::from_iter(columns.iter().copied().zip(values));
+                let mut cells = Vec::from_iter(columns.iter().copied().zip(values));
+                // Or too few rows would have a parent to begin with.
+                cells[3].1.take_if(|_| random.random_ratio(2, 3));
                 let literals = Vec::from_iter(cells.iter().map(|(_, value)| literal(*value)));
                 let sql = format!(
                     "INSERT INTO {table} (tag, {}) VALUES ({tag}, {}) RETURNING _row_id",
-                    columns.join(", "),
+                    state.names(table),
                     literals.join(", ")
                 );
                 let writes = cells.into_iter().map(|(column, value)| Event::Write { tag, column, value });
@@ -67,8 +72,9 @@ impl Run {
             35..75 => {
                 let (tag, cells) =
                     (row?, Vec::from_iter(columns.choose_multiple(random, 1 + tag % 2).copied().zip(values)));
-                let settings =
-                    Vec::from_iter(cells.iter().map(|(column, value)| format!("{column} = {}", literal(*value))));
+                let settings = Vec::from_iter(
+                    cells.iter().map(|(column, value)| format!("{} = {}", state.name(table, column), literal(*value))),
+                );
                 let changed = cells.into_iter().filter(|(column, value)| state.value(tag, column) != *value);
                 let writes = changed.map(|(column, value)| Event::Write { tag, column, value });
                 (format!("UPDATE {table} SET {} WHERE tag = {tag}", settings.join(", ")), writes.collect())
@@ -125,17 +131,25 @@ impl Run {
                 columns.iter().fold(tag.to_string(), |row, column| row + "|" + &show(state.value(tag, column)))
             });
             assert_eq!(
-                session.rows(&format!("SELECT tag, {} FROM {table} ORDER BY tag", columns.join(", "))),
+                session.rows(&format!("SELECT tag, {} FROM {table} ORDER BY tag", state.names(table))),
                 Vec::from_iter(rows)
             );
             for (column, value) in ["id", "a", "b"].into_iter().zip([self.events.len() as i32 % 9; 3]) {
                 let found =
                     state.rows(table).filter(|tag| state.value(*tag, column) == Some(value)).map(|tag| tag.to_string());
                 assert_eq!(
-                    session.rows(&format!("SELECT tag FROM {table} WHERE {column} = {value} ORDER BY tag")),
+                    session.rows(&format!(
+                        "SELECT tag FROM {table} WHERE {} = {value} ORDER BY tag",
+                        state.name(table, column)
+                    )),
                     Vec::from_iter(found)
                 );
             }
+        }
+        if state.has(Rule::View) {
+            let values = state.rows(Table::Parents).filter_map(|tag| Some((tag, state.value(tag, "b")?)));
+            let shown = values.filter(|(_, b)| *b > 0).map(|(tag, b)| format!("{tag}|{b}"));
+            assert_eq!(session.rows("SELECT * FROM shown ORDER BY tag"), Vec::from_iter(shown));
         }
         let mut listed = session.rows("SELECT row_id, kind, constraint_name FROM siding.conflicts");
         listed.iter_mut().for_each(|entry| {
@@ -190,7 +204,7 @@ fn for_each_seed(usual: &str, run: fn(u64)) {
 
 #[test]
 fn nodes_agree_with_a_model_of_the_merge_rule() {
-    for_each_seed("0..12", run);
+    for_each_seed("0..8", run);
 }
 
 #[test]

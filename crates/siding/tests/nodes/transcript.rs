@@ -31,6 +31,7 @@ transcripts!(
     constraints_after_merges,
     conversions,
     loose_constraints,
+    late_rows,
     lost_parents,
     migrations,
     no_worse,

@@ -170,11 +170,17 @@ impl Transaction {
     }
 }
 
-/// Erases these cells of a row that lives on. They keep their versions, so that only a later write shows.
+/// Erases these cells of a row that lives on. They keep their times, so that only a later write shows.
 pub(crate) fn erase(draft: &mut Draft, key: RowKey, seen: &Document, cells: &[ColumnId]) -> siding_store::Result<()> {
     let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
     let found = cells.iter().filter_map(|cell| seen.cell(*cell)).filter(|cell| !cell.erased);
-    let erased = found.map(|cell| Cell { scope, erased: true, value: CellValue::new(), ..cell.clone() });
+    let erased = found.map(|cell| Cell {
+        scope,
+        version: cell.version.beyond_conversions(),
+        erased: true,
+        value: CellValue::new(),
+        ..cell.clone()
+    });
     draft.adopt(key, Document::from_cells(erased.collect()))
 }
 

@@ -28,13 +28,37 @@ pub enum Rule {
     Column(&'static str),
     /// On `children.b` where it is above 4.
     UniqueIndex,
-    /// On `children.b`. Unlike the others it can come back.
+    /// On `parents`, of two expressions.
+    UniquePair,
+    /// On `parents`, by way of a function.
+    SmallSum,
+    /// Of `parents.b`, under the name that it has.
+    View,
+    /// On `children.b`. It can come back, as can those below.
     NotNull,
+    /// `parents.b` is called `bee`.
+    Renamed,
+    /// `children.b` is a `bigint`.
+    Retyped,
 }
 
 impl Rule {
-    pub const ALL: [Self; 5] =
-        [Self::Column("x"), Self::Column("y"), Self::Column("z"), Self::UniqueIndex, Self::NotNull];
+    pub const ALL: [Self; 10] = [
+        Self::Column("x"),
+        Self::Column("y"),
+        Self::Column("z"),
+        Self::UniqueIndex,
+        Self::UniquePair,
+        Self::SmallSum,
+        Self::View,
+        Self::NotNull,
+        Self::Renamed,
+        Self::Retyped,
+    ];
+
+    fn can_come_back(self) -> bool {
+        matches!(self, Self::NotNull | Self::Renamed | Self::Retyped)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,14 +103,23 @@ impl<'a> State<'a> {
         self.0.iter().rfind(|(_, event)| **event == wanted).map(|(place, _)| *place)
     }
 
-    fn has(&self, rule: Rule) -> bool {
+    pub fn has(&self, rule: Rule) -> bool {
         let (added, dropped) = (self.last(Event::Add(rule)), self.last(Event::Drop(rule)));
-        if rule == Rule::NotNull { added > dropped } else { added.is_some() && dropped.is_none() }
+        if rule.can_come_back() { added > dropped } else { added.is_some() && dropped.is_none() }
     }
 
     pub fn columns(&self, table: Table) -> Vec<&'static str> {
         let added = ["x", "y", "z"].into_iter().filter(|name| table == Table::Parents && self.has(Rule::Column(name)));
-        ["id", "a", "b"].into_iter().chain(added).collect()
+        ["id", "a", "b", "up"].into_iter().chain(added).collect()
+    }
+
+    /// What SQL calls a column now.
+    pub fn name(&self, table: Table, column: &'static str) -> &'static str {
+        if (table, column) == (Table::Parents, "b") && self.has(Rule::Renamed) { "bee" } else { column }
+    }
+
+    pub fn names(&self, table: Table) -> String {
+        Vec::from_iter(self.columns(table).into_iter().map(|column| self.name(table, column))).join(", ")
     }
 
     fn inserted(&self, table: Table) -> impl Iterator<Item = usize> {
@@ -145,8 +178,9 @@ impl<'a> State<'a> {
 
     /// The statement that adds the rule or takes it away.
     pub fn toggle(&self, rule: Rule) -> Option<(String, Vec<Event>)> {
-        let is_gone = rule != Rule::NotNull && self.last(Event::Drop(rule)).is_some();
+        let is_gone = !rule.can_come_back() && self.last(Event::Drop(rule)).is_some();
         let mut events = vec![if self.has(rule) { Event::Drop(rule) } else { Event::Add(rule) }];
+        let b = self.name(Table::Parents, "b");
         let sql = match (rule, self.has(rule)) {
             _ if is_gone => return None,
             (Rule::Column(name), false) => format!("ALTER TABLE parents ADD {name} int DEFAULT 7"),
@@ -156,6 +190,16 @@ impl<'a> State<'a> {
             }
             (Rule::UniqueIndex, false) => "CREATE UNIQUE INDEX high ON children (b) WHERE b > 4".into(),
             (Rule::UniqueIndex, true) => "DROP INDEX high".into(),
+            (Rule::UniquePair, false) => format!("CREATE UNIQUE INDEX pair ON parents ((a + up), ({b} % 2))"),
+            (Rule::UniquePair, true) => "DROP INDEX pair".into(),
+            (Rule::SmallSum, false) => format!("ALTER TABLE parents ADD CONSTRAINT small CHECK (is_small(a, {b}))"),
+            (Rule::SmallSum, true) => "ALTER TABLE parents DROP CONSTRAINT small".into(),
+            (Rule::View, false) => format!("CREATE VIEW shown AS SELECT tag, {b} AS b FROM parents WHERE {b} > 0"),
+            (Rule::View, true) => "DROP VIEW shown".into(),
+            (Rule::Renamed, false) => "ALTER TABLE parents RENAME b TO bee".into(),
+            (Rule::Renamed, true) => "ALTER TABLE parents RENAME bee TO b".into(),
+            (Rule::Retyped, false) => "ALTER TABLE children ALTER b TYPE bigint".into(),
+            (Rule::Retyped, true) => "ALTER TABLE children ALTER b TYPE int".into(),
             (Rule::NotNull, false) => "ALTER TABLE children ALTER b SET NOT NULL".into(),
             (Rule::NotNull, true) => "ALTER TABLE children ALTER b DROP NOT NULL".into(),
         };
@@ -167,15 +211,26 @@ impl<'a> State<'a> {
         let mut found = BTreeSet::new();
         for table in [Table::Parents, Table::Children] {
             let rows = Vec::from_iter(
-                self.rows(table).map(|tag| (tag, ["id", "a", "b"].map(|column| self.value(tag, column)))),
+                self.rows(table).map(|tag| (tag, ["id", "a", "b", "up"].map(|column| self.value(tag, column)))),
             );
-            for &(tag, [id, a, b]) in &rows {
+            for &(tag, [id, a, b, up]) in &rows {
                 let mut list_if = |is_broken: bool, kind, constraint, key| {
                     found.extend(is_broken.then_some(Conflict { tag, kind, constraint, key }))
                 };
                 let is_shared = |place: usize, value| rows.iter().filter(|(_, row)| row[place] == value).count() > 1;
                 list_if(id.is_none(), "not_null", "id", None);
+                list_if(up.is_some() && rows.iter().all(|(_, row)| row[0] != up), "foreign_key", "up", up);
                 if table == Table::Parents {
+                    let pair = |[_, a, b, up]: [Option<i32>; 4]| Some((a? + up?) * 2 + b? % 2);
+                    let own = pair([id, a, b, up]).filter(|_| self.has(Rule::UniquePair));
+                    let sharing = rows.iter().filter(|(_, row)| own.is_some() && pair(*row) == own).count();
+                    list_if(sharing > 1, "unique", "pair", own);
+                    list_if(
+                        self.has(Rule::SmallSum) && a.zip(b).is_some_and(|(a, b)| a + b > 11),
+                        "check",
+                        "small",
+                        None,
+                    );
                     list_if(is_shared(0, id), "unique", "parents_id", id);
                     list_if(a.zip(b).is_some_and(|(a, b)| a > b), "check", "ordered", None);
                 } else {
@@ -201,4 +256,4 @@ impl<'a> State<'a> {
     }
 }
 
-const EVERY_COLUMN: [&str; 6] = ["id", "a", "b", "x", "y", "z"];
+const EVERY_COLUMN: [&str; 7] = ["id", "a", "b", "up", "x", "y", "z"];

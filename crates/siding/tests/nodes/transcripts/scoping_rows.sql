@@ -45,3 +45,14 @@ TABLE held;
 -- @tablet4
 TABLE held;
 --> 1own 6f | {1,4} | {1}
+
+-- A moved value is no late write to a column that is dropped meanwhile.
+-- @depot
+CREATE TABLE crews (region int, spare text); INSERT INTO crews VALUES (3, 'x');
+-- @sync
+SELECT siding.set_scope_column('crews', 'region');
+-- @depot2
+ALTER TABLE crews DROP spare;
+-- @sync
+SELECT count(*) FROM siding.conflicts;
+--> 0
