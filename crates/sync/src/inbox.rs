@@ -9,7 +9,7 @@ use siding_store::{Holdings, Item, Need, NodeId, Snapshot};
 use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
-use crate::piece::{Addition, Fate, Piece};
+use crate::piece::{Addition, Fate, Piece, Proof};
 use crate::sets::{is_within, position};
 
 /// The rows of a piece that has waited this long are kept only in its file.
@@ -41,8 +41,7 @@ pub(crate) struct Entry {
     pub cursor: Cursor,
     /// Of the heads so far.
     pub needs: Vec<Need>,
-    /// Each with the node whose head names it.
-    pub proofs: Vec<(Need, NodeId)>,
+    pub proofs: Vec<Proof>,
     pub catalog: Vec<Arc<Item>>,
     /// Whether a publication has it.
     pub is_claimed: bool,

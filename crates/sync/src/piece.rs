@@ -58,6 +58,15 @@ pub(crate) struct Contents {
     pub file: Option<StagingFile>,
 }
 
+/// One of a head's [proofs](Head::proofs).
+#[derive(Clone, Copy)]
+pub(crate) struct Proof {
+    pub need: Need,
+    /// That head, and the node that wrote it.
+    pub named_by: Need,
+    pub origin: NodeId,
+}
+
 /// What one frame added to a piece.
 #[derive(Default)]
 pub(crate) struct Addition {
@@ -67,7 +76,7 @@ pub(crate) struct Addition {
     pub items: u64,
     pub has_census: bool,
     pub needs: Vec<Need>,
-    pub proofs: Vec<(Need, NodeId)>,
+    pub proofs: Vec<Proof>,
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
@@ -181,8 +190,10 @@ impl Contents {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            addition.proofs.extend(head.proofs.iter().map(|proof| (*proof, head.origin.node)));
-            addition.memory += KEPT_BYTES + 2 * size_of_val(&head.needs[..]) + 4 * size_of_val(&head.proofs[..]);
+            let named_by = Need { scope: span.lane.0, writer: span.lane.1, position: span.to };
+            addition.proofs.extend(head.proofs.iter().map(|&need| Proof { need, named_by, origin: head.origin.node }));
+            addition.memory +=
+                KEPT_BYTES + 2 * size_of_val(&head.needs[..]) + 2 * size_of::<Proof>() * head.proofs.len();
 
             self.heads.insert(span.lane, head);
         }

@@ -23,6 +23,7 @@ use crate::authority::{Authority, Review, is_believed};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
+use crate::piece::Proof;
 use crate::replica::Replica;
 use crate::sets::{ALL_WRITERS, is_within, position};
 
@@ -121,9 +122,9 @@ impl<'a> Judge<'a> {
             let mut conditions = Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
             for entry in &group.entries {
                 conditions.extend(&entry.needs);
-                conditions.extend(
-                    self.proofs(entry).filter(|(_, origin)| !self.has_lost(&*review, origin)).map(|(proof, _)| proof),
-                );
+                let proofs = self.proofs(entry, &whole.entries).into_iter();
+                conditions
+                    .extend(proofs.filter(|proof| !self.has_lost(&*review, &proof.origin)).map(|proof| proof.need));
             }
             for need in
                 conditions.into_iter().filter(|need| group.holdings.contains(need.scope) && !review.is_released(need))
@@ -155,7 +156,8 @@ impl<'a> Judge<'a> {
                     continue;
                 }
                 let needs = entry.needs.iter().map(|need| (*need, None));
-                let conditions = needs.chain(self.proofs(entry).map(|(proof, origin)| (proof, Some(origin))));
+                let conditions =
+                    needs.chain(self.proofs(entry, &entries).into_iter().map(|proof| (proof.need, Some(proof.origin))));
                 let (heeds_needs, mut is_ready) = (self.heeds_needs, true);
                 for (need, origin) in conditions.filter(|(need, _)| heeds_needs && holdings.contains(need.scope)) {
                     if self.first_unmet([need].into_iter(), &entries, &mut reaches)?.is_none() {
@@ -181,10 +183,18 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A depot is believed about moves without them.
-    fn proofs(&self, entry: &'a Entry) -> impl Iterator<Item = (Need, NodeId)> + use<'a> {
-        let are_needed = !entry.proofs.is_empty() && !is_believed(self.authority, &entry.piece.peer);
-        entry.proofs.iter().copied().filter(move |_| are_needed)
+    /// A depot is believed about moves without them, and so is a head that a depot among `entries` shows too. That one
+    /// leaves out what `entry` has, so the two could otherwise wait together for ever.
+    fn proofs(&self, entry: &Entry, entries: &[&Entry]) -> Vec<Proof> {
+        let is_depots = |entry: &&&Entry| is_believed(self.authority, &entry.piece.peer);
+        if entry.proofs.is_empty() || is_depots(&&entry) {
+            return Vec::new();
+        }
+        let manifests = Vec::from_iter(entries.iter().filter(is_depots).map(|entry| &entry.piece.manifest));
+        let is_vouched_for = |Need { scope, writer, position }| {
+            manifests.iter().any(|it| it.find((scope, writer)).is_some_and(|index| it.spans[index].to >= position))
+        };
+        entry.proofs.iter().copied().filter(|proof| !is_vouched_for(proof.named_by)).collect()
     }
 
     /// Whether what `origin` wrote and has not sent will never come from it. A tablet could claim that to get its moves believed.

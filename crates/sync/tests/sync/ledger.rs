@@ -139,10 +139,14 @@ impl Ledger {
 
     /// Whether the node shows each write of a transaction, or a later write of the same cell.
     pub fn shows(&self, version: Version, snapshot: &Snapshot) -> bool {
-        self.transactions[&version].1.iter().filter(|write| !self.damaged.contains(&write.key)).all(|write| {
-            let row = snapshot.document(write.key).unwrap();
+        self.find_missing(version, snapshot).is_none()
+    }
+
+    pub fn find_missing(&self, version: Version, snapshot: &Snapshot) -> Option<(Write, Document)> {
+        let writes = self.transactions[&version].1.iter().filter(|write| !self.damaged.contains(&write.key));
+        writes.map(|write| (*write, snapshot.document(write.key).unwrap())).find(|(write, row)| {
             let is_collected = self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
-            is_collected || row.cell(write.column).is_some_and(|cell| cell.version >= version)
+            !is_collected && row.cell(write.column).is_none_or(|cell| cell.version < version)
         })
     }
 

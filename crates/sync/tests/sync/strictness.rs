@@ -177,7 +177,12 @@ impl Strictness {
                         usize::from(fleet.nodes[&peer].clerk.copies().unwrap().iter().any(|copy| copy.id == version));
                 }
             }
-            assert!(keepers >= writer.quorum(), "{version:?} would be lost with its writer");
+            let missing = || {
+                Vec::from_iter(
+                    writer.peers.iter().map(|peer| ledger.find_missing(version, &fleet.store(*peer).snapshot())),
+                )
+            };
+            assert!(keepers >= writer.quorum(), "{version:?} would be lost with its writer: {:?}", missing());
         }
     }
 
