@@ -27,7 +27,7 @@ pub use fleet::{FleetOptions, fleet};
 pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end};
 pub use hosts::HostOptions;
 pub use idle::idle;
-pub use local::{LocalOptions, local};
+pub use local::{LocalOptions, ReadsOptions, local, reads};
 pub use repair::repair;
 pub use report::Report;
 pub use strict::strict;

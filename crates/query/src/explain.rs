@@ -18,6 +18,8 @@ pub struct ExplainOptions {
     pub analyze: bool,
     pub verbose: bool,
     pub costs: bool,
+    /// With `analyze`: say how many keys were read.
+    pub buffers: bool,
     pub timing: bool,
     pub summary: bool,
     pub json: bool,
@@ -47,13 +49,14 @@ pub struct Explainer<'a> {
 }
 
 impl Explainer<'_> {
-    /// `times` are the named durations of the summary.
-    pub fn lines(&self, times: &[(&str, Duration)]) -> Vec<String> {
+    /// `times` are the named durations of the summary, and `counts` are of the whole statement.
+    pub fn lines(&self, times: &[(&str, Duration)], counts: &[(&'static str, u64)]) -> Vec<String> {
         let printer = Printer::new(self.plan, self.context);
         let mut root = self.entry(&self.plan.root, &printer);
         if self.options.verbose && !self.plan.outputs.is_empty() {
             root.details.insert(0, ("Output", printer.list(&self.plan.outputs)));
         }
+        root.counts.extend(counts.iter().filter(|_| self.options.buffers));
         let tables = self.plan.common_tables.iter().flatten().map(|table| (format!("CTE {}", table.name), &table.node));
         let subqueries = (1..)
             .zip(&self.plan.subqueries)
@@ -238,14 +241,15 @@ fn describe_join(join: &Join, printer: &Printer) -> Entry {
     let keys = join.hash.iter().flatten();
     let keys: Vec<String> =
         keys.map(|(left, right)| format!("({} = {})", printer.print(left), printer.print(right))).collect();
+    let (method, label) = if join.is_merge { ("Merge", "Merge Cond") } else { ("Hash", "Hash Cond") };
     let kind = match (keys.is_empty(), join.kind) {
         (true, JoinKind::Inner) => "Nested Loop".to_owned(),
-        (false, JoinKind::Inner) => "Hash Join".to_owned(),
+        (false, JoinKind::Inner) => format!("{method} Join"),
         (true, kind) => format!("Nested Loop {kind:?} Join"),
-        (false, kind) => format!("Hash {kind:?} Join"),
+        (false, kind) => format!("{method} {kind:?} Join"),
     };
     Entry::new(kind)
-        .with("Hash Cond", expression::joined(keys, " AND "))
+        .with(label, expression::joined(keys, " AND "))
         .with("Join Filter", printer.all(&join.conditions))
 }
 

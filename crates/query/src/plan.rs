@@ -217,6 +217,8 @@ pub struct Join {
     /// Pairs of a left and a right expression that must be equal, by which the right input is kept in a hash table.
     /// With no pairs it is simply kept. With `None` it is run anew for each left row, and may read that row's slots.
     pub hash: Option<Vec<(Expr, Expr)>>,
+    /// Whether `hash` has one pair and both inputs ascend by it, so that they are read side by side and no table is needed.
+    pub is_merge: bool,
     /// The slots of each input that are read later: those to keep, or to fill with NULL.
     pub carried: [Vec<Slot>; 2],
     /// The slots from outside that the right input reads. What is kept of it is good for one value of these.
@@ -227,7 +229,8 @@ pub struct Join {
 
 impl Join {
     pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Self {
-        Self { kind, conditions, hash: None, carried: Default::default(), outer: Vec::new(), is_repeatable: false }
+        let (carried, outer) = Default::default();
+Self { kind, conditions, hash: None, is_merge: false, carried, outer, is_repeatable: false }
     }
 }
 

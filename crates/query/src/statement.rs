@@ -176,14 +176,21 @@ impl Prepared {
         let planned = self.plan(&snapshot);
         let mut times = vec![("Planning Time", start.elapsed())];
         let measurements = options.analyze.then(Rc::<Measurements>::default);
+        let mut counts = Vec::new();
         if options.analyze {
-            let (start, mut row) = (Instant::now(), Vec::new());
-            let mut execution = Execution::new(&planned.plan, host, snapshot, parameters, measurements.clone());
-            while execution.next(host, &mut row)? {}
+            let (start, before, mut row) = (Instant::now(), snapshot.keys_read(), Vec::new());
+            let mut execution = Execution::new(&planned.plan, host, snapshot.clone(), parameters, measurements.clone());
+            let (outcome, passed) = siding_tables::count_stored_keys(|| -> Result<()> {
+                while execution.next(host, &mut row)? {}
+                Ok(())
+            });
+            outcome?;
+            drop(execution);
             times.push(("Execution Time", start.elapsed()));
+            counts = vec![("Keys Read", snapshot.keys_read() - before), ("Stored Keys Passed", passed)];
         }
         Ok(Explainer { plan: &planned.plan, context: host, options, measurements: measurements.as_deref() }
-            .lines(&times))
+            .lines(&times, &counts))
     }
 }
 

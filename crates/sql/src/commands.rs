@@ -317,8 +317,9 @@ fn explain_options(given: &[NamedOption]) -> Result<ExplainOptions> {
             ("costs", _) => options.costs = flag()?,
             ("timing", _) => timing = Some(flag()?),
             ("summary", _) => summary = Some(flag()?),
+            ("buffers", _) => options.buffers = flag()?,
             // Each adds lines only where it has something to count, which here is nowhere.
-            ("buffers" | "wal" | "settings", _) => _ = flag()?,
+            ("wal" | "settings", _) => _ = flag()?,
             ("format", "text" | "json") => options.json = text == "json",
             ("format", "xml" | "yaml") => return Err(Error::unsupported(format_args!("EXPLAIN in {text}"))),
             ("format", _) => {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use rocksdb::{DBRawIterator, ReadOptions};
+use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
 use self_cell::self_cell;
 
 use crate::bytes::Reader;
@@ -349,4 +349,13 @@ impl NotePage {
         let mut reader = Reader(&self.bytes);
         std::iter::from_fn(move || reader.sized())
     }
+}
+
+/// Does some work, and says how many keys in memtables and files its cursors stepped over: live, overwritten or deleted.
+pub fn count_stored_keys<T>(work: impl FnOnce() -> T) -> (T, u64) {
+    rocksdb::perf::set_perf_stats(PerfStatsLevel::EnableCount);
+    let counters = [PerfMetric::InternalKeySkippedCount, PerfMetric::InternalDeleteSkippedCount];
+    let count = || counters.iter().map(|counter| PerfContext::default().metric(*counter)).sum::<u64>();
+    let before = count();
+    (work(), count() - before)
 }

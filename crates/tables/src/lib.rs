@@ -39,6 +39,6 @@ pub use interrupt::Interrupt;
 pub use keys::KeyRange;
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use scan::Scan;
-pub use siding_store::{RowId, Store};
+pub use siding_store::{RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction};

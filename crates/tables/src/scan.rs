@@ -20,6 +20,7 @@ pub struct Scan {
     source: Source,
     decoder: Decoder,
     reader: Arc<Reader>,
+    keys_read: u64,
 }
 
 enum Source {
@@ -63,13 +64,14 @@ impl Scan {
     }
 
     fn new(snapshot: &Snapshot, source: Source, decoder: Decoder) -> Self {
-        Self { source, decoder, reader: Arc::clone(&snapshot.reader) }
+        Self { source, decoder, reader: Arc::clone(&snapshot.reader), keys_read: 0 }
     }
 
     /// Moves to the next row and writes each wanted column to `row[position]`, leaving the other slots alone.
     #[inline]
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
         self.reader.interrupt.check()?;
+        self.keys_read += 1 + u64::from(matches!(self.source, Source::Index(_)) && !self.decoder.is_empty());
         match &mut self.source {
             Source::Table(scan) => scan.next(&mut self.decoder, row),
             Source::Index(scan) => scan.next(&mut self.decoder, row),
@@ -82,6 +84,7 @@ impl Scan {
 
 impl Drop for Scan {
     fn drop(&mut self) {
+        self.reader.keys_read.fetch_add(self.keys_read, std::sync::atomic::Ordering::Relaxed);
         let Source::Index(scan) = &mut self.source else { return };
         if let Entries::OfKey(cursor) = std::mem::replace(&mut scan.stored, Entries::None) {
             self.reader.spare_cursors.lock().push(cursor);

@@ -1,6 +1,7 @@
 //! What one statement reads: a snapshot of the store, with its own transaction's earlier writes laid over it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siding_store::{RowId, RowKey, TableId};
@@ -42,6 +43,7 @@ pub(crate) struct Reader {
     pub interpreter: Option<Arc<dyn Interpreter>>,
     pub interrupt: Arc<Interrupt>,
     pub built: BuiltIndexes,
+    pub keys_read: AtomicU64,
     /// Cursors that have looked a key up and can do so again, since making one costs as much as the look-up.
     pub spare_cursors: Mutex<Vec<siding_store::Cursor>>,
     /// Likewise, so that the look-ups of a loop can step from one row to the next.
@@ -126,6 +128,11 @@ impl Snapshot {
             Some(log) if table.is_temporary() => log.lock().rows_written() as u64,
             _ => self.stored.row_count(TableId(table.oid)),
         }
+    }
+
+    /// How many rows and index entries the transaction's finished scans have asked for.
+    pub fn keys_read(&self) -> u64 {
+        self.reader.keys_read.load(Ordering::Relaxed)
     }
 
     /// The size to plan for: the committed rows, unless the transaction has itself written more.

@@ -2,6 +2,9 @@
 //!
 //! Every figure is Siding's speed over PostgreSQL's, so more than 1 is faster. The rates go to standard error.
 
+mod queries;
+mod reads;
+
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -11,8 +14,9 @@ use siding_fleet::{Fleet, Postgres};
 
 use super::{Options, PATIENCE, Report, site};
 use crate::harrowgate::{Dataset, Target};
+use queries::Query;
+pub use reads::{ReadsOptions, reads};
 
-const APPLICATION: &str = include_str!("local/application.sql");
 const PGBENCH_SCALE: u64 = 10;
 /// Each query is tried on this many keys, whose answers are compared, and then timed on fresh ones.
 const COMPARED: u64 = 3;
@@ -26,12 +30,16 @@ pub struct LocalOptions {
     /// Leave pgbench out.
     #[arg(long)]
     pub no_pgbench: bool,
+    /// The node's --cache-mb, and PostgreSQL's shared_buffers.
+    #[arg(long, value_name = "N", default_value_t = 2048)]
+    pub cache_mb: u32,
 }
 
 /// Runs `local`. Pairs are (Siding, PostgreSQL).
 pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
-    let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", "2048", "--tls", "off"]);
-    let (node, postgres) = (node.patience(PATIENCE).start()?, Postgres::start(&["shared_buffers=2GB"])?);
+    let megabytes = local.cache_mb.to_string();
+let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", &megabytes, "--tls", "off"]);
+    let (node, postgres) = (node.patience(PATIENCE).start()?, Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?);
     let (urls, dataset) = ([node.url(), postgres.url()], options.dataset());
     let mut speeds = Vec::new();
     let mut record = |name: &str, [ours, theirs]: [f64; 2]| {
@@ -50,9 +58,9 @@ pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
 
     let mut clients = [node.connect()?, postgres.connect()?];
     clients[1].batch_execute("VACUUM ANALYZE")?;
-    for (name, query) in queries() {
+    for query in Query::all() {
         let time = Duration::from_secs_f64(local.seconds);
-        record(name, measure_query(&dataset, &mut clients, query, time).context(name)?);
+        record(query.name, measure_query(&dataset, &mut clients, &query, time).context(query.name)?);
     }
     if !local.no_pgbench {
         urls.iter().try_for_each(|url| pgbench(url, &format!("-iq -s {}", options.scaled(PGBENCH_SCALE))).map(drop))?;
@@ -72,18 +80,8 @@ pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     Ok(report)
 }
 
-fn queries() -> impl Iterator<Item = (&'static str, &'static str)> {
-    APPLICATION.split("\n\n-- ").skip(1).filter_map(|entry| entry.split_once('\n'))
-}
-
-fn measure_query(dataset: &Dataset, clients: &mut [Client; 2], query: &str, time: Duration) -> Result<[f64; 2]> {
-    let with_key = |round: u64| match query.split_once(" :") {
-        Some((before, rest)) => {
-            let (table, after) = rest.split_at(rest.find([' ', ';']).unwrap_or(rest.len()));
-            format!("{before} {}{after}", dataset.random_key(table, 1, round))
-        }
-        None => query.to_owned(),
-    };
+fn measure_query(dataset: &Dataset, clients: &mut [Client; 2], query: &Query, time: Duration) -> Result<[f64; 2]> {
+    let with_key = |round| query.sql(dataset, round);
     for query in (0..COMPARED).map(with_key) {
         let (ours, theirs) = (answer(&mut clients[0], &query)?, answer(&mut clients[1], &query)?);
         ensure!(ours == theirs, "wrong answer to {query}\nSiding: {ours:?}\nPostgreSQL: {theirs:?}");

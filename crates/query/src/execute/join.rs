@@ -1,4 +1,4 @@
-//! Nested loops and hash joins. Both yield rows in the order of their left input.
+//! Nested loops, merge joins and hash joins. All yield rows in the order of their left input.
 
 use siding_values::{Context, Expr, Result, Value};
 
@@ -78,6 +78,93 @@ impl<'p> Operator<'p> for NestedLoop<'p> {
                 }
                 self.right.open(run, frame)?;
                 self.progress = Progress::Unmatched;
+            }
+            let is_match = self.next_match(run, frame)?;
+            if self.progress.step(self.join, is_match, frame) {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+pub struct MergeJoin<'p> {
+    left: Input<'p>,
+    right: Input<'p>,
+    join: &'p Join,
+    keys: &'p (Expr, Expr),
+    /// The right rows that have `key`, and how many of them the current left row has met.
+    group: Buffer,
+    key: Value,
+    met: usize,
+    /// The key of the last right row that was read, if that is yet to have its turn, and what it wrote.
+    ahead: Option<Value>,
+    last_read: Vec<Value>,
+    is_exhausted: bool,
+    progress: Progress,
+}
+
+impl<'p> MergeJoin<'p> {
+    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, keys: &'p (Expr, Expr), memory: &Memory) -> Self {
+        let (group, progress) = (Buffer::new(join.carried[1].len(), memory), Progress::NeedsRow);
+        let (key, ahead, last_read) = Default::default();
+        Self { left, right, join, keys, group, key, met: 0, ahead, last_read, is_exhausted: false, progress }
+    }
+
+    /// Reads the right input up to the end of the rows that have `key`, which is not NULL.
+    fn gather(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let carried = &self.join.carried[1];
+        restore(frame, carried, &self.last_read);
+        while !self.is_exhausted {
+            match self.ahead.take_if(|ahead| *ahead <= self.key) {
+                Some(key) if key == self.key => self.group.push(saved(frame, carried))?,
+                None if self.ahead.is_some() => break,
+                _ => {}
+            }
+            self.is_exhausted = !self.right.next(run, frame)?;
+            self.ahead = (!self.is_exhausted).then(|| self.keys.1.eval(frame, run)).transpose()?;
+        }
+        self.last_read.clear();
+        self.last_read.extend(saved(frame, carried));
+        Ok(())
+    }
+
+    fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        while self.met < self.group.len() {
+            run.check_interrupt()?;
+            restore(frame, &self.join.carried[1], self.group.row(self.met));
+            self.met += 1;
+            if all_hold(&self.join.conditions, frame, run)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<'p> Operator<'p> for MergeJoin<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        (self.key, self.ahead, self.is_exhausted, self.progress) = (Value::Null, None, false, Progress::NeedsRow);
+        self.group.clear();
+        self.last_read.clear();
+        self.left.open(run, frame)?;
+        self.right.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        loop {
+            if self.progress == Progress::NeedsRow {
+                if !self.left.next(run, frame)? {
+                    return Ok(false);
+                }
+                let key = self.keys.0.eval(frame, run)?;
+                if key != self.key {
+                    self.key = key;
+                    self.group.clear();
+                    if !self.key.is_null() {
+                        self.gather(run, frame)?;
+                    }
+                }
+                (self.met, self.progress) = (0, Progress::Unmatched);
             }
             let is_match = self.next_match(run, frame)?;
             if self.progress.step(self.join, is_match, frame) {

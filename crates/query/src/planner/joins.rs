@@ -13,10 +13,12 @@ use siding_values::{Comparison, Expr, ExprKind};
 use super::Planner;
 use super::estimate::{Goal, HASH_BUILD, HASH_PROBE, OPERATION};
 use super::region::{Members, Region};
-use crate::plan::{Estimate, Join, JoinKind, Node, Slots, Step, reads_any, reads_only};
+use crate::plan::{Estimate, Join, JoinKind, Node, Slots, SortKey, Step, reads_any, reads_only};
 
 /// About how many rows a hash table can hold within a statement's memory limit.
 const HASHED_ROWS: f64 = 4e6;
+
+const MERGED_ROWS: f64 = 256.0;
 
 /// A way to join some of the members.
 struct Partial {
@@ -39,6 +41,8 @@ enum Method {
     HashMember,
     /// The rows so far are hashed, and the member's are looked up in them.
     HashSoFar,
+    /// The first member and this one are both read in the order of the two sides of the condition at this position.
+    Merge(usize),
 }
 
 /// The conditions that come due when a member is joined, by their positions in the region.
@@ -292,7 +296,35 @@ impl Search<'_> {
                 ways.push(way(Method::HashSoFar, &alone, so_far.total + built, common + built + own.rows * HASH_PROBE));
             }
         }
+        // Any other way is quicker for a few rows.
+        if member.lateral == 0 && so_far.rows.min(own.rows) > MERGED_ROWS && !self.planner.is_exhausted() {
+            ways.extend(due.joining.iter().find_map(|position| self.merge(left, index, *position, goal, rows)));
+        }
         ways
+    }
+
+    /// A merge join on the condition at `position`, if `left` is one member and both can be had in order with no sort.
+    fn merge(&self, left: &Partial, member: usize, position: usize, goal: &Goal, rows: f64) -> Option<Partial> {
+        let (Way::Start(_), first) = (&left.way, left.first) else { return None };
+        let keys = equality(&self.region.conditions[position].expr, &self.region.members[member].writes)?;
+        let keys = [keys.0, keys.1].map(|key| SortKey::ascending(key.peel().clone()));
+        let sorted = usize::from(goal.order.first() == Some(&keys[0]));
+        if self.region.members[first].kind != JoinKind::Inner || (sorted == 0 && !goal.order.is_empty()) {
+            return None;
+        }
+        let in_order = |member: usize, before: Members, key: &SortKey| {
+            // Asking for one row makes the order count for more than the cost of the whole.
+            let (local, goal) = (self.due(before, first, member).local, Goal { order: vec![key.clone()], rows: Some(1.0) });
+            let node = self.planner.plan(self.region.members[member].node, self.expressions(&local), &goal);
+            (node.estimate.sorted == 1).then(|| Rc::new(node))
+        };
+        let (start, right) = (in_order(first, 0, &keys[0])?, in_order(member, left.members, &keys[1])?);
+        let (so_far, own) = (start.estimate, right.estimate);
+        let total = so_far.total + own.total + (so_far.rows + own.rows + rows) * OPERATION;
+        let estimate = Estimate { rows, startup: so_far.startup + own.startup, total, sorted };
+        let left = Rc::new(Partial { members: left.members, estimate: so_far, first, way: Way::Start(start) });
+        let members = left.members | 1 << member;
+        Some(Partial { members, estimate, first, way: Way::Join { left, member, right, method: Method::Merge(position) } })
     }
 
     /// Conditions between the same members are rarely independent, so each counts for less than the one before.
@@ -317,6 +349,12 @@ impl Search<'_> {
         let node = match (method, kind) {
             (Method::Loop, _) => left.join(kind, right, Vec::new()),
             (Method::HashMember, _) => self.planner.hash_join(kind, left, right, conditions),
+            (Method::Merge(position), _) => {
+                let merged = &self.region.conditions[position].expr;
+                let keys = equality(merged, &self.region.members[member].writes).map(|(a, b)| vec![(a.clone(), b.clone())]);
+                let others = conditions.into_iter().filter(|condition| condition != merged).collect();
+                Node::new(Step::Join(Join { hash: keys, is_merge: true, ..Join::new(kind, others) }), vec![left, right])
+            }
             (Method::HashSoFar, JoinKind::Left) => self.planner.hash_join(JoinKind::Right, right, left, conditions),
             (Method::HashSoFar, _) => self.planner.hash_join(kind, right, left, conditions),
         };

@@ -100,7 +100,12 @@ fn a_split_fleet_heals() {
 
 #[test]
 fn the_application_gets_the_answers_that_postgresql_gives() {
-    bench::local(&options(0.01, 0.005), &LocalOptions { seconds: 0.0, no_pgbench: true }).unwrap();
+    bench::local(&options(0.01, 0.005), &LocalOptions { seconds: 0.0, no_pgbench: true, cache_mb: 64 }).unwrap();
+}
+
+#[test]
+fn small_queries_read_few_keys_even_of_a_hot_row_or_a_queue() {
+    bench::reads(&options(0.003, 0.03), &bench::ReadsOptions { depot: false }).unwrap();
 }
 
 #[test]
