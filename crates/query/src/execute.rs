@@ -121,7 +121,9 @@ impl<'p> Shared<'p> {
             Step::Expand(expand) => Box::new(expand::ExpandSets::new(input(0), expand, memory)),
             Step::Limit(limit) => Box::new(simple::LimitRows::new(input(0), limit)),
             Step::Join(join) => match &join.hash {
-                Some(pairs) if join.is_merge => Box::new(join::MergeJoin::new([input(0), input(1)], join, &pairs[0], memory)),
+                Some(pairs) if join.is_merge => {
+                    Box::new(join::MergeJoin::new([input(0), input(1)], join, &pairs[0], memory))
+                }
                 Some(hash) => Box::new(join::HashJoin::new([input(0), input(1)], join, hash, memory)),
                 None => Box::new(join::NestedLoop::new([input(0), input(1)], join, memory)),
             },

@@ -248,9 +248,7 @@ fn describe_join(join: &Join, printer: &Printer) -> Entry {
         (true, kind) => format!("Nested Loop {kind:?} Join"),
         (false, kind) => format!("{method} {kind:?} Join"),
     };
-    Entry::new(kind)
-        .with(label, expression::joined(keys, " AND "))
-        .with("Join Filter", printer.all(&join.conditions))
+    Entry::new(kind).with(label, expression::joined(keys, " AND ")).with("Join Filter", printer.all(&join.conditions))
 }
 
 fn describe_scan(scan: &Scan, printer: &Printer) -> Entry {

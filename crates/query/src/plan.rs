@@ -230,7 +230,7 @@ pub struct Join {
 impl Join {
     pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Self {
         let (carried, outer) = Default::default();
-Self { kind, conditions, hash: None, is_merge: false, carried, outer, is_repeatable: false }
+        Self { kind, conditions, hash: None, is_merge: false, carried, outer, is_repeatable: false }
     }
 }
 

@@ -12,6 +12,7 @@ use tempfile::TempPath;
 use crate::folder::Folder;
 use crate::health::{Health, check_room};
 use crate::keys::{self, Sink};
+use crate::pages::{ChangedKeys, ChangedRanges, Pages};
 use crate::salvage::LIMPING;
 use crate::watermark::{Level, Watermark};
 use crate::{Error, Options, Result, Summary};
@@ -22,13 +23,14 @@ const MERGE_OPERATOR: &str = "siding.summary";
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
 
 /// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
-pub(crate) struct Database(DB, rocksdb::Options, Option<Error>);
+pub(crate) struct Database(DB, rocksdb::Options, Option<Error>, Pages);
 
 pub(crate) struct Engine {
     pub(crate) db: DB,
     options: rocksdb::Options,
     /// What every write fails with, if the disk was full or failing at the start.
     pub(crate) read_only: Option<Error>,
+    pub(crate) pages: Pages,
     pub(crate) health: Health,
     watermark: Mutex<Watermark>,
     /// Last, so that the folder stays locked until RocksDB has closed.
@@ -37,7 +39,8 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) fn open_database(folder: &Folder, settings: &Options) -> Result<Database> {
-        let (mut options, path) = (engine_options(settings)?, folder.rows());
+        let (blocks, pages) = caches(settings.cache_bytes);
+        let (mut options, path) = (engine_options(settings, &blocks)?, folder.rows());
         crate::log_files::check(&path)?;
         options.set_disable_auto_compactions(folder.has(LIMPING));
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
@@ -57,10 +60,10 @@ impl Engine {
         if db.latest_sequence_number() < Level::read(&path).sequence {
             return Err(Error::damaged("the end of the log"));
         }
-        Ok(Database(db, options, read_only))
+        Ok(Database(db, options, read_only, pages))
     }
 
-    pub(crate) fn new(Database(db, options, read_only): Database, folder: Folder) -> Self {
+    pub(crate) fn new(Database(db, options, read_only, pages): Database, folder: Folder) -> Self {
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
         if folder.has(LIMPING) {
             health.note_damage();
@@ -69,7 +72,7 @@ impl Engine {
             tracing::error!(%error, hint = "free some space, or mend the disk", "serving only reads until the disk can be written");
             health.note_failed_write();
         }
-        Self { db, options, read_only, health, watermark, folder }
+        Self { db, options, read_only, pages, health, watermark, folder }
     }
 
     /// Converts an error of the database, and takes notice if it means damage.
@@ -95,18 +98,22 @@ impl Engine {
         check_room(self.db.path(), writes.0.size_in_bytes() as u64)?;
         let mut options = WriteOptions::default();
         options.set_sync(true);
-        self.change(|db| db.write_opt(writes.0, &options))?;
+        let written = self.change(|db| db.write_opt(writes.0, &options));
+        self.pages.note_keys(&writes.1);
+        written?;
         self.raise_watermark(self.db.latest_sequence_number());
         Ok(())
     }
 
     /// Applies `files` atomically and durably. Where they overlap, later files win.
-    pub(crate) fn ingest(&self, files: &[TempPath]) -> Result<()> {
+    pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
         check_room(self.db.path(), 0)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        let paths = files.iter().map(|file| file.to_path_buf()).collect();
-        self.change(|db| db.ingest_external_file_opts(&options, paths))?;
+        let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
+        let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
+        self.pages.note_ranges(files.iter().map(|file| &file.changed));
+        ingested?;
         self.raise_watermark(0);
         Ok(())
     }
@@ -146,33 +153,42 @@ impl Engine {
         let path = tempfile::Builder::new().suffix(".sst").tempfile_in(self.scratch())?.into_temp_path();
         let writer = SstFileWriter::create(&self.options);
         writer.open(&path)?;
-        Ok(SortedFile { writer, path })
+        Ok(SortedFile { writer, file: WrittenFile { path, changed: ChangedRanges::default() } })
     }
 }
 
 /// Changes for [`Engine::write`].
 #[derive(Default)]
-pub(crate) struct Writes(WriteBatch);
+pub(crate) struct Writes(WriteBatch, ChangedKeys);
 
 impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.1.add(key);
         if keys::is_additive(key) { self.0.merge(key, value) } else { self.0.put(key, value) }
     }
 
     fn delete(&mut self, key: &[u8]) {
+        self.1.add(key);
         self.0.delete(key);
     }
 }
 
-/// A file for [`Engine::ingest`]. It is deleted when its path is dropped.
+/// A file for [`Engine::ingest`]. It is deleted when this is dropped.
+pub(crate) struct WrittenFile {
+    path: TempPath,
+    changed: ChangedRanges,
+}
+
+/// One that is still being written.
 pub(crate) struct SortedFile<'a> {
     writer: SstFileWriter<'a>,
-    path: TempPath,
+    file: WrittenFile,
 }
 
 impl SortedFile<'_> {
     /// Keys must ascend strictly. No value deletes the key.
     pub(crate) fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.file.changed.add(key);
         Ok(match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
             Some(value) => self.writer.put(key, value),
@@ -180,16 +196,28 @@ impl SortedFile<'_> {
         }?)
     }
 
-    pub(crate) fn finish(mut self) -> Result<TempPath> {
+    pub(crate) fn finish(mut self) -> Result<WrittenFile> {
         self.writer.finish()?;
-        Ok(self.path)
+        Ok(self.file)
     }
 }
 
-fn engine_options(settings: &Options) -> Result<rocksdb::Options> {
-    // Three eighths of the memory cache blocks, a quarter buffers writes and a quarter sorts in a publish. The rest is sync's.
+/// Three eighths of the memory cache, a quarter buffers writes and a quarter sorts in a publish. The rest is sync's.
+///
+/// Only queries load pages, so blocks have all of the caches' share until then, and give way as pages come.
+fn caches(bytes: usize) -> (Cache, Pages) {
+    let (both, blocks_min) = (bytes / 8 * 3, bytes / 16);
+    let blocks = Cache::new_hyper_clock_cache(both, 0);
+    let mut resized = blocks.clone();
+    (
+        blocks,
+        Pages::new(both - blocks_min, move |pages| resized.set_capacity(both.saturating_sub(pages).max(blocks_min))),
+    )
+}
+
+fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksdb::Options> {
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&Cache::new_hyper_clock_cache(settings.cache_bytes / 8 * 3, 0));
+    blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);
     blocks.set_whole_key_filtering(false);
     // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.

@@ -24,11 +24,11 @@ mod summary;
 
 // Opening and reading.
 mod engine;
-mod finder;
 mod folder;
 mod health;
 mod log_files;
 mod options;
+mod pages;
 mod ranges;
 mod recent;
 mod salvage;
@@ -65,7 +65,6 @@ pub use check::Disagreement;
 pub use document::{Cell, CellValue, Document, Item};
 pub use draft::{Draft, ROW_BYTES_MAX};
 pub use error::{Error, Result};
-pub use finder::Finder;
 pub use folder::FORMAT;
 pub use gate::{Admission, Gate, Proposal, Receipt};
 pub use head::{Head, Heads, Need};
@@ -74,6 +73,7 @@ pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, Table
 pub use keys::prefix_end;
 pub use location::Location;
 pub use options::Options;
+pub use pages::Reader;
 pub use ranges::Items;
 pub use record::Record;
 pub use salvage::Salvaged;

@@ -17,11 +17,10 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
-use tempfile::TempPath;
 
 use crate::census::Sieve;
 use crate::changes::{ChangeList, Chunk, stamp};
-use crate::engine::Writes;
+use crate::engine::{Writes, WrittenFile};
 use crate::keys::{self, Sink};
 use crate::location::{Sources, forward};
 use crate::parallel::share_out;
@@ -209,7 +208,7 @@ const UNFINISHED: &str = "the placer is there until the publish finishes";
 /// How the staged runs reach RocksDB.
 enum Output {
     Batch(Writes),
-    Files(Vec<TempPath>),
+    Files(Vec<WrittenFile>),
 }
 
 impl Output {

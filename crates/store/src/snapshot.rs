@@ -12,7 +12,8 @@ use self_cell::self_cell;
 
 use crate::bytes::Reader;
 use crate::engine::Engine;
-use crate::{Document, Error, FleetId, Holdings, Record, Result, RowId, RowKey, Schema, TableId, keys, prefix_end};
+use crate::{Document, Error, FleetId, Holdings, Record, Result, RowId, RowKey, Schema, TableId, keys};
+use crate::{pages, prefix_end};
 
 /// What a snapshot knows without reading.
 #[derive(Clone)]
@@ -50,7 +51,7 @@ self_cell!(
 
 /// Cheap to clone. It holds no lock and delays nothing, but overwritten data stays on disk while it lives.
 #[derive(Clone)]
-pub struct Snapshot(Arc<(Pinned, Facts)>);
+pub struct Snapshot(Arc<(Pinned, Facts, pages::Version)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -60,11 +61,15 @@ pub enum Direction {
 
 impl Snapshot {
     pub(crate) fn new(engine: &Arc<Engine>, facts: Facts) -> Self {
-        Self(Arc::new((Pinned::new(engine.clone(), |engine| engine.db.snapshot()), facts)))
+        Self(Arc::new((Pinned::new(engine.clone(), |engine| engine.db.snapshot()), facts, engine.pages.version())))
     }
 
     pub(crate) fn facts(&self) -> &Facts {
         &self.0.1
+    }
+
+    pub(crate) fn version(&self) -> pages::Version {
+        self.0.2
     }
 
     /// Grows with every change. It means nothing to another node, or after a restart.
@@ -213,6 +218,18 @@ impl Snapshot {
 
     /// The cursor leaves out the first `hidden` bytes of each key.
     pub(crate) fn scan(&self, start: Vec<u8>, end: Bound<Vec<u8>>, direction: Direction, hidden: usize) -> Cursor {
+        self.scan_impatiently(start, end, direction, hidden, 0)
+    }
+
+    /// The cursor fails at a run of more than `skipped_max` deleted or overwritten keys, unless that is 0.
+    pub(crate) fn scan_impatiently(
+        &self,
+        start: Vec<u8>,
+        end: Bound<Vec<u8>>,
+        direction: Direction,
+        hidden: usize,
+        skipped_max: u64,
+    ) -> Cursor {
         let end = match end {
             Bound::Included(last) => [&last[..], &[0]].concat(),
             Bound::Excluded(end) => end,
@@ -223,6 +240,7 @@ impl Snapshot {
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         options.set_total_order_seek(true);
+        options.set_max_skippable_internal_keys(skipped_max);
         self.cursor(options, direction, progress, hidden)
     }
 
@@ -231,7 +249,7 @@ impl Snapshot {
         Cursor { position, direction, progress, hidden }
     }
 
-    fn engine(&self) -> &Engine {
+    pub(crate) fn engine(&self) -> &Engine {
         self.0.0.borrow_owner()
     }
 
@@ -289,17 +307,6 @@ impl Cursor {
         };
         self.progress = Progress::Started;
         Ok(Some((&key[self.hidden..], value)))
-    }
-
-    /// Makes a forward cursor give the first key from `key` on next.
-    pub(crate) fn seek(&mut self, key: &[u8]) {
-        self.position.with_dependent_mut(|_, iterator| iterator.seek(key));
-        self.repeat();
-    }
-
-    /// Makes the cursor give again the key that it gave last.
-    pub(crate) fn repeat(&mut self) {
-        self.progress = Progress::Placed;
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.

@@ -6,9 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tempfile::TempPath;
-
-use crate::engine::{Engine, Writes};
+use crate::engine::{Engine, Writes, WrittenFile};
 use crate::keys::{self, Sink};
 use crate::parallel::share_out;
 use crate::rewrite::Totals;
@@ -216,7 +214,7 @@ pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
 }
 
 /// Turns `runs` into files that do not overlap, on up to `threads` threads.
-pub(crate) fn write_files(runs: Vec<&Run>, engine: &Engine, threads: usize) -> Result<Vec<TempPath>> {
+pub(crate) fn write_files(runs: Vec<&Run>, engine: &Engine, threads: usize) -> Result<Vec<WrittenFile>> {
     let bytes: usize = runs.iter().map(|run| run.bytes).sum();
     let parts = (bytes / FILE_BYTES_MIN).clamp(1, threads).max(bytes.div_ceil(FILE_BYTES_MAX));
     let starts = split_keys(&runs, parts);

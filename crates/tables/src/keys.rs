@@ -10,12 +10,14 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use siding_store::{RowId, RowKey, prefix_end};
+use siding_store::{RowId, RowKey};
 use siding_values::key::{self, Order};
 use siding_values::{Category, Coercion, NoSession, Result, Type, Value};
+use smallvec::SmallVec;
 
 use crate::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, KeySource, Oid, Table};
 
+pub(crate) const OID_LEN: usize = 4;
 pub(crate) const ROW_ID_LEN: usize = 16;
 
 /// What the entries of flawed rows start with. No index has this OID.
@@ -123,7 +125,7 @@ pub struct KeyRange {
 }
 
 /// Entries from `start` up to, but not including, `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Span {
     pub start: Vec<u8>,
     pub end: Vec<u8>,
@@ -133,11 +135,17 @@ pub(crate) struct Span {
 
 impl Span {
     pub fn prefixed(prefix: &[u8]) -> Self {
-        Self { start: prefix.to_vec(), end: after(prefix), is_one_key: false }
+        let mut span = Self { start: prefix.to_vec(), end: prefix.to_vec(), is_one_key: false };
+        pass(&mut span.end);
+        span
     }
 
-    pub fn of_key(key: &[u8]) -> Self {
-        Self { is_one_key: true, ..Self::prefixed(key) }
+    /// Makes it the entries with one whole key.
+    pub fn set_key(&mut self, key: &[u8]) {
+        key.clone_into(&mut self.start);
+        key.clone_into(&mut self.end);
+        pass(&mut self.end);
+        self.is_one_key = true;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -145,8 +153,10 @@ impl Span {
     }
 }
 
-fn after(prefix: &[u8]) -> Vec<u8> {
-    prefix_end(prefix).expect("keys start with an OID, which is below 2^31")
+/// Turns a prefix into the first key after all that start with it.
+fn pass(prefix: &mut Vec<u8>) {
+    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    *prefix.last_mut().expect("keys start with an OID, which is below 2^31") += 1;
 }
 
 impl KeyRange {
@@ -154,32 +164,64 @@ impl KeyRange {
         Self { equal, lower: Bound::Unbounded, upper: Bound::Unbounded, not_null: false }
     }
 
-    pub(crate) fn span(&self, index: &Index) -> Span {
-        let prefix = index.prefix(&self.equal);
+    /// Replaces a span with this range's, in the memory that it has.
+    pub(crate) fn write_span(&self, index: &Index, Span { start, end, is_one_key }: &mut Span) {
+        start.clear();
+        start.reserve(32);
+        start.extend_from_slice(&index.oid.to_be_bytes());
+        self.equal.iter().zip(&index.keys).for_each(|(value, part)| key::encode(value, part.order(), start));
+        end.clone_from(start);
+        *is_one_key = self.equal.len() == index.keys.len();
         let is_bounded = self.not_null || !matches!((&self.lower, &self.upper), (Bound::Unbounded, Bound::Unbounded));
         let Some(order) = index.keys.get(self.equal.len()).filter(|_| is_bounded).map(IndexKey::order) else {
-            return Span { end: after(&prefix), start: prefix, is_one_key: self.equal.len() == index.keys.len() };
-        };
-        let at = |value: &Value| {
-            let mut key = prefix.clone();
-            key::encode(value, order, &mut key);
-            key
+            return pass(end);
         };
         let (first, last) = if order.descending { (&self.upper, &self.lower) } else { (&self.lower, &self.upper) };
+        if [first, last]
+            .iter()
+            .any(|bound| matches!(bound, Bound::Included(Value::Null) | Bound::Excluded(Value::Null)))
+        {
+            return end.clear();
+        }
         // A NULL's first byte is the lowest or the highest.
-        let start = match first {
-            Bound::Included(value) => at(value),
-            Bound::Excluded(value) => after(&at(value)),
-            Bound::Unbounded => [&prefix[..], &[1]].concat(),
+        for (bound, key, open, is_start) in [(first, start, 1, true), (last, end, u8::MAX, false)] {
+            match bound {
+                Bound::Included(value) | Bound::Excluded(value) => key::encode(value, order, key),
+                Bound::Unbounded => key.push(open),
+            }
+            if matches!((bound, is_start), (Bound::Excluded(_), true) | (Bound::Included(_), false)) {
+                pass(key);
+            }
+        }
+    }
+}
+
+/// Reads columns out of an index's keys, which saves fetching the rows.
+pub(crate) struct KeyDecoder {
+    /// The leading parts of the key, each with its column's position if that is wanted.
+    parts: SmallVec<[(key::Readable, Order, Option<usize>); 2]>,
+}
+
+impl KeyDecoder {
+    /// `None` unless the index at `place` has all of the `wanted` columns, in a form that can be read back.
+    pub fn new(table: &Table, place: usize, wanted: impl Iterator<Item = usize> + Clone) -> Option<Self> {
+        let keys = &table.indexes[place].keys;
+        let part_of = |position| keys.iter().position(|part| part.position() == Some(position));
+        let count = wanted.clone().try_fold(0, |count, position| Some(count.max(part_of(position)? + 1)))?;
+        let part = |part: &IndexKey| {
+            let position = part.position().filter(|position| wanted.clone().any(|wanted| wanted == *position));
+            Some((key::Readable::of(part.data_type(table))?, part.order(), position))
         };
-        let end = match last {
-            Bound::Included(value) => after(&at(value)),
-            Bound::Excluded(value) => at(value),
-            Bound::Unbounded => [&prefix[..], &[u8::MAX]].concat(),
-        };
-        let is_null =
-            |bound: &Bound<Value>| matches!(bound, Bound::Included(Value::Null) | Bound::Excluded(Value::Null));
-        Span { end: if is_null(first) || is_null(last) { start.clone() } else { end }, start, is_one_key: false }
+        Some(Self { parts: keys[..count].iter().map(part).collect::<Option<_>>()? })
+    }
+
+    /// `key` is without the index's OID. False if it cannot be read after all.
+    #[inline]
+    pub fn decode(&self, mut key: &[u8], row: &mut [Value]) -> bool {
+        self.parts.iter().all(|(readable, order, position)| {
+            let value = readable.decode(&mut key, *order);
+            value.map(|value| position.map(|position| row[position] = value)).is_some()
+        })
     }
 }
 

@@ -209,6 +209,11 @@ impl Decoder {
         self.stored.is_empty() && self.generated.is_none()
     }
 
+    /// The positions of the wanted columns, unless one is generated.
+    pub fn stored_columns(&self) -> Option<impl Iterator<Item = usize> + Clone> {
+        self.generated.is_none().then(|| self.stored.iter().map(|(_, position)| *position))
+    }
+
     /// Writes the wanted columns to their positions in `row`.
     #[inline]
     pub fn decode(&mut self, source: &impl CellSource, row: &mut [Value]) -> Result<()> {

@@ -3,160 +3,242 @@
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use siding_store::{Cursor, Direction, Finder, RowId, Rows, TableId};
+use siding_store::{Direction, Reader, RowId, TableId};
 use siding_values::{Result, Value, error};
 
-use crate::catalog::Table;
-use crate::errors::from_store;
-use crate::keys::{self, Membership, Span};
+use crate::catalog::{Oid, Table};
+use crate::errors::{from_store, vanished};
+use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
 use crate::layout::Decoder;
-use crate::snapshot::{Reader, Snapshot};
+use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, TableWrites, Tick, Write};
 
-/// A stream of rows.
+/// Some columns of a table's rows. It can be started again and again, as the inner side of a join is, and then costs
+/// little more than the search.
 pub struct Scan {
-    source: Source,
+    snapshot: Snapshot,
+    table: Arc<Table>,
     decoder: Decoder,
-    reader: Arc<Reader>,
+    /// The transaction's side.
+    log: Option<Arc<Mutex<TableWrites>>>,
+    has_stored_rows: bool,
+    /// Made when the first row is needed, which it may never be.
+    rows: Option<Reader>,
+    /// The last index that was used.
+    index: Option<Box<IndexScan>>,
+    source: Source,
     keys_read: u64,
 }
 
 enum Source {
     Table(TableScan),
-    Index(IndexScan),
+    Index,
     One(Option<(RowId, RowVersion)>),
 }
 
-/// The transaction's side of a scan.
-struct Own<T> {
-    log: Arc<Mutex<TableWrites>>,
-    tick: Tick,
-    next: Option<T>,
-}
-
 impl Scan {
-    pub(crate) fn table(snapshot: &Snapshot, table: &Table, decoder: Decoder) -> Self {
-        let own = snapshot.log(table).map(|log| {
-            let next = log.lock().rows(None, snapshot.tick).next().cloned();
-            Own { log: Arc::clone(log), tick: snapshot.tick, next }
-        });
-        let stored = snapshot.has_stored_rows(table).then(|| snapshot.stored.rows(TableId(table.oid)));
-        Self::new(snapshot, Source::Table(TableScan { stored, waiting: None, own }), decoder)
-    }
-
-    pub(crate) fn index(
-        snapshot: &Snapshot,
-        index: (&Arc<Table>, usize),
-        span: Span,
-        backwards: bool,
-        decoder: Decoder,
-    ) -> Result<Self> {
-        if span.is_empty() {
-            return Ok(Self::one(snapshot, None, decoder));
+    /// It has no rows until it is started. `columns` are the positions to decode.
+    pub fn new(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
+        Self {
+            snapshot: snapshot.clone(),
+            table: Arc::clone(table),
+            decoder: Decoder::new(table, columns),
+            log: snapshot.log(table).cloned(),
+            has_stored_rows: snapshot.has_stored_rows(table),
+            rows: None,
+            index: None,
+            source: Source::One(None),
+            keys_read: 0,
         }
-        Ok(Self::new(snapshot, Source::Index(IndexScan::new(snapshot, index, span, backwards)?), decoder))
     }
 
-    pub(crate) fn one(snapshot: &Snapshot, row: Option<(RowId, RowVersion)>, decoder: Decoder) -> Self {
-        Self::new(snapshot, Source::One(row), decoder)
+    /// Starts on all rows, in the order of their ids.
+    pub fn start_whole(&mut self) {
+        self.snapshot.remember(&self.table, None);
+        let own = self.log.as_ref().and_then(|log| log.lock().rows(None, self.snapshot.tick).next().cloned());
+        self.rows.iter_mut().for_each(|rows| rows.seek(&[], None, Direction::Forward));
+        self.source = Source::Table(TableScan { has_stored: self.has_stored_rows, waiting: None, own });
     }
 
-    fn new(snapshot: &Snapshot, source: Source, decoder: Decoder) -> Self {
-        Self { source, decoder, reader: Arc::clone(&snapshot.reader), keys_read: 0 }
+    /// Starts on the row with this `_row_id`, if there is one.
+    pub fn start_row(&mut self, row: RowId) -> Result<()> {
+        self.snapshot.remember(&self.table, Some(&Span::prefixed(&keys::flaw(self.table.key(row)))));
+        self.source = Source::One(self.snapshot.version(&self.table, row)?.map(|version| (row, version)));
+        Ok(())
+    }
+
+    /// Starts on the rows in a range of an index, in its order (then by row id) or the reverse.
+    pub fn start_range(&mut self, index: Oid, range: &KeyRange, backwards: bool) -> Result<()> {
+        self.start_span(index, backwards, false, |table, place, span| range.write_span(&table.indexes[place], span))
+    }
+
+    /// Starts on the rows that have this whole key of an index, for a constraint.
+    pub(crate) fn start_key(&mut self, index: Oid, key: &[u8]) -> Result<()> {
+        self.start_span(index, false, true, |_, _, span| span.set_key(key))
+    }
+
+    pub(crate) fn start_span(
+        &mut self,
+        index: Oid,
+        backwards: bool,
+        is_check: bool,
+        write: impl FnOnce(&Table, usize, &mut Span),
+    ) -> Result<()> {
+        let scan = match self.index.take() {
+            Some(scan) if self.table.indexes[scan.place].oid == index => self.index.insert(scan),
+            _ => self.index.insert(Box::new(IndexScan::new(
+                &self.snapshot,
+                &self.table,
+                index,
+                &self.decoder,
+                is_check,
+            )?)),
+        };
+        write(&self.table, scan.place, &mut scan.span);
+        self.snapshot.remember(&self.table, Some(&scan.span));
+        if scan.span.is_empty() {
+            self.source = Source::One(None);
+            return Ok(());
+        }
+        self.source = Source::Index;
+        scan.start(backwards);
+        self.log.as_ref().map_or(Ok(()), |log| scan.find_own(log, &self.table, self.snapshot.tick, None))
     }
 
     /// Moves to the next row and writes each wanted column to `row[position]`, leaving the other slots alone.
     #[inline]
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
-        self.reader.interrupt.check()?;
-        self.keys_read += 1 + u64::from(matches!(self.source, Source::Index(_)) && !self.decoder.is_empty());
+        self.snapshot.reader.interrupt.check()?;
+        self.keys_read += 1;
         match &mut self.source {
-            Source::Table(scan) => scan.next(&mut self.decoder, row),
-            Source::Index(scan) => scan.next(&mut self.decoder, row),
+            Source::Table(_) => self.next_in_table(row),
+            Source::Index => self.next_in_index(row),
             Source::One(one) => {
                 one.take().map(|(id, version)| self.decoder.decode(&version, row).map(|()| id)).transpose()
             }
         }
     }
-}
 
-impl Drop for Scan {
-    fn drop(&mut self) {
-        self.reader.keys_read.fetch_add(self.keys_read, std::sync::atomic::Ordering::Relaxed);
-        let Source::Index(scan) = &mut self.source else { return };
-        if let Entries::OfKey(cursor) = std::mem::replace(&mut scan.stored, Entries::None) {
-            self.reader.spare_cursors.lock().push(cursor);
-        }
-        self.reader.spare_finders.lock().extend(scan.finder.take());
-    }
-}
-
-struct TableScan {
-    stored: Option<Rows>,
-    /// A stored row that was read and has yet to have its turn.
-    waiting: Option<(RowId, RowVersion)>,
-    own: Option<Own<Write>>,
-}
-
-impl TableScan {
     #[inline]
-    fn next(&mut self, decoder: &mut Decoder, row: &mut [Value]) -> Result<Option<RowId>> {
+    fn next_in_table(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        let (Source::Table(scan), decoder) = (&mut self.source, &mut self.decoder) else { return Ok(None) };
         loop {
-            let own_next = self.own.as_ref().and_then(|own| Some(own.next.as_ref()?.row));
+            let own_next = scan.own.as_ref().map(|own| own.row);
             let is_first = |id: RowId| own_next.is_none_or(|own| id < own);
-            if self.waiting.is_none()
-                && let Some(stored) = &mut self.stored
-            {
-                match stored.advance().map_err(from_store)? {
+            if scan.waiting.is_none() && scan.has_stored {
+                let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
+                match rows.next_row().map_err(from_store)? {
                     Some((id, record)) if is_first(id) => return decoder.decode(&record, row).map(|()| Some(id)),
-                    Some((id, record)) => self.waiting = Some((id, RowVersion::stored(record.0.into()))),
-                    None => self.stored = None,
+                    Some((id, record)) => scan.waiting = Some((id, RowVersion::stored(record.0.into()))),
+                    None => scan.has_stored = false,
                 }
             }
-            if let Some((id, version)) = self.waiting.take_if(|(id, _)| is_first(*id)) {
+            if let Some((id, version)) = scan.waiting.take_if(|(id, _)| is_first(*id)) {
                 return decoder.decode(&version, row).map(|()| Some(id));
             }
-            let Some((write, own)) = self.own.as_mut().and_then(|own| Some((own.next.take()?, own))) else {
-                return Ok(None);
-            };
-            own.next = own.log.lock().rows(Some(write.row), own.tick).next().cloned();
-            self.waiting.take_if(|(id, _)| *id == write.row);
+            let Some((write, log)) = scan.own.take().zip(self.log.as_ref()) else { return Ok(None) };
+            scan.own = log.lock().rows(Some(write.row), self.snapshot.tick).next().cloned();
+            scan.waiting.take_if(|(id, _)| *id == write.row);
             if !write.deleted {
                 return decoder.decode(&write.version, row).map(|()| Some(write.row));
             }
         }
     }
+
+    #[inline]
+    fn next_in_index(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        let (Some(scan), tick) = (&mut self.index, self.snapshot.tick) else { return Ok(None) };
+        let Some(log) = &self.log else {
+            let Some(entry) = scan.stored.next(scan.backwards)? else { return Ok(None) };
+            let (key, id) = keys::split(entry)?;
+            let is_read = scan.key_decoder.as_ref().is_some_and(|decoder| decoder.decode(key, row));
+            return if is_read { Ok(Some(id)) } else { self.fetch(id, row) };
+        };
+        while scan.waiting.is_empty() {
+            let Some(entry) = scan.stored.next(scan.backwards)? else { break };
+            if log.lock().get(keys::split(entry)?.1, tick).is_none() {
+                scan.waiting.extend_from_slice(entry);
+            }
+        }
+        let is_first = scan.own.as_ref().is_none_or(|(own, _)| (*scan.waiting < own[OID_LEN..]) != scan.backwards);
+        if is_first && !scan.waiting.is_empty() {
+            let id = keys::split(&scan.waiting)?.1;
+            scan.waiting.clear();
+            return self.fetch(id, row);
+        }
+        let Some((entry, version)) = scan.own.take() else { return Ok(None) };
+        scan.find_own(log, &self.table, tick, Some(&entry))?;
+        self.decoder.decode(&version, row)?;
+        Ok(Some(keys::split(&entry)?.1))
+    }
+
+    #[inline]
+    fn fetch(&mut self, id: RowId, row: &mut [Value]) -> Result<Option<RowId>> {
+        if self.decoder.is_empty() {
+            return Ok(Some(id));
+        }
+        self.keys_read += 1;
+        let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
+        let found = rows.with_row(id, |record| self.decoder.decode(&record, row)).map_err(from_store)?;
+        found.ok_or_else(|| {
+            let name = self.index.as_ref().map_or("", |scan| &self.table.indexes[scan.place].name);
+            error!(INDEX_CORRUPTED, "index \"{name}\" lists a row that does not exist")
+                .with_hint("SELECT * FROM siding.check() shows the extent of the damage.")
+        })??;
+        Ok(Some(id))
+    }
+}
+
+impl Drop for Scan {
+    fn drop(&mut self) {
+        self.snapshot.reader.keys_read.fetch_add(self.keys_read, Ordering::Relaxed);
+        if let Some(scan) = self.index.take().filter(|scan| scan.is_check)
+            && let Entries::Stored(reader) = scan.stored
+        {
+            self.snapshot.keep_spare(reader);
+        }
+    }
+}
+
+struct TableScan {
+    has_stored: bool,
+    /// A stored row that was read and has yet to have its turn.
+    waiting: Option<(RowId, RowVersion)>,
+    /// The transaction's next row.
+    own: Option<Write>,
 }
 
 struct IndexScan {
-    /// `None` only as the scan is dropped.
-    finder: Option<Finder>,
-    table: Arc<Table>,
     place: usize,
+    is_check: bool,
+    /// If the keys have all the wanted columns.
+    key_decoder: Option<KeyDecoder>,
     span: Span,
     backwards: bool,
     stored: Entries,
-    /// A stored entry that was read and has yet to have its turn.
-    waiting: Option<Box<[u8]>>,
-    own: Option<Own<(Box<[u8]>, RowVersion)>>,
+    /// A stored entry that was read and has yet to have its turn, or nothing.
+    waiting: Vec<u8>,
+    /// The transaction's next entry.
+    own: Option<(Box<[u8]>, RowVersion)>,
 }
 
 enum Entries {
-    Stored(Cursor),
-    OfKey(Cursor),
+    Stored(Box<Reader>),
     Built(Arc<SortedEntries>, Range<usize>),
     None,
 }
 
 impl Entries {
+    /// Without the index's OID.
     #[inline]
     fn next(&mut self, backwards: bool) -> Result<Option<&[u8]>> {
         Ok(match self {
-            Self::Stored(cursor) | Self::OfKey(cursor) => cursor.advance().map_err(from_store)?.map(|(entry, _)| entry),
+            Self::Stored(reader) => reader.advance().map_err(from_store)?.map(|(entry, _)| entry),
             Self::Built(entries, rest) => {
-                if backwards { rest.next_back() } else { rest.next() }.map(|place| &*entries[place])
+                if backwards { rest.next_back() } else { rest.next() }.map(|place| &entries[place][OID_LEN..])
             }
             Self::None => None,
         })
@@ -164,78 +246,58 @@ impl Entries {
 }
 
 impl IndexScan {
-    fn new(snapshot: &Snapshot, (table, place): (&Arc<Table>, usize), span: Span, backwards: bool) -> Result<Self> {
-        let layout = &table.layout.indexes[place];
-        let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(table.indexes[place].oid);
+    fn new(snapshot: &Snapshot, table: &Arc<Table>, index: Oid, decoder: &Decoder, is_check: bool) -> Result<Self> {
+        let place = table.indexes.iter().position(|candidate| candidate.oid == index).ok_or_else(|| vanished(index))?;
+        let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(index);
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
-        } else if stored_signature() == Some(layout.signature) {
-            if span.is_one_key && !backwards {
-                let spare = snapshot.reader.spare_cursors.lock().pop();
-                Entries::OfKey(snapshot.stored.entries_with_key(&span.start, spare))
-            } else {
-                let direction = if backwards { Direction::Backward } else { Direction::Forward };
-                Entries::Stored(snapshot.stored.entries(&span.start, Some(&span.end), direction))
-            }
+        } else if stored_signature() == Some(table.layout.indexes[place].signature) {
+            let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
+            Entries::Stored(spare.unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))))
         } else {
-            let entries = snapshot.reader.built.get(snapshot, table, place)?;
-            let before = |bound: &[u8]| entries.partition_point(|entry| **entry < *bound);
-            let range = before(&span.start)..before(&span.end);
-            Entries::Built(entries, range)
+            Entries::Built(snapshot.reader.built.get(snapshot, table, place)?, 0..0)
         };
-        let own = snapshot.log(table).map(|log| Own { log: Arc::clone(log), tick: snapshot.tick, next: None });
-        let (finder, table) = (Some(snapshot.finder(table)), Arc::clone(table));
-        let mut scan = Self { finder, table, place, span, backwards, stored, waiting: None, own };
-        scan.find_own(None)?;
-        Ok(scan)
+        let key_decoder = decoder.stored_columns().and_then(|wanted| KeyDecoder::new(table, place, wanted));
+        let (span, waiting, own) = Default::default();
+        Ok(Self { place, is_check, key_decoder, span, backwards: false, stored, waiting, own })
+    }
+
+    fn start(&mut self, backwards: bool) {
+        let Span { start, end, is_one_key } = &self.span;
+        self.backwards = backwards;
+        self.waiting.clear();
+        match &mut self.stored {
+            Entries::Stored(reader) => {
+                let (start, end) =
+                    (&start[OID_LEN..], (start[..OID_LEN] == end[..OID_LEN.min(end.len())]).then(|| &end[OID_LEN..]));
+                match backwards {
+                    false if *is_one_key => reader.seek_key(start, end, self.is_check),
+                    false => reader.seek(start, end, Direction::Forward),
+                    true => reader.seek(start, end, Direction::Backward),
+                }
+            }
+            Entries::Built(entries, rest) => {
+                let before = |bound: &[u8]| entries.partition_point(|entry| **entry < *bound);
+                *rest = before(start)..before(end);
+            }
+            Entries::None => {}
+        }
     }
 
     /// Looks for the transaction's first entry, or the one that follows `last`.
-    fn find_own(&mut self, last: Option<&[u8]>) -> Result<()> {
-        let Some(own) = &mut self.own else { return Ok(()) };
+    fn find_own(
+        &mut self,
+        log: &Mutex<TableWrites>,
+        table: &Arc<Table>,
+        tick: Tick,
+        last: Option<&[u8]>,
+    ) -> Result<()> {
         let mut bounds = (Bound::Included(&self.span.start[..]), Bound::Excluded(&self.span.end[..]));
         if let Some(last) = last {
             *if self.backwards { &mut bounds.1 } else { &mut bounds.0 } = Bound::Excluded(last);
         }
-        own.next = own.log.lock().entry((&self.table, self.place), bounds, self.backwards, own.tick)?;
+        self.own = log.lock().entry((table, self.place), bounds, self.backwards, tick)?;
         Ok(())
-    }
-
-    #[inline]
-    fn next(&mut self, decoder: &mut Decoder, row: &mut [Value]) -> Result<Option<RowId>> {
-        let Some(own) = &mut self.own else {
-            let Some(entry) = self.stored.next(self.backwards)? else { return Ok(None) };
-            let id = keys::split(entry)?.1;
-            return self.fetch(id, decoder, row);
-        };
-        while self.waiting.is_none() {
-            let Some(entry) = self.stored.next(self.backwards)? else { break };
-            let is_replaced = own.log.lock().get(keys::split(entry)?.1, own.tick).is_some();
-            self.waiting = (!is_replaced).then(|| entry.into());
-        }
-        let is_first =
-            |entry: &mut Box<[u8]>| own.next.as_ref().is_none_or(|(own, _)| (*entry < *own) != self.backwards);
-        if let Some(entry) = self.waiting.take_if(is_first) {
-            return self.fetch(keys::split(&entry)?.1, decoder, row);
-        }
-        let Some((entry, version)) = own.next.take() else { return Ok(None) };
-        self.find_own(Some(&entry))?;
-        decoder.decode(&version, row)?;
-        Ok(Some(keys::split(&entry)?.1))
-    }
-
-    fn fetch(&mut self, id: RowId, decoder: &mut Decoder, row: &mut [Value]) -> Result<Option<RowId>> {
-        if let Some(finder) = self.finder.as_mut().filter(|_| !decoder.is_empty()) {
-            let found = finder.with_row(id, |record| decoder.decode(&record, row)).map_err(from_store)?;
-            found.ok_or_else(|| {
-                let error = error!(
-                    INDEX_CORRUPTED,
-                    "index \"{}\" lists a row that does not exist", self.table.indexes[self.place].name
-                );
-                error.with_hint("SELECT * FROM siding.check() shows the extent of the damage.")
-            })??;
-        }
-        Ok(Some(id))
     }
 }
 

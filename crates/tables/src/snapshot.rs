@@ -1,5 +1,6 @@
 //! What one statement reads: a snapshot of the store, with its own transaction's earlier writes laid over it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,7 +11,7 @@ use siding_values::{Result, Value};
 use crate::catalog::{Catalog, Oid, Table};
 use crate::database::Database;
 use crate::derive::StoredSchema;
-use crate::errors::{from_store, vanished};
+use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::keys::{self, KeyRange, Link, Reference, Span};
@@ -18,6 +19,8 @@ use crate::layout::Decoder;
 use crate::scan::{BuiltIndexes, Scan};
 use crate::serializable::Participant;
 use crate::writes::{RowVersion, TableWrites, Tick, Write, Writes};
+
+const SPARE_READERS_MAX: usize = 16;
 
 /// The rows that a statement reads. It is cheap to clone, and neither it nor its scans borrow anything.
 #[derive(Clone)]
@@ -44,10 +47,8 @@ pub(crate) struct Reader {
     pub interrupt: Arc<Interrupt>,
     pub built: BuiltIndexes,
     pub keys_read: AtomicU64,
-    /// Cursors that have looked a key up and can do so again, since making one costs as much as the look-up.
-    pub spare_cursors: Mutex<Vec<siding_store::Cursor>>,
-    /// Likewise, so that the look-ups of a loop can step from one row to the next.
-    pub spare_finders: Mutex<Vec<siding_store::Finder>>,
+    /// Those that have checked a key and can do so again, which a bulk load does for every row.
+    pub spare_readers: Mutex<VecDeque<Box<siding_store::Reader>>>,
 }
 
 /// One row of `siding.check()`.
@@ -79,8 +80,9 @@ impl Snapshot {
 
     /// All rows, in the order of their ids. `columns` are the positions to decode.
     pub fn scan(&self, table: &Arc<Table>, columns: &[usize]) -> Result<Scan> {
-        self.remember(table, None);
-        Ok(Scan::table(self, table, Decoder::new(table, columns)))
+        let mut scan = Scan::new(self, table, columns);
+        scan.start_whole();
+        Ok(scan)
     }
 
     /// How many rows a table has, if that is known without reading them.
@@ -98,27 +100,8 @@ impl Snapshot {
         backwards: bool,
         columns: &[usize],
     ) -> Result<Scan> {
-        let span = range.span(table.index(index).ok_or_else(|| vanished(index))?);
-        self.scan_span(table, index, span, backwards, columns)
-    }
-
-    pub(crate) fn scan_span(
-        &self,
-        table: &Arc<Table>,
-        index: Oid,
-        span: Span,
-        backwards: bool,
-        columns: &[usize],
-    ) -> Result<Scan> {
-        let place = table.indexes.iter().position(|candidate| candidate.oid == index).ok_or_else(|| vanished(index))?;
-        self.remember(table, Some(&span));
-        Scan::index(self, (table, place), span, backwards, Decoder::new(table, columns))
-    }
-
-    /// The row with this `_row_id`, if there is one.
-    pub fn scan_row(&self, table: &Arc<Table>, row: RowId, columns: &[usize]) -> Result<Scan> {
-        self.remember(table, Some(&Span::prefixed(&keys::flaw(table.key(row)))));
-        Ok(Scan::one(self, self.version(table, row)?.map(|version| (row, version)), Decoder::new(table, columns)))
+        let mut scan = Scan::new(self, table, columns);
+        scan.start_range(index, range, backwards).map(|()| scan)
     }
 
     /// How many committed rows a table has (for a temporary table: how many rows). The same on nodes with the same
@@ -165,7 +148,8 @@ impl Snapshot {
         StoredSchema::catalog_of(&**self.stored.schema())
     }
 
-    fn remember(&self, table: &Table, span: Option<&Span>) {
+    #[inline]
+    pub(crate) fn remember(&self, table: &Table, span: Option<&Span>) {
         if let Some(participant) = &self.participant {
             participant.footprint.lock().read(table.oid, span);
         }
@@ -175,13 +159,17 @@ impl Snapshot {
         self.writes.get(&table.oid)
     }
 
-    /// A spare finder of the table's rows, or a new one. Those of older snapshots are dropped on the way.
-    pub(crate) fn finder(&self, table: &Table) -> siding_store::Finder {
-        let (table, mut spares) = (TableId(table.oid), self.reader.spare_finders.lock());
-        spares.retain(|spare| spare.sequence() == self.stored.sequence());
-        match spares.iter().rposition(|spare| spare.table() == table) {
-            Some(place) => spares.remove(place),
-            None => siding_store::Finder::new(&self.stored, table),
+    pub(crate) fn take_spare(&self, index: Oid) -> Option<Box<siding_store::Reader>> {
+        let mut spares = self.reader.spare_readers.lock();
+        let place = spares.iter().rposition(|spare| spare.is_for(&self.stored, index.to_be_bytes()))?;
+        spares.remove(place)
+    }
+
+    pub(crate) fn keep_spare(&self, reader: Box<siding_store::Reader>) {
+        let mut spares = self.reader.spare_readers.lock();
+        spares.push_back(reader);
+        if spares.len() > SPARE_READERS_MAX {
+            spares.pop_front();
         }
     }
 
@@ -218,7 +206,8 @@ impl Snapshot {
         index: Oid,
         key: &[u8],
     ) -> Result<impl Iterator<Item = Result<RowId>> + use<>> {
-        let mut scan = self.scan_span(table, index, Span::of_key(key), false, &[])?;
+        let mut scan = Scan::new(self, table, &[]);
+        scan.start_key(index, key)?;
         Ok(std::iter::from_fn(move || scan.next(&mut []).transpose()))
     }
 

@@ -38,8 +38,9 @@ pub struct LocalOptions {
 /// Runs `local`. Pairs are (Siding, PostgreSQL).
 pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     let megabytes = local.cache_mb.to_string();
-let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", &megabytes, "--tls", "off"]);
-    let (node, postgres) = (node.patience(PATIENCE).start()?, Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?);
+    let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", &megabytes, "--tls", "off"]);
+    let (node, postgres) =
+        (node.patience(PATIENCE).start()?, Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?);
     let (urls, dataset) = ([node.url(), postgres.url()], options.dataset());
     let mut speeds = Vec::new();
     let mut record = |name: &str, [ours, theirs]: [f64; 2]| {

@@ -28,7 +28,11 @@ pub struct TableScan<'p> {
     scan: &'p Scan,
     /// What is left to read, last first.
     parts: Vec<Part<'p>>,
-    current: Option<siding_tables::Scan>,
+    /// Made at the first start, and whether it is in the middle of a part.
+    reader: Option<siding_tables::Scan>,
+    is_reading: bool,
+    /// For a scan of one range, which needs no parts.
+    only: KeyRange,
     /// The rows so far, if the parts may overlap.
     seen: Option<(HashSet<RowId, foldhash::fast::RandomState>, Reservation)>,
 }
@@ -41,11 +45,31 @@ enum Part<'p> {
 
 impl<'p> TableScan<'p> {
     pub fn new(scan: &'p Scan) -> Self {
-        Self { scan, parts: Vec::new(), current: None, seen: None }
+        Self { scan, parts: Vec::new(), reader: None, is_reading: false, only: KeyRange::equal(Vec::new()), seen: None }
     }
 
     fn is_backwards(&self) -> bool {
         matches!(self.scan.access, Access::Index { backwards: true, .. })
+    }
+
+    /// Puts a range with one value for each leading key into `only`. False if a NULL leaves it empty.
+    #[inline]
+    fn set_only(&mut self, range: &IndexRange, frame: &[Value], run: &Run) -> Result<bool> {
+        self.only.equal.clear();
+        for values in &range.equal {
+            match values.expressions().first().map(|value| value.eval(frame, run)).transpose()? {
+                Some(Value::Null) => return Ok(false),
+                value => self.only.equal.push(value.unwrap_or_default()),
+            }
+        }
+        if range.not_null {
+            let (Some(lower), Some(upper)) = (bound(&range.lower, frame, run)?, bound(&range.upper, frame, run)?)
+            else {
+                return Ok(false);
+            };
+            (self.only.lower, self.only.upper, self.only.not_null) = (lower, upper, true);
+        }
+        Ok(true)
     }
 
     /// Adds a part for each combination of the values of a range's leading keys.
@@ -126,8 +150,21 @@ fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
 impl<'p> Operator<'p> for TableScan<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.parts.clear();
-        self.current = None;
+        self.is_reading = false;
+        let table = &self.scan.slots.table;
+        if table.materialized.as_ref().is_some_and(|view| !view.populated) {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"{}\" has not been populated", table.name);
+        }
+        self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted));
         match &self.scan.access {
+            Access::Index { ranges, backwards }
+                if let [range] = &ranges[..]
+                    && range.equal.iter().all(KeyValues::is_single) =>
+            {
+                self.is_reading = self.set_only(range, frame, run)?;
+                let reader = self.reader.as_mut().filter(|_| self.is_reading);
+                return reader.map_or(Ok(()), |reader| reader.start_range(range.index.oid, &self.only, *backwards));
+            }
             Access::Full => self.parts.push(Part::Whole),
             Access::Rows(ids) => {
                 self.parts.extend(key_values(ids, frame, run)?.iter().filter_map(as_row_id).map(Part::Row))
@@ -145,11 +182,12 @@ impl<'p> Operator<'p> for TableScan<'p> {
         Ok(())
     }
 
-    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        let (slots, wanted, snapshot) = (&self.scan.slots, &self.scan.wanted, &run.shared.snapshot);
+    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        let (slots, backwards) = (&self.scan.slots, self.is_backwards());
+        let Some(reader) = &mut self.reader else { return Ok(false) };
         loop {
-            while let Some(current) = &mut self.current
-                && let Some(id) = current.next(&mut frame[slots.columns()])?
+            while self.is_reading
+                && let Some(id) = reader.next(&mut frame[slots.columns()])?
             {
                 if let Some((seen, reservation)) = &mut self.seen {
                     if !seen.insert(id) {
@@ -160,19 +198,13 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 frame[slots.row_id()] = row_id_value(id);
                 return Ok(true);
             }
-            self.current = None;
-            if slots.table.materialized.as_ref().is_some_and(|view| !view.populated) {
-                let name = &slots.table.name;
-                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"{name}\" has not been populated");
-            }
-            self.current = Some(match self.parts.pop() {
-                Some(Part::Whole) => snapshot.scan(&slots.table, wanted)?,
-                Some(Part::Row(id)) => snapshot.scan_row(&slots.table, id, wanted)?,
-                Some(Part::Range(index, range)) => {
-                    snapshot.scan_index(&slots.table, index.oid, &range, self.is_backwards(), wanted)?
-                }
+            match self.parts.pop() {
+                Some(Part::Whole) => reader.start_whole(),
+                Some(Part::Row(id)) => reader.start_row(id)?,
+                Some(Part::Range(index, range)) => reader.start_range(index.oid, &range, backwards)?,
                 None => return Ok(false),
-            });
+            }
+            self.is_reading = true;
         }
     }
 }

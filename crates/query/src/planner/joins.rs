@@ -314,7 +314,8 @@ impl Search<'_> {
         }
         let in_order = |member: usize, before: Members, key: &SortKey| {
             // Asking for one row makes the order count for more than the cost of the whole.
-            let (local, goal) = (self.due(before, first, member).local, Goal { order: vec![key.clone()], rows: Some(1.0) });
+            let (local, goal) =
+                (self.due(before, first, member).local, Goal { order: vec![key.clone()], rows: Some(1.0) });
             let node = self.planner.plan(self.region.members[member].node, self.expressions(&local), &goal);
             (node.estimate.sorted == 1).then(|| Rc::new(node))
         };
@@ -324,7 +325,12 @@ impl Search<'_> {
         let estimate = Estimate { rows, startup: so_far.startup + own.startup, total, sorted };
         let left = Rc::new(Partial { members: left.members, estimate: so_far, first, way: Way::Start(start) });
         let members = left.members | 1 << member;
-        Some(Partial { members, estimate, first, way: Way::Join { left, member, right, method: Method::Merge(position) } })
+        Some(Partial {
+            members,
+            estimate,
+            first,
+            way: Way::Join { left, member, right, method: Method::Merge(position) },
+        })
     }
 
     /// Conditions between the same members are rarely independent, so each counts for less than the one before.
@@ -351,7 +357,8 @@ impl Search<'_> {
             (Method::HashMember, _) => self.planner.hash_join(kind, left, right, conditions),
             (Method::Merge(position), _) => {
                 let merged = &self.region.conditions[position].expr;
-                let keys = equality(merged, &self.region.members[member].writes).map(|(a, b)| vec![(a.clone(), b.clone())]);
+                let keys =
+                    equality(merged, &self.region.members[member].writes).map(|(a, b)| vec![(a.clone(), b.clone())]);
                 let others = conditions.into_iter().filter(|condition| condition != merged).collect();
                 Node::new(Step::Join(Join { hash: keys, is_merge: true, ..Join::new(kind, others) }), vec![left, right])
             }

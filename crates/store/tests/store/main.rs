@@ -4,4 +4,5 @@ mod commits;
 mod damage;
 mod moves;
 mod node;
+mod pages;
 mod publishing;

@@ -13,6 +13,7 @@ use super::note::{Note, digest};
 use crate::catalog::{Catalog, Oid};
 use crate::errors::from_store;
 use crate::keys::{Link, Membership, Reference};
+use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 
 /// Where a conflict was when somebody last looked.
@@ -129,7 +130,8 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             };
             // The index may have been defined differently when the key was noted, so each row's key is made afresh.
             let (all, span) = (Vec::from_iter(0..table.columns.len()), crate::keys::Span::prefixed(key));
-            let (mut scan, mut row) = (snapshot.scan_span(table, index.oid, span, false, &all)?, table.empty_row());
+            let (mut scan, mut row) = (Scan::new(snapshot, table, &all), table.empty_row());
+            scan.start_span(index.oid, false, false, |_, _, place| *place = span)?;
             let mut rows = Vec::new();
             while let Some(id) = scan.next(&mut row)? {
                 rows.extend(

@@ -1,7 +1,7 @@
 //! Index keys: bytes that sort as their values do.
 //!
 //! Equal values have equal keys, and no key is the start of another, so the keys of columns can be strung together.
-//! Keys are never read back. A descending key is the ascending one with every bit flipped.
+//! Only the simplest can be read back. A descending key is the ascending one with every bit flipped.
 //!
 //! ```text
 //! NULL      0x00 if nulls come first, or else 0xff; every other key starts between the two
@@ -17,7 +17,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::datetime::DAY;
-use crate::{Array, Json, Numeric, Value};
+use crate::{Array, Json, Numeric, Type, Value, oid};
 
 const PRESENT: u8 = 0x01;
 
@@ -49,6 +49,54 @@ pub fn encode(value: &Value, order: Order, out: &mut Vec<u8>) {
     write(value, out);
     if order.descending {
         flip(&mut out[start..]);
+    }
+}
+
+/// A type whose keys say all that there is to say about their values.
+#[derive(Clone, Copy)]
+pub enum Readable {
+    Integer(fn(i64) -> Value),
+    Text,
+    Uuid,
+}
+
+impl Readable {
+    pub fn of(ty: &Type) -> Option<Self> {
+        Some(match ty.base().oid() {
+            oid::INT2 | oid::INT4 | oid::INT8 => Self::Integer(Value::Int),
+            oid::TIMESTAMP => Self::Integer(Value::Timestamp),
+            oid::TIMESTAMPTZ => Self::Integer(Value::TimestampTz),
+            oid::DATE => Self::Integer(|days| Value::Date(days as i32)),
+            oid::BOOL => Self::Integer(|truth| Value::Bool(truth != 0)),
+            oid::TEXT | oid::VARCHAR => Self::Text,
+            oid::UUID => Self::Uuid,
+            _ => return None,
+        })
+    }
+
+    /// Takes one column off the front of a key. `None` if that is damaged, or is text or a UUID that descends.
+    #[inline]
+    pub fn decode(self, key: &mut &[u8], order: Order) -> Option<Value> {
+        let first = *key.split_off_first()?;
+        let mask = if order.descending { u8::MAX } else { 0 };
+        Some(match self {
+            _ if first == 0 || first == u8::MAX => Value::Null,
+            Self::Integer(value) => {
+                let (sign, length) =
+                    if first ^ mask < 0x80 { (-1, 0x7f - (first ^ mask)) } else { (0, (first ^ mask) - 0x80) };
+                value(
+                    key.split_off(..usize::from(length))?
+                        .iter()
+                        .fold(sign, |sum, byte| sum << 8 | i64::from(byte ^ mask)),
+                )
+            }
+            _ if order.descending => return None,
+            Self::Text => {
+                let text = key.split_off(..=key.iter().position(|byte| *byte == 0)?)?;
+                Value::text(str::from_utf8(&text[..text.len() - 1]).ok()?)
+            }
+            Self::Uuid => Value::Uuid(key.split_off(..16)?.try_into().ok()?),
+        })
     }
 }
 

@@ -31,7 +31,8 @@ pub struct ReadsOptions {
 /// Runs `reads`.
 pub fn reads(options: &Options, own: &ReadsOptions) -> Result<Report> {
     let cache = if own.depot { "8192" } else { "256" };
-    let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", cache]).patience(PATIENCE).start()?;
+    let node =
+        Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", cache]).patience(PATIENCE).start()?;
     let dataset = options.dataset();
     let regions = if own.depot { dataset.regions() } else { vec![1] };
     dataset.load(&node.url(), Target::Siding, &regions)?;
@@ -106,7 +107,8 @@ fn hot_row(client: &mut Client, updates: u64, report: &mut Report) -> Result<()>
 
 /// Half of the rows leave in small transactions, and half in one.
 fn queue(client: &mut Client, rows: u64, report: &mut Report) -> Result<()> {
-    client.batch_execute("CREATE TABLE jobs (id bigserial PRIMARY KEY, state text); CREATE INDEX ON jobs (state, id)")?;
+    client
+        .batch_execute("CREATE TABLE jobs (id bigserial PRIMARY KEY, state text); CREATE INDEX ON jobs (state, id)")?;
     let add = |count: u64| format!("INSERT INTO jobs (state) SELECT 'due' FROM generate_series(1, {count})");
     let take = |count: u64| {
         format!("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT {count} FOR UPDATE SKIP LOCKED)")
