@@ -5,7 +5,7 @@
 //! condition may read the slots of a join's other side, which count as constants, so an index nested loop needs no
 //! code of its own and reaches through views, groups and unions.
 //!
-//! Two rules come from replication. A plan depends only on the catalog and on rounded row counts, which are the same
+//! Two rules come from replication. A plan depends only on the catalog and on `statistics`, which are the same
 //! on all nodes that hold the same data, so they all return rows in the same order. And since a merge can break any
 //! constraint, UNIQUE, NOT NULL and foreign keys inform estimates but never remove work.
 
@@ -17,16 +17,19 @@ mod joins;
 mod prune;
 mod region;
 mod simplify;
+mod statistics;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::Arc;
 
-use siding_tables::{Catalog, Snapshot, Table};
+use siding_tables::{Catalog, Table};
 use siding_values::{Expr, ExprKind};
 
 pub use conditions::{implies_predicate, key_expression};
-use estimate::{Goal, HASH_BUILD, OPERATION, rounded_size, sort_cost};
+use estimate::{Goal, HASH_BUILD, OPERATION, sort_cost};
 pub use simplify::simplify;
+pub use statistics::Facts;
+use statistics::Question;
 
 use crate::bind::is_volatile;
 use crate::plan::{
@@ -40,19 +43,21 @@ const EFFORT_LIMIT: usize = 20_000;
 /// How large a condition may grow by having computed columns replaced with their expressions.
 const SUBSTITUTION_LIMIT: usize = 200;
 
-/// A plan, with the table sizes that it was made for.
+/// A plan, with the answers that it was made from.
 pub struct Planned {
     pub plan: Plan,
-    sizes: Vec<(Arc<Table>, u64)>,
+    answers: Vec<Answer>,
 }
 
+type Answer = (Arc<Table>, Question, Option<f64>);
+
 impl Planned {
-    pub fn new(bound: &Plan, catalog: &Catalog, snapshot: &Snapshot) -> Self {
+    pub fn new(bound: &Plan, catalog: &Catalog, facts: &Facts) -> Self {
         let planner = Planner {
             bound,
             catalog,
-            snapshot,
-            sizes: RefCell::default(),
+            facts,
+            answers: RefCell::default(),
             effort: Cell::new(0),
             subqueries: bound.subqueries.iter().map(|_| OnceCell::new()).collect(),
             common_tables: bound.common_tables.iter().map(|_| OnceCell::new()).collect(),
@@ -66,21 +71,20 @@ impl Planned {
             slots: bound.slots.clone(),
         };
         planner.finish(&mut plan);
-        Self { plan, sizes: planner.sizes.into_inner() }
+        Self { plan, answers: planner.answers.into_inner() }
     }
 
     /// Whether planning anew would give this very plan.
-    pub fn is_current(&self, snapshot: &Snapshot) -> bool {
-        self.sizes.iter().all(|(table, size)| rounded_size(snapshot.rough_rows(table)) == *size)
+    pub fn is_current(&self, facts: &Facts) -> bool {
+        self.answers.iter().all(|(table, question, answer)| facts.answer(table, question) == *answer)
     }
 }
 
 struct Planner<'a> {
     bound: &'a Plan,
     catalog: &'a Catalog,
-    snapshot: &'a Snapshot,
-    /// The sizes that were asked for.
-    sizes: RefCell<Vec<(Arc<Table>, u64)>>,
+    facts: &'a Facts<'a>,
+    answers: RefCell<Vec<Answer>>,
     effort: Cell<usize>,
     subqueries: Vec<OnceCell<Subquery>>,
     common_tables: Vec<OnceCell<CommonTable>>,

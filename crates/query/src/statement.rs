@@ -14,7 +14,10 @@ use crate::bind::{Binder, Bound};
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::Step;
-use crate::planner::{Planned, simplify};
+use crate::planner::{Facts, Planned, simplify};
+
+/// How many plans a statement keeps, for different parameters.
+const PLANS_MAX: usize = 12;
 
 /// What a statement may refer to besides relations.
 #[derive(Clone, Debug, Default)]
@@ -69,10 +72,11 @@ pub enum Command {
 }
 
 /// A bound statement. It is good for as long as the catalog's version and the search path stay the same, and it plans
-/// itself anew whenever its tables' sizes call for that.
+/// itself anew whenever its tables or its parameters call for that.
 pub struct Prepared {
     bound: Bound,
-    planned: Mutex<Option<Arc<Planned>>>,
+    /// The last used first.
+    plans: Mutex<Vec<Arc<Planned>>>,
 }
 
 impl Prepared {
@@ -93,7 +97,7 @@ impl Prepared {
 
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
-        Self { bound, planned: Mutex::new(None) }
+        Self { bound, plans: Mutex::default() }
     }
 
     pub fn command(&self) -> Command {
@@ -128,17 +132,39 @@ impl Prepared {
         Ok(transaction.catalog().version() == self.bound.catalog.version())
     }
 
-    fn plan(&self, snapshot: &Snapshot) -> Arc<Planned> {
-        let known = self.planned.lock().clone();
-        known.filter(|planned| planned.is_current(snapshot)).unwrap_or_else(|| {
-            let planned = Arc::new(Planned::new(&self.bound.plan, &self.bound.catalog, snapshot));
-            self.planned.lock().insert(planned).clone()
-        })
+    /// Whether a table that it reads has a partial index, which only a plan made for constants can use.
+    pub fn meets_partial_index(&self) -> bool {
+        let (plan, mut is_met) = (&self.bound.plan, false);
+        let others = plan
+            .subqueries
+            .iter()
+            .flatten()
+            .map(|it| &it.node)
+            .chain(plan.common_tables.iter().flatten().map(|it| &it.node));
+        for root in others.chain([&plan.root]) {
+            root.walk(&mut |node| {
+                is_met |= matches!(&node.step, Step::Scan(scan) if scan.slots.table.indexes.iter().any(|it| it.predicate.is_some()))
+            });
+        }
+        is_met
+    }
+
+    fn plan(&self, host: &dyn Host, snapshot: &Snapshot, parameters: &[Value]) -> Arc<Planned> {
+        let context = WithParameters { host, parameters };
+        let (facts, mut plans) = (Facts::new(snapshot, &context), self.plans.lock());
+        match plans.iter().position(|planned| planned.is_current(&facts)) {
+            Some(place) => plans[..=place].rotate_right(1),
+            None => {
+                plans.truncate(PLANS_MAX - 1);
+                plans.insert(0, Arc::new(Planned::new(&self.bound.plan, &self.bound.catalog, &facts)));
+            }
+        }
+        plans[0].clone()
     }
 
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
-        let running = Running::new(self.plan(&snapshot), |planned| {
+        let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
             Execution::new(&planned.plan, host, snapshot, parameters, None)
         });
         Ok(Rows { running, row: Vec::new() })
@@ -173,7 +199,7 @@ impl Prepared {
         options: ExplainOptions,
     ) -> Result<Vec<String>> {
         let start = Instant::now();
-        let planned = self.plan(&snapshot);
+        let planned = self.plan(host, &snapshot, &parameters);
         let mut times = vec![("Planning Time", start.elapsed())];
         let measurements = options.analyze.then(Rc::<Measurements>::default);
         let mut counts = Vec::new();

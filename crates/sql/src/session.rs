@@ -7,13 +7,16 @@
 mod control;
 mod extended;
 pub(crate) mod output;
+mod templates;
 
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use siding_syntax::ast;
+use siding_syntax::shape::Shape;
 use siding_tables::Connection;
 use siding_values::{Error, Result, bail, error, timestamp_now};
 
@@ -23,6 +26,7 @@ use crate::settings::{Modes, REPORTED, Values};
 use crate::state::SessionState;
 use crate::statement::{Inputs, PlanCache, Results, locate};
 use crate::{Client, Engine, Format, Reply, TransactionStatus};
+use templates::Templates;
 
 /// One connection's state. A method that fails has already aborted the transaction: the caller only reports the error.
 /// Dropping the session rolls back whatever is open. Panics inside a statement are caught and become errors.
@@ -37,6 +41,7 @@ pub struct Session {
     /// The settings as the client last heard of them.
     reported: Option<Rc<Values>>,
     row_buffer: Vec<u8>,
+    templates: Templates,
 }
 
 impl Session {
@@ -74,6 +79,7 @@ impl Session {
             chained_modes: None,
             reported: None,
             row_buffer: Vec::new(),
+            templates: Templates::default(),
         })
     }
 
@@ -92,11 +98,17 @@ impl Session {
         self.state.statements.borrow_mut().remove("");
         self.answer(client, |session, client| {
             let now = session.announce(sql.into());
+            let shape = templates::shape_of(sql).filter(|shape| !shape.has_parameters);
+            if let Some(results) = shape.as_ref().map(|shape| session.start_known(shape, now)).transpose()?.flatten() {
+                let tag = session.send_results(results, &[], client).map_err(|error| locate(error, sql))?;
+                session.commit_implicit()?;
+                return session.complete(&tag, client);
+            }
             let statements = siding_syntax::parse(sql)?;
             let count = statements.len();
             for (index, parsed) in statements.into_iter().enumerate() {
                 let statement = parsed.statement.map_err(|error| session.failed_block().unwrap_or(error))?;
-                let outcome = session.simple_statement(&statement, now, count > 1, client);
+                let outcome = session.simple_statement(&statement, shape.as_ref(), now, count > 1, client);
                 let tag = outcome.map_err(|error| locate(error, sql))?;
                 // The client must not hear of success before a commit that can still fail.
                 if index + 1 == count {
@@ -108,30 +120,57 @@ impl Session {
         })
     }
 
+    /// Starts a statement that is like an earlier one, without parsing it.
+    fn start_known(&mut self, shape: &Shape, now: i64) -> Result<Option<Results>> {
+        if self.status == TransactionStatus::Failed || !self.templates.knows(shape) {
+            return Ok(None);
+        }
+        self.start_statement(None, now)?;
+        self.templates.start_known(self.runner.as_ref().expect("a statement has started"), shape)
+    }
+
     fn simple_statement(
         &mut self,
         statement: &ast::Statement,
+        shape: Option<&Shape>,
         now: i64,
         one_of_several: bool,
         client: &mut dyn Client,
-    ) -> Result<std::borrow::Cow<'static, str>> {
+    ) -> Result<Cow<'static, str>> {
         self.start_statement(Some(statement), now)?;
         if let Some(tag) = self.control_or_copy(statement, client)? {
             return Ok(tag);
         }
-        let (runner, buffer) = (self.runner.as_ref().expect("a statement has started"), &mut self.row_buffer);
+        let runner = self.runner.as_ref().expect("a statement has started");
         runner.in_block.set(runner.in_block.get() || one_of_several);
         let formats = match statement {
             ast::Statement::Fetch { cursor, .. } => runner.session.portal(cursor, "cursor")?.formats.clone(),
             _ => Vec::<Format>::new(),
         };
-        let mut results: Results = runner.execute(statement, Inputs::new(&PlanCache::default(), &[], &[]))?;
+        let started = match (statement, shape) {
+            (ast::Statement::Data(data), Some(shape)) if !one_of_several => {
+                self.templates.start_new(runner, shape, data)?
+            }
+            _ => None,
+        };
+        let results =
+            started.map_or_else(|| runner.execute(statement, Inputs::new(&PlanCache::default(), &[], &[])), Ok)?;
+        self.send_results(results, &formats, client)
+    }
+
+    fn send_results(
+        &mut self,
+        mut results: Results,
+        formats: &[Format],
+        client: &mut dyn Client,
+    ) -> Result<Cow<'static, str>> {
+        let runner = self.runner.as_ref().expect("a statement has started");
         if let Some(columns) = results.columns() {
-            output::describe(columns, &formats, client)?;
+            output::describe(columns, formats, client)?;
         }
         let mut sent = 0;
         while let Some((row, columns)) = results.next_with_columns(runner)? {
-            output::send_row(runner, row, columns, &formats, buffer, client)?;
+            output::send_row(runner, row, columns, formats, &mut self.row_buffer, client)?;
             sent += 1;
         }
         Ok(results.tag(sent))

@@ -47,9 +47,15 @@ pub(crate) struct Pages {
     memory_size: AtomicUsize,
     capacity: usize,
     misses_owed: AtomicUsize,
-    /// Where eviction goes on, and what is told how much memory the pages take.
-    keeper: Mutex<((Prefix, Key), Box<dyn FnMut(usize) + Send>)>,
+    keeper: Mutex<Keeper>,
     reported_size: AtomicUsize,
+}
+
+struct Keeper {
+    /// Where eviction goes on.
+    hand: (Prefix, Key),
+    /// Is told how much memory the pages take.
+    on_resize: Box<dyn FnMut(usize) + Send>,
 }
 
 fn split(key: &[u8]) -> Option<(&Prefix, &[u8])> {
@@ -86,7 +92,7 @@ impl ChangedRanges {
 impl Pages {
     pub(crate) fn new(capacity: usize, on_resize: impl FnMut(usize) + Send + 'static) -> Self {
         let (spaces, version, memory_size, misses_owed, reported_size) = Default::default();
-        let keeper = Mutex::new((Default::default(), Box::new(on_resize) as _));
+        let keeper = Mutex::new(Keeper { hand: Default::default(), on_resize: Box::new(on_resize) });
         Self { spaces, version, memory_size, capacity, misses_owed, keeper, reported_size }
     }
 
@@ -164,7 +170,7 @@ impl Pages {
             return;
         }
         let Some(mut keeper) = self.keeper.try_lock() else { return };
-        let (((prefix, key), on_resize), mut rounds) = (&mut *keeper, 0);
+        let (Keeper { hand: (prefix, key), on_resize }, mut rounds) = (&mut *keeper, 0);
         while size() > self.capacity && rounds < 3 {
             let next = self.spaces.read().range(*prefix..).next().map(|(prefix, space)| (*prefix, space.clone()));
             let Some((found, space)) = next else {

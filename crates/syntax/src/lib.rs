@@ -8,6 +8,7 @@ mod convert;
 mod grammar;
 mod numbers;
 mod print;
+pub mod shape;
 pub mod visit;
 
 use std::ops::Range;

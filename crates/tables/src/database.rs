@@ -14,6 +14,7 @@ use crate::derive::StoredSchema;
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
 use crate::locks::Locks;
+use crate::sample::Samples;
 use crate::sequences::{self, Sequences};
 use crate::serializable::History;
 use crate::touches::Touches;
@@ -24,6 +25,7 @@ pub struct Database {
     pub(crate) locks: Locks,
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
+    pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
     /// The memory that uncommitted writes and temporary tables take, and may take.
@@ -55,6 +57,7 @@ impl Database {
             locks: Locks::default(),
             history: Arc::default(),
             touches: Arc::default(),
+            samples: Samples::default(),
             checker: Checker::new(&store, &sequences),
             sequences,
             pending_bytes: AtomicUsize::new(0),

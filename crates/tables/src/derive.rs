@@ -3,7 +3,7 @@
 //!
 //! It gives three things:
 //!
-//! - index entries;
+//! - index entries, and those of the sample that plans are made from;
 //! - an entry for each *flawed* row, which is in conflict all by itself (see `conflicts/flaws.rs`);
 //! - notes of keys that may now be in conflict with other rows. Looking those up would slow a resync, so it is left to
 //!   `conflicts/checker.rs`.
@@ -25,6 +25,7 @@ use crate::conflicts::note::{Note, digest};
 use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
 use crate::layout::{LazyRow, RowBuffers, signature};
+use crate::sample;
 use crate::scopes;
 use crate::sequences::loans;
 
@@ -203,6 +204,8 @@ impl StoredSchema {
                 out,
             };
             change.derive_indexes();
+            let [before, after] = [&change.old, &change.new].map(|side| side.as_ref().map(|side| side.row.document));
+            sample::derive(key, before, after, change.out);
             if change.out.wants_notes() {
                 change.note_foreign_keys();
                 change.note_unjudged();

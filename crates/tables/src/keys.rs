@@ -1,4 +1,4 @@
-//! The keys of the entries that are derived from rows. No entry has a value.
+//! The keys of the entries that are derived from rows, which have no values. `sample.rs` has one more kind.
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |

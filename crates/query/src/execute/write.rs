@@ -216,6 +216,7 @@ impl<'p> Operator<'p> for WriteRows<'p> {
             Action::Update { columns, .. } => columns.as_slice(),
             _ => &[],
         });
+        updated.clone().try_for_each(|(_, value)| value.check_fixed_cast(run))?;
         let updated: Vec<usize> = updated.map(|(position, _)| *position).collect();
         for event in [Event::Insert, Event::Update, Event::Delete] {
             if self.write.all_clauses().any(|clause| clause.action.event() == Some(event)) {

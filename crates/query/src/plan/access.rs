@@ -30,7 +30,7 @@ pub struct IndexRange {
 }
 
 /// The values that one part of a key may have. A NULL among them matches nothing.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum KeyValues {
     List(Vec<Expr>),
     /// The elements of an array.
@@ -39,7 +39,7 @@ pub enum KeyValues {
     Null,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct KeyBound {
     pub value: Expr,
     pub inclusive: bool,

@@ -118,7 +118,7 @@ impl Write {
         self.first + self.target.width()
     }
 
-    pub fn all_clauses(&self) -> impl Iterator<Item = &Clause> {
+    pub fn all_clauses(&self) -> impl Iterator<Item = &Clause> + Clone {
         self.clauses.iter().chain(self.on_conflict.iter().flat_map(|on_conflict| &on_conflict.update))
     }
 

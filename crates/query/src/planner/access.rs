@@ -8,7 +8,7 @@ use siding_values::{Expr, ExprKind};
 
 use super::Planner;
 use super::conditions::{Demand, DemandKind, add_demands, implies_predicate, key_expression};
-use super::estimate::{Goal, INDEX_ROW, NULL_SHARE, OPERATION, SCAN_ROW, SEEK, UNKNOWN_ELEMENTS, range_share};
+use super::estimate::{Goal, INDEX_ROW, OPERATION, SCAN_ROW, SEEK, UNKNOWN_ELEMENTS, count};
 use crate::plan::{Access, Estimate, IndexRange, KeyValues, Node, Scan, Slot, Step};
 
 /// How many branches an OR may have and still be read by ranges.
@@ -154,9 +154,7 @@ impl Planner<'_> {
             if let Some((values, condition)) =
                 equal.filter(|it| is_affordable(it.0)).min_by(|a, b| count(a.0).total_cmp(&count(b.0)))
             {
-                let share =
-                    if matches!(values, KeyValues::Null) { NULL_SHARE } else { count(values) * self.equal_share(key) };
-                (cover.seeks, cover.rows) = (cover.seeks * count(values), cover.rows * share.min(1.0));
+                (cover.seeks, cover.rows) = (cover.seeks * count(values), cover.rows * self.equal_share(key, values));
                 cover.range.equal.push(values.clone());
                 cover.met.extend(condition);
                 continue;
@@ -171,7 +169,7 @@ impl Planner<'_> {
                 cover.range.not_null = true;
                 cover.met.extend(demand.condition);
             }
-            cover.rows *= range_share(cover.range.lower.iter().chain(&cover.range.upper).count());
+            cover.rows *= self.range_share(key, [cover.range.lower.clone(), cover.range.upper.clone()]);
             return cover;
         }
         if index.unique && !cover.range.equal.iter().any(|values| matches!(values, KeyValues::Null)) {
@@ -185,17 +183,6 @@ fn combine(covers: Vec<Cover>, met: Vec<usize>, sorted: usize, backwards: bool) 
     let (seeks, rows) = covers.iter().fold((0.0, 0.0), |(seeks, rows), cover| (seeks + cover.seeks, rows + cover.rows));
     let ranges = covers.into_iter().map(|cover| cover.range).collect();
     Path { access: Access::Index { ranges, backwards }, met, seeks, rows, sorted }
-}
-
-fn count(values: &KeyValues) -> f64 {
-    match values {
-        KeyValues::List(list) => list.len() as f64,
-        KeyValues::Array(array) => {
-            let known = array.as_constant().and_then(|value| value.as_array());
-            known.map_or(UNKNOWN_ELEMENTS, |array| array.elements().len().max(1) as f64)
-        }
-        KeyValues::Null => 1.0,
-    }
 }
 
 fn is_single_valued(expr: &Expr, demands: &[Demand]) -> bool {

@@ -1,29 +1,39 @@
 //! Guessing how many rows there are, and what they cost.
 //!
-//! The only statistic is each table's row count. How many different values a column has is read from the schema: a
-//! unique key has as many as there are rows, a foreign key as many as its parent has rows, and an enum its labels.
+//! A sample of the rows says how values are spread. Where it cannot, because a table is small or a value is not known until
+//! the statement runs, the schema is the guide: a unique key has as many values as there are rows, a foreign key as many as
+//! its parent has rows, and an enum its labels.
 
 use std::sync::Arc;
 
 use siding_tables::Table;
-use siding_values::{Comparison, Expr, ExprKind, Test, Type};
+use siding_tables::catalog::Index;
+use siding_values::{Comparison, Expr, ExprKind, Type};
 
 use super::Planner;
-use crate::plan::{Estimate, Slot, SortKey, Step, SubqueryKind, reads_any};
+use super::conditions::{Demand, DemandKind, add_demands};
+use super::statistics::{Question, is_known_early};
+use crate::plan::{Estimate, KeyBound, KeyValues, Slot, SortKey, Step, SubqueryKind, reads_any};
 
 /// Evaluating a simple expression.
 pub const OPERATION: f64 = 0.02;
 /// Reading the next row of a table.
-pub const SCAN_ROW: f64 = 0.3;
+pub const SCAN_ROW: f64 = 0.15;
 /// Starting to read a table or an index.
-pub const SEEK: f64 = 2.0;
+pub const SEEK: f64 = 0.8;
 /// Reading an index entry and fetching its row.
-pub const INDEX_ROW: f64 = 2.0;
+pub const INDEX_ROW: f64 = 0.5;
 pub const HASH_BUILD: f64 = 0.15;
 pub const HASH_PROBE: f64 = 0.05;
 
 /// The number of different values of something of which nothing is known.
 const UNKNOWN_VALUES: f64 = 200.0;
+
+/// A table that is larger than this has a sample.
+const SAMPLED_ROWS: f64 = 2048.0;
+
+/// Every run of a statement checks its answers again.
+const ANSWERS_MAX: usize = 200;
 
 /// How many elements an array that is not known yet is taken to have.
 pub const UNKNOWN_ELEMENTS: f64 = 10.0;
@@ -55,19 +65,25 @@ pub fn sort_cost(rows: f64) -> f64 {
     rows * (HASH_BUILD + OPERATION * rows.max(2.0).log2())
 }
 
-/// Sizes are rounded so that a cached plan lasts, and yet is the one that any node would make afresh.
-pub fn rounded_size(rows: u64) -> u64 {
-    rows.clamp(32, 1 << 62).next_power_of_two()
-}
-
 impl Planner<'_> {
-    pub(super) fn size(&self, table: &Arc<Table>) -> f64 {
-        let mut sizes = self.sizes.borrow_mut();
-        let known = sizes.iter().position(|(known, _)| known.oid == table.oid).unwrap_or_else(|| {
-            sizes.push((table.clone(), rounded_size(self.snapshot.rough_rows(table))));
-            sizes.len() - 1
+    fn ask(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
+        let mut answers = self.answers.borrow_mut();
+        let known = answers.iter().position(|(about, asked, _)| about.oid == table.oid && *asked == question);
+        let place = known.unwrap_or_else(|| {
+            let answer = self.facts.answer(table, &question);
+            answers.push((table.clone(), question, answer));
+            answers.len() - 1
         });
-        sizes[known].1 as f64
+        answers[place].2
+    }
+
+    pub(super) fn size(&self, table: &Arc<Table>) -> f64 {
+        self.ask(table, Question::Rows).expect("rows are always counted")
+    }
+
+    /// The table and the position of the column that an expression is, while there are not too many answers to keep.
+    fn sampled(&self, key: &Expr) -> Option<&(Arc<Table>, usize)> {
+        self.bound.slots[key.as_column()?].source.as_ref().filter(|_| self.answers.borrow().len() < ANSWERS_MAX)
     }
 
     pub(super) fn leaf_estimate(&self, step: &Step) -> Estimate {
@@ -110,17 +126,19 @@ impl Planner<'_> {
 
     fn column_values(&self, table: &Arc<Table>, position: usize) -> f64 {
         let rows = self.size(table);
-        let leading = || table.indexes.iter().filter(|index| index.keys[0].position() == Some(position));
-        if leading().any(|index| index.unique && index.keys.len() == 1) {
+        if is_unique(table, position) {
             return rows;
         }
         let mut keys = table.foreign_keys().filter(|(_, key)| key.columns == [position]);
-        match keys.next().and_then(|(_, key)| self.catalog.table(key.parent)) {
-            Some(parent) => self.size(parent).min(rows),
-            // Whoever made an index expected it to narrow things down.
-            None if leading().next().is_some() => rows.sqrt().max(UNKNOWN_VALUES).min(rows),
-            None => UNKNOWN_VALUES.min(rows),
-        }
+        let parents = keys.next().and_then(|(_, key)| self.catalog.table(key.parent)).map(|parent| self.size(parent));
+        let values = match (self.ask(table, Question::Values(position)), parents) {
+            (Some(values), _) => values.min(parents.unwrap_or(values)),
+            (None, Some(parents)) => parents,
+            // A sample with hardly a value twice has only shown that there are many.
+            _ if rows > SAMPLED_ROWS => rows / 4.0,
+            _ => UNKNOWN_VALUES,
+        };
+        values.min(rows)
     }
 
     /// How many groups some keys make of so many rows.
@@ -128,9 +146,31 @@ impl Planner<'_> {
         keys.map(|key| self.values(key).unwrap_or(UNKNOWN_VALUES)).product::<f64>().clamp(1.0, rows.max(1.0))
     }
 
-    /// The share of rows that have a given value of `key`.
-    pub(super) fn equal_share(&self, key: &Expr) -> f64 {
-        1.0 / self.values(key).unwrap_or(UNKNOWN_VALUES)
+    /// The share of rows that have one of some values of `key`.
+    pub(super) fn equal_share(&self, key: &Expr, values: &KeyValues) -> f64 {
+        let is_null = matches!(values, KeyValues::Null);
+        let sampled = self.sampled(key).filter(|(table, position)| {
+            (is_null || !is_unique(table, *position)) && values.expressions().iter().all(is_known_early)
+        });
+        let share = sampled.and_then(|(table, position)| self.ask(table, Question::Equal(*position, values.clone())));
+        let average = || if is_null { NULL_SHARE } else { 1.0 / self.values(key).unwrap_or(UNKNOWN_VALUES) };
+        match share.zip(sampled) {
+            Some((0.0, (table, _))) => count(values) * average().min((64.0 / self.size(table)).max(RARE_SHARE)),
+            Some((share, _)) => share,
+            None => count(values) * average(),
+        }
+        .min(1.0)
+    }
+
+    /// The share of rows whose `key` is not NULL, and within a lower and an upper bound if it has them.
+    ///
+    /// One bound that is not known is taken to be narrow enough for an index, since reading a whole table for the last few
+    /// rows is a far worse mistake than reading most of it by an index.
+    pub(super) fn range_share(&self, key: &Expr, bounds: [Option<KeyBound>; 2]) -> f64 {
+        let guess = [1.0, 0.1, 0.005][bounds.iter().flatten().count()];
+        let is_known = guess < 1.0 && bounds.iter().flatten().all(|bound| is_known_early(&bound.value));
+        let sampled = self.sampled(key).filter(|_| is_known);
+        sampled.and_then(|(table, position)| self.ask(table, Question::Between(*position, bounds))).unwrap_or(guess)
     }
 
     /// The share of rows that meet all conditions. Slots that are not local count as constants.
@@ -139,21 +179,36 @@ impl Planner<'_> {
         conditions: impl IntoIterator<Item = &'e Expr>,
         is_local: &dyn Fn(Slot) -> bool,
     ) -> f64 {
-        let mut bounded: Vec<&Expr> = Vec::new();
-        let share = |condition: &'e Expr| match &condition.kind {
-            ExprKind::Compare { comparison, left, right }
-                if !matches!(comparison, Comparison::Equal | Comparison::NotEqual) =>
-            {
-                let key = if reads_any(left, is_local) { left } else { right };
-                let is_second = bounded.contains(&&**key);
-                bounded.push(key);
-                range_share(1 + usize::from(is_second)) / range_share(usize::from(is_second))
+        let (mut share, mut ranges) = (1.0, Vec::<(&Expr, [Option<KeyBound>; 2])>::new());
+        for condition in conditions {
+            let mut demands = Vec::new();
+            add_demands(condition, Some(0), is_local, &mut demands);
+            demands.retain(|demand| reads_any(demand.key, is_local));
+            // A condition on a cast of a column is best judged by what it demands of the column itself.
+            if demands.iter().any(|demand| demand.condition.is_none()) {
+                demands.retain(|demand| demand.condition.is_none());
+            } else if demands.is_empty() {
+                share *= self.share(condition, is_local);
             }
-            _ => self.share(condition, is_local),
-        };
-        conditions.into_iter().map(share).product()
+            for Demand { key, kind, .. } in demands {
+                let (side, bound) = match kind {
+                    DemandKind::Lower(bound) => (0, bound),
+                    DemandKind::Upper(bound) => (1, bound),
+                    DemandKind::Equal(values) => {
+                        share *= self.equal_share(key, &values);
+                        continue;
+                    }
+                    DemandKind::NotNull => continue,
+                };
+                let known = ranges.iter().position(|(known, _)| *known == key).unwrap_or(ranges.len());
+                ranges.extend((known == ranges.len()).then_some((key, [None, None])));
+                ranges[known].1[side].get_or_insert(bound);
+            }
+        }
+        ranges.into_iter().fold(share, |share, (key, bounds)| share * self.range_share(key, bounds))
     }
 
+    /// For a condition that is no demand on one expression.
     fn share(&self, condition: &Expr, is_local: &dyn Fn(Slot) -> bool) -> f64 {
         match &condition.kind {
             ExprKind::Compare { comparison: Comparison::Equal, left, right } => {
@@ -161,30 +216,36 @@ impl Planner<'_> {
                 1.0 / local.filter_map(|side| self.values(side)).reduce(f64::max).unwrap_or(UNKNOWN_VALUES)
             }
             ExprKind::Compare { comparison: Comparison::NotEqual, .. } | ExprKind::Distinct { .. } => 0.9,
-            ExprKind::Compare { .. } => range_share(1),
-            ExprKind::InList { operand, list } => (list.len() as f64 * self.equal_share(operand)).min(1.0),
-            ExprKind::Quantified { all: false, operand, array, .. } => {
-                match array.as_constant().and_then(|array| array.as_array()) {
-                    Some(array) => (array.elements().len() as f64 * self.equal_share(operand)).min(1.0),
-                    None => (UNKNOWN_ELEMENTS * self.equal_share(operand)).min(0.5),
-                }
-            }
-            ExprKind::Is { test: Test::Null, .. } => NULL_SHARE,
-            ExprKind::Is { test: Test::NotNull, .. } => 1.0 - NULL_SHARE,
+            ExprKind::Compare { .. } => 0.3,
             ExprKind::And(parts) => self.selectivity(parts, is_local),
-            ExprKind::Or(parts) => 1.0 - parts.iter().map(|part| 1.0 - self.share(part, is_local)).product::<f64>(),
-            ExprKind::Not(operand) => (1.0 - self.share(operand, is_local)).max(0.1),
-            ExprKind::Call { .. } => 0.1,
+            ExprKind::Or(parts) => {
+                1.0 - parts.iter().map(|part| 1.0 - self.selectivity([part], is_local)).product::<f64>()
+            }
+            ExprKind::Call { .. } | ExprKind::InList { .. } => 0.1,
             _ => 0.5,
         }
     }
 }
 
 /// The share of rows that are NULL in a column of which someone asks that.
-pub const NULL_SHARE: f64 = 0.02;
+const NULL_SHARE: f64 = 0.02;
 
-/// The share of rows within no, one or two bounds. One bound is taken to be narrow enough for an index, since reading
-/// a whole table for the last few rows is a far worse mistake than reading most of it by an index.
-pub fn range_share(bounds: usize) -> f64 {
-    [1.0, 0.1, 0.005][bounds]
+/// The most that a value's share can well be if a full sample lacks it.
+const RARE_SHARE: f64 = 0.002;
+
+fn is_unique(table: &Table, position: usize) -> bool {
+    let is_on_it = |index: &Index| matches!(&index.keys[..], [only] if only.position() == Some(position));
+    table.indexes.iter().any(|index| index.unique && index.predicate.is_none() && is_on_it(index))
+}
+
+/// How many values there are likely to be.
+pub fn count(values: &KeyValues) -> f64 {
+    match values {
+        KeyValues::List(list) => list.len() as f64,
+        KeyValues::Array(array) => {
+            let known = array.as_constant().and_then(|value| value.as_array());
+            known.map_or(UNKNOWN_ELEMENTS, |array| array.elements().len().max(1) as f64)
+        }
+        KeyValues::Null => 1.0,
+    }
 }

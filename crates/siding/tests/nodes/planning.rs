@@ -93,6 +93,50 @@ fn a_plan_made_for_empty_tables_gives_way_to_the_one_that_a_new_node_makes() {
 }
 
 #[test]
+fn plans_follow_the_spread_of_values_with_no_analyze_and_alike_on_all_nodes() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE jobs (id int, state text); CREATE INDEX ON jobs (state); CREATE INDEX ON jobs (id)",
+    );
+    depot.run(
+        "INSERT INTO jobs SELECT g, CASE WHEN g % 500 = 0 THEN 'due' ELSE 'done' END FROM generate_series(1, 10000) g",
+    );
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &[]);
+    let client = session(&depot);
+    client.run("PREPARE q AS SELECT * FROM jobs WHERE state = $1 AND id > $2");
+    let require = |state: &str, after: i32, scan: &str| {
+        let plan = client.rows(&format!("EXPLAIN (COSTS OFF) EXECUTE q('{state}', {after})"));
+        assert!(plan[0].starts_with(scan), "for {state} after {after}: {plan:?}");
+        let explain = format!("EXPLAIN SELECT * FROM jobs WHERE state = '{state}' AND id > {after}");
+        assert_eq!(tablet.rows(&explain), depot.rows(&explain));
+    };
+    require("done", 0, "Seq Scan");
+    require("due", 0, "Index Scan using jobs_state_idx");
+    require("done", 9900, "Index Scan using jobs_id_idx");
+    depot.run("UPDATE jobs SET state = CASE state WHEN 'due' THEN 'done' ELSE 'due' END");
+    tablet.wait_for_sync().unwrap();
+    require("due", 0, "Seq Scan");
+    require("done", 0, "Index Scan using jobs_state_idx");
+}
+
+#[test]
+fn tables_that_are_wanted_in_the_order_of_their_join_are_merged() {
+    let node =
+        found(&fleet(), "CREATE TABLE a (k int, n int); CREATE INDEX ON a (k); CREATE TABLE b (LIKE a INCLUDING ALL)");
+    node.run("INSERT INTO a SELECT nullif(g / 2, 7), g FROM generate_series(0, 3999) g");
+    node.run("INSERT INTO b SELECT nullif(g / 3 * 2, 8), g FROM generate_series(0, 3999) g");
+    for join in ["JOIN", "LEFT JOIN"] {
+        let query = |key| format!("SELECT * FROM a {join} b ON {key} = b.k AND a.n % 5 <> b.n % 5 ORDER BY a.k");
+        let plan = node.rows(&format!("EXPLAIN {}", query("a.k")));
+        assert!(plan[0].starts_with("Merge "), "{plan:?}");
+        let [merged, other] =
+            ["a.k", "a.k + 0"].map(|key| node.rows(&format!("SELECT * FROM ({}) j ORDER BY 1, 2, 3, 4", query(key))));
+        assert_eq!(merged, other);
+    }
+}
+
+#[test]
 fn a_sort_that_outgrows_its_memory_goes_to_disk_and_stays_stable() {
     let node = found(&fleet(), "SELECT");
     let sorted = "SELECT g, repeat('x', 10000) || g AS filler FROM generate_series(0, 19999) g OFFSET 0";

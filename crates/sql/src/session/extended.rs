@@ -18,13 +18,17 @@ impl Session {
     /// Prepares a statement. A type OID of 0 is inferred. The caller sends ParseComplete.
     pub fn parse(&mut self, name: &str, sql: &str, parameter_types: &[u32]) -> Result<()> {
         self.guard(|session| {
+            if name.is_empty() && session.reuse_parse(sql, parameter_types)? {
+                return Ok(());
+            }
             let mut statements = siding_syntax::parse(sql)?;
             if statements.len() > 1 {
                 bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
             }
             let tree = statements.pop().map(|parsed| parsed.statement).transpose()?;
             session.start_statement(tree.as_ref(), timestamp_now())?;
-            session.with_any_runner(|runner| {
+            let is_kept = name.is_empty() && matches!(tree, Some(ast::Statement::Data(_)));
+            let prepare = |runner: &Runner| {
                 let find = |&oid| match oid {
                     0 => Ok(Type::UNKNOWN),
                     oid => runner
@@ -32,10 +36,27 @@ impl Session {
                         .ok_or_else(|| error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")),
                 };
                 let types = parameter_types.iter().map(find).collect::<Result<_>>()?;
-                let statement = runner.prepare(sql.into(), tree, types).map_err(|error| locate(error, sql))?;
-                runner.keep_statement(name, statement)
-            })
+                runner.prepare(sql.into(), tree, types).map_err(|error| locate(error, sql))
+            };
+            let Some(runner) = session.runner.as_ref().filter(|_| is_kept) else {
+                return session.with_any_runner(|runner| runner.keep_statement(name, prepare(runner)?));
+            };
+            let statement = session.templates.keep_parse(runner, parameter_types, || prepare(runner))?;
+            session.state.statements.borrow_mut().insert(String::new(), statement);
+            Ok(())
         })
+    }
+
+    /// Makes an earlier statement the unnamed one again, if it is what this Parse would give.
+    fn reuse_parse(&mut self, sql: &str, parameter_types: &[u32]) -> Result<bool> {
+        if self.failed_block().is_some() || !self.templates.knows_parse(sql) {
+            return Ok(false);
+        }
+        self.start_statement(None, timestamp_now())?;
+        let runner = self.runner.as_ref().expect("a statement has started");
+        let Some(statement) = self.templates.find_parse(runner, sql, parameter_types) else { return Ok(false) };
+        self.state.statements.borrow_mut().insert(String::new(), statement);
+        Ok(true)
     }
 
     /// Lends a transaction even where there is none: in a failed block, whose ROLLBACK must be prepared and bound too.

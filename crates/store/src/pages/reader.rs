@@ -64,6 +64,12 @@ impl Snapshot {
     pub fn entry_reader(&self, index: [u8; 4]) -> Reader {
         Reader::new(self, keys::join(keys::ENTRY, &[&index]))
     }
+
+    /// Equal for two snapshots only if they have the same entries that start with these bytes. `None` if not known.
+    pub fn edition(&self, index: [u8; 4]) -> Option<u64> {
+        let changed = self.engine().pages.space(keys::join(keys::ENTRY, &[&index])).read().changed;
+        (changed <= self.version()).then_some(changed)
+    }
 }
 
 impl Reader {
@@ -89,11 +95,6 @@ impl Reader {
     /// Whether this is the [`Snapshot::entry_reader`] that a snapshot would make.
     pub fn is_for(&self, snapshot: &Snapshot, index: [u8; 4]) -> bool {
         self.snapshot.sequence() == snapshot.sequence() && self.prefix[1..] == index
-    }
-
-    /// Equal for two readers of a table or index only if they see the same in it. `None` if that is not known.
-    pub fn edition(&self) -> Option<u64> {
-        Some(self.space.read().changed).filter(|changed| *changed <= self.snapshot.version())
     }
 
     /// Starts on the keys from `start` up to but not including `end`. A new reader has started on them all.
