@@ -155,7 +155,7 @@ impl Planner<'_> {
         let share = sampled.and_then(|(table, position)| self.ask(table, Question::Equal(*position, values.clone())));
         let average = || if is_null { NULL_SHARE } else { 1.0 / self.values(key).unwrap_or(UNKNOWN_VALUES) };
         match share.zip(sampled) {
-            Some((0.0, (table, _))) => count(values) * average().min((64.0 / self.size(table)).max(RARE_SHARE)),
+            Some((0.0, (table, _))) => count(values) * average().min((128.0 / self.size(table)).max(RARE_SHARE)),
             Some((share, _)) => share,
             None => count(values) * average(),
         }
@@ -230,8 +230,8 @@ impl Planner<'_> {
 /// The share of rows that are NULL in a column of which someone asks that.
 const NULL_SHARE: f64 = 0.02;
 
-/// The most that a value's share can well be if a full sample lacks it.
-const RARE_SHARE: f64 = 0.002;
+/// The most that a value's share can well be if it is rare in a full sample. A table of 128 rows has about two sampled.
+const RARE_SHARE: f64 = 0.004;
 
 fn is_unique(table: &Table, position: usize) -> bool {
     let is_on_it = |index: &Index| matches!(&index.keys[..], [only] if only.position() == Some(position));

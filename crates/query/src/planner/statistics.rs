@@ -1,6 +1,6 @@
 //! All that the planner knows of the data comes as answers to [`Question`]s.
 //!
-//! An answer is a function of the data and the statement's parameters, rounded to a power of two so that it seldom changes.
+//! An answer is a function of the data and the statement's parameters, rounded so that it seldom changes.
 //! A plan is kept with the answers that it was made from. If they are the same for another run, then planning anew would
 //! ask the same questions and end in the same plan, so having kept it makes no difference that anyone could see.
 
@@ -56,7 +56,9 @@ impl<'a> Facts<'a> {
 
     /// `None` if the data does not say.
     pub fn answer(&self, table: &Arc<Table>, question: &Question) -> Option<f64> {
-        let rows = self.snapshot.rough_rows(table).clamp(32, 1 << 62).next_power_of_two() as f64;
+        // Errors in sizes multiply along a chain of joins, so those keep three bits.
+        let rows = self.snapshot.rough_rows(table).clamp(32, 1 << 62);
+        let rows = rows.next_multiple_of(1 << (rows.ilog2() - 2)) as f64;
         let (Question::Values(position) | Question::Equal(position, _) | Question::Between(position, _)) = question
         else {
             return Some(rows);
@@ -89,8 +91,8 @@ impl<'a> Facts<'a> {
         let count = |value: &Value| {
             let first = column.values.partition_point(|other| other < value);
             let count = column.values[first..].partition_point(|other| other == value);
-            // To be there once is chance.
-            if count < 2 || value.is_null() { 0.0 } else { count as f64 }
+            // To be there a few times is chance.
+            if count < 4 || value.is_null() { 0.0 } else { count as f64 }
         };
         let (length, found): (usize, f64) = match values {
             KeyValues::Null => return Some(column.nulls as f64),
