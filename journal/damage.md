@@ -20,8 +20,57 @@
   back to its edge, and also looks rows up one by one from the sync order.
 - *Even that was not enough, and the salvaged cells should not have been given new places.* [The fault runs](fault-runs.md) found both.
 
-**Limits.** A login or a sequence position whose latest value was in the damaged file can go back to an earlier one.
-A transaction that no peer had, and that was partly in the damaged block, is salvaged in part. Damage to the very last
-record of the log cannot be told from a power cut.
+## The damaged node that never fetched its copy
+
+Seen once in 23 short runs, on an overloaded machine. The node waited for `has_full_peer`, and there were three ways for that never to come.
+
+- *The peer had greeted it while itself joining*, after damage of its own, and was never counted for as long as that connection lasted.
+  The logs of a second failing run show this one. A node now says when its join has finished.
+- *A connection that runs into the damage ends within milliseconds*, and the node looked every 50 ms. It is now told of each that fails.
+- *If its own record in the membership was unreadable*, the greeting failed with "this node is not a member", and only failures whose text
+  spoke of damage counted. It now asks the store.
+
+We found the last two by reading, and took them for the cause until the logs turned up.
+
+## Any harm to any file
+
+The fault run overwrote 8 bytes of a table or of the list of tables. `damage.rs` now overwrites, zeroes, truncates or deletes each kind of file
+in the folder. Reading the code with that in mind found these.
+
+| what happened | now |
+| --- | --- |
+| A truncated or deleted log, or a spoilt last record, looked like a power cut, and acknowledged commits vanished without a word. | The watermark, below. |
+| A truncated list of files opened as an older database, with a newer log on top of it and a hole in between. | The same. |
+| A flaw in the log cost every commit in the rest of its 32 KiB block. | The salvage rewrites the log from its sound records, and loses one commit. |
+| `node.key` had no checksum, so a spoilt one was another identity, and a deleted one was made anew. | The database has a copy, and each mends the other. |
+| A spoilt `FORMAT`, `CURRENT` or certificate stopped the node from starting. A deleted `rows/` founded a new fleet. | They are written again, or count as damage. |
+| A sector that the disk could not read was an I/O error for ever. | It is damage. |
+| A tablet that lost its list of scopes with the block believed that it held everything. | It takes them from its enrolment. |
+| Salvaged heads could need places whose own head was lost, which would hold the node back on every depot. | Those needs are dropped. |
+| The first peer to supply a copy might be a mate that was behind, so that rows which a depot had whole were salvaged with holes. | The salvage waits up to 5 s for absent peers and 30 s for those that are sending. |
+
+**The watermark** is a file of 28 bytes that says how far the log and the list had got. Syncing it would double the cost of a commit.
+It need not be synced, because it is written after what it names. RocksDB's own `track_and_verify_wals` was only read about: it covers logs
+that are closed, and the one that matters is open.
+
+**Finding damage sooner.** A database of up to 64 MB is read through at every start. A larger one waits for a query, a compaction or the
+daily scrub, since reading gigabytes would compete with the resync that usually follows a start.
+
+## A full or failing disk
+
+Once one write fails, RocksDB refuses all others. It retries after a full disk every 5 s, if there is room for a whole memtable, and its C
+interface has no way to resume after anything else.
+
+| option | |
+| --- | --- |
+| Keep a ballast file to delete at the start | Reasoned about only. It costs every node disk, and does nothing for a quota or a limit on file sizes. |
+| Open the database again inside the process | Reasoned about only. Every snapshot pins the old one, and a commit whose fsync failed can reappear behind the caches. |
+| **Refuse a write that would not fit; otherwise serve reads, and restart once the disk works** | The usual full disk then never reaches RocksDB. On a full 24 MB tmpfs the next write after freeing space succeeded, without a restart. |
+
+A node that cannot open its database for writing opens it for reading, and still sends its commits to its peers.
+
+**Limits.** A login whose latest value was in the damaged file can go back to an earlier one. A transaction that no peer had, and that was
+partly in the damaged block or overwritten in part by later ones, is salvaged in part. Two nodes that are damaged at once, with no third that
+holds their scopes, wait for each other until an operator runs `siding salvage` on one.
 
 **Serial values repeated after a salvage.** [sequences.md](sequences.md) has the cause.

@@ -66,3 +66,21 @@ The review found two other ways through:
   of birth and refusing a first fragment from any other. That refuses honest rows too: one whose scope changed in the transaction
   that inserted it, and one that the receiver has lost. Losing a row seemed worse than this attack, which needs a stolen tablet that
   is not revoked yet.
+
+## Forwarding that is lost with its depot
+
+**Problem.** Forwarding was placed like a transaction in two scopes, each half needing the other. If a depot gave a tablet one half and was
+then lost, that tablet was held back everywhere until `siding.release`, although no client had written across scopes. The fault run met this.
+
+- *No needs at all* tears the transaction that a cell was copied from. The simulation shows it.
+- *Needing only the places that were copied from* is enough for late edits, since any depot can forward them again. A drag also writes
+  links, though, and a depot that gets the new fragment from a tablet without them takes it for smuggling. The simulation shows that too.
+- *Giving up on links after a while*, reasoned about only, would let a tablet choose a moment at which its moves are believed.
+- **The places that were copied from are needs, and the links are *proofs***. A proof is waited for like a need, except from a depot, or when
+  the depot that wrote it is known to have lost it: it is this very node, this node has joined under its name, or it has been revoked.
+
+**What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And a depot's
+batch that left out what a tablet's held batch had brought waited for that batch's proofs, for ever.
+
+**Limits.** A tablet that goes to *another* depot is held there until the lost one is back or revoked. A head names at most about 64 places that
+were copied from; the merge after that is placed like a transaction, and starts the count again.

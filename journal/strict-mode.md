@@ -33,3 +33,13 @@ one write for each connection.
 
 A restored depot once caught up with its own `--peer` and answered within 0.1 s, without 3,000 rows that it had acknowledged to a strict
 caller and not yet passed on. A listening node that finds its folder old now gives its callers two seconds too.
+
+## Without sockets or clocks
+
+The logic was first written among `net`'s tasks, where only real links could test it. It is now three state machines in `sync`, and the
+[simulation](simulation.md) drives them. Moving it found two bugs by reading, and the simulation a third:
+
+- With a quorum, a commit let go of its parts as soon as enough peers had them. A slower peer was still sent `Prepare`, and listed a copy with
+  parts missing. **Settling that would have committed part of a transaction.** `Prepare` now goes with the parts, and settling counts the rows.
+- A peer asked about its copies only when a connection began. One that an older connection stored after that stayed in doubt.
+- A peer that lost the transaction's scope kept the copy while it waited to show it.

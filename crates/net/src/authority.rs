@@ -138,8 +138,10 @@ impl siding_sync::Review for Verdicts {
     }
 
     fn is_former_depot(&self, node: &NodeId) -> bool {
-        let member = self.ask(|review| review.roster().member(*node)).ok().flatten();
-        member.is_some_and(|member| member.shut_out.is_some() && member.holdings == Holdings::Everything)
+        let members = self.ask(|review| Ok(review.roster().member(*node)?.zip(review.roster().local()?)));
+        let Ok(Some((member, own))) = members else { return false };
+        let has_given_way = member.name == own.name && own.holdings == Holdings::Everything;
+        member.holdings == Holdings::Everything && (member.shut_out.is_some() || has_given_way)
     }
 
     fn is_released(&self, need: &Need) -> bool {

@@ -44,7 +44,7 @@ pub trait Review: Send + Sync {
     /// Whether the head's origin is, or was, a member that may write in `scope`.
     fn check_head(&self, scope: ScopeId, head: &Head) -> Result<(), String>;
 
-    /// Whether the node held everything and has been shut out, as it is when an empty folder joins under its name.
+    /// Whether the node held everything and has been shut out, or this depot has joined under its name.
     fn is_former_depot(&self, _node: &NodeId) -> bool {
         false
     }

@@ -88,3 +88,30 @@ fn two_moves_of_one_row_end_in_the_later_one() {
         tablet.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
     }
 }
+
+#[test]
+fn a_depot_that_is_lost_with_half_of_its_forwarding_holds_nobody_back() {
+    const ROWS: &str = "SELECT region, note, value FROM defects JOIN readings ON defect = defects.id";
+    let fleet = fleet();
+    let depot = found(&fleet, &format!("{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'found')"));
+    let (mut relay, upstream) = enrol(&fleet, "relay", &depot, &[]);
+    let (tablet, link) = enrol(&fleet, "tablet", &relay, &["1"]);
+    link.cut();
+    tablet.run("UPDATE defects SET note = 'late'; INSERT INTO readings (defect, value) SELECT id, 7 FROM defects");
+    depot.run("UPDATE defects SET region = 2");
+    relay.wait_for_sync().unwrap();
+    upstream.cut();
+    link.heal();
+    tablet.eventually("SELECT count(*) FROM readings", &["0"]);
+
+    relay.kill();
+    std::fs::remove_dir_all(relay.data()).unwrap();
+    let invite = depot.invite(&[]).unwrap();
+    relay.reconfigure(|relay| relay.join(invite));
+    upstream.heal();
+    relay.restart().unwrap();
+    depot.eventually(ROWS, &["2|late|7"]);
+    [&tablet, &relay].into_iter().for_each(|node| node.wait_for_sync().unwrap());
+    assert_identical(&[&depot, &relay], &[ROWS]);
+    depot.expect("SELECT kind FROM siding.conflicts", &[]);
+}
