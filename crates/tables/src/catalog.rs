@@ -4,6 +4,7 @@
 //! tables with one name, an index on a dropped column. A [`Catalog`] is a function of that set which never fails and
 //! never contradicts itself (see `resolve`), so nodes that hold the same documents have the same catalog.
 
+mod addition;
 mod advice;
 mod definition;
 pub(crate) mod identity;
@@ -33,7 +34,7 @@ pub const PUBLIC_SCHEMA: Oid = 2200;
 pub const TEMPORARY_SCHEMA: Oid = 16000;
 
 /// One version of the schema. Lists are in the order of OIDs unless they say otherwise.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Catalog {
     version: u64,
     pub(crate) objects: Objects,
@@ -57,7 +58,7 @@ pub struct Catalog {
 }
 
 /// By schema and name.
-type Names<T> = BTreeMap<Oid, BTreeMap<String, T>>;
+type Names<T> = BTreeMap<Oid, imbl::OrdMap<String, T>>;
 
 /// Something in the namespace that tables are in.
 #[derive(Clone, Debug)]

@@ -25,13 +25,11 @@ impl Binder<'_> {
             _ => self.host.relation(name)?,
         };
         if self.catalog.relation(relation.oid()).is_some() {
-            // A view that was made while another node renamed its table must not read whatever has the old name now.
-            if let Some(view) = self.views.last().filter(|view| !view.query.depends_on.contains(&relation.oid())) {
-                let stale = error!(
-                    UNDEFINED_TABLE,
-                    "the \"{}\" that view \"{}\" reads has been renamed or dropped", name.name, view.name
-                );
-                return Err(stale.with_hint("Define the view again with CREATE OR REPLACE VIEW."));
+            // What was stored while another node renamed its table must not read whatever has the old name now.
+            if self.used_when_stored().is_some_and(|used| !used.contains(&relation.oid())) {
+                let user = self.views.last().map_or("the function".to_owned(), |view| format!("view \"{}\"", view.name));
+                let stale = error!(UNDEFINED_TABLE, "the \"{}\" that {user} reads has been renamed or dropped", name.name);
+                return Err(stale.with_hint("Define it again with CREATE OR REPLACE."));
             }
             self.depend_on(relation.oid());
         }

@@ -277,7 +277,8 @@ impl Runner {
     }
 
     fn remove(&self, catalog: &Catalog, doomed: &[Target]) -> Result<()> {
-        let goes = |oid| doomed.contains(&Target::Object(oid));
+        let all = BTreeSet::from_iter(doomed);
+        let goes = |oid| all.contains(&Target::Object(oid));
         for &target in doomed.iter().rev() {
             match (target, catalog.definition(target.oid())) {
                 (_, Some(definition)) if whole(&definition).is_some_and(goes) => {}

@@ -103,6 +103,12 @@ impl Runner {
             method @ ("hash" | "gin" | "gist" | "brin") if written.unique => {
                 bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support unique indexes")
             }
+            "hash" if written.keys.len() > 1 => {
+                bail!(FEATURE_NOT_SUPPORTED, "access method \"hash\" does not support multicolumn indexes")
+            }
+            method @ ("hash" | "gin" | "gist" | "brin") if written.keys.iter().any(|key| key.descending) => {
+                bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support ASC/DESC options")
+            }
             "hash" | "gin" | "gist" | "brin" => {}
             method @ "spgist" => {
                 return Err(Error::unsupported(format_args!("the access method \"{method}\"")));

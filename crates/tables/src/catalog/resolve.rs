@@ -20,6 +20,11 @@ use super::*;
 /// Domains over domains are resolved by repetition, which must end even if a merge has made a cycle of them.
 const DOMAIN_DEPTH_MAX: usize = 8;
 
+pub(super) fn new_version() -> u64 {
+    static VERSIONS: AtomicU64 = AtomicU64::new(1);
+    VERSIONS.fetch_add(1, Ordering::Relaxed)
+}
+
 impl Catalog {
     /// The catalog of a new database.
     pub(crate) fn empty() -> Self {
@@ -28,9 +33,7 @@ impl Catalog {
 
     /// This catalog with some cells of some definitions overwritten.
     pub(crate) fn with<'a>(&self, changes: impl IntoIterator<Item = (Oid, &'a Cells)>) -> Self {
-        static VERSIONS: AtomicU64 = AtomicU64::new(1);
-        let version = VERSIONS.fetch_add(1, Ordering::Relaxed);
-        let mut next = Self { version, objects: self.objects.clone(), ..Self::default() };
+        let mut next = Self { version: new_version(), objects: self.objects.clone(), ..Self::default() };
 
         let mut touched = self.adjusted.clone();
         let mut all_touched = false;
@@ -47,7 +50,12 @@ impl Catalog {
                 heading.kind,
                 ObjectKind::Schema | ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite
             ) || match (heading.kind, next.objects.live(oid)) {
-                (ObjectKind::Function | ObjectKind::Sequence, None) => true,
+                (ObjectKind::Function, None) => true,
+                (ObjectKind::Sequence, None) => {
+                    let counts = |column: &&Column| column.identity.is_some_and(|identity| identity.sequence == oid);
+                    touched.extend(self.tables().flat_map(|table| &table.columns).filter(counts).map(|it| it.table));
+                    false
+                }
                 // A new one may take the name of another, and stored SQL follows that as it does a rename.
                 (ObjectKind::Function, _) => {
                     self.function(oid).is_some() || !self.functions_named(heading.parent, heading.name).is_empty()
@@ -218,7 +226,7 @@ impl Catalog {
         self.tables().cloned().collect::<Vec<_>>().into_iter().for_each(|table| self.add_parts(table));
     }
 
-    fn add_parts(&mut self, mut table: Arc<Table>) {
+    pub(super) fn add_parts(&mut self, mut table: Arc<Table>) {
         for place in 0..table.indexes.len() {
             let index = &table.indexes[place];
             let name = claim(&mut self.relation_names, table.schema, &index.name, index.oid);

@@ -126,7 +126,8 @@ impl Transaction {
 
     fn stage(&self, oid: Oid, cells: Cells) {
         let committed_version = self.connection.0.catalog().version();
-        let catalog = Arc::new(self.catalog().with([(oid, &cells)]));
+        let catalog = self.catalog();
+        let catalog = Arc::new(catalog.with_addition(oid, &cells).unwrap_or_else(|| catalog.with([(oid, &cells)])));
         let tick = self.connection.0.take_tick();
         self.forget_parents();
         let mut state = self.state.lock();

@@ -29,6 +29,14 @@ CREATE INDEX ON t (j jsonb_path_ops);
 > ERROR 42704
 CREATE INDEX ON t USING gin (a);
 > ERROR 42704
+CREATE INDEX ON t USING hash (a, b);
+> ERROR 0A000
+CREATE INDEX ON t USING brin (a DESC);
+> ERROR 0A000
+CREATE MATERIALIZED VIEW keyless AS SELECT a FROM t;
+> SELECT 0
+REFRESH MATERIALIZED VIEW CONCURRENTLY keyless;
+> ERROR 55000
 
 -- A new label cannot be used until it is committed.
 CREATE TYPE mood AS ENUM ('sad');
