@@ -364,7 +364,8 @@ impl Runner {
     /// Returns once the transaction is durable.
     pub fn commit(self) -> Result<()> {
         // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
-        self.session.connection.interrupt().reset(None, self.values().lock_timeout);
+        self.session.connection.interrupt().forget();
+        self.session.connection.interrupt().set_limits(None, self.values().lock_timeout);
         self.commit_in_place()
     }
 

@@ -40,6 +40,8 @@ pub struct Session {
     chained_modes: Option<Modes>,
     /// The settings as the client last heard of them.
     reported: Option<Rc<Values>>,
+    /// Whether the client may have waited since the last statement. A cancel request from before was then meant for that one.
+    has_paused: bool,
     row_buffer: Vec<u8>,
     templates: Templates,
 }
@@ -78,9 +80,15 @@ impl Session {
             savepoints: Vec::new(),
             chained_modes: None,
             reported: None,
+            has_paused: true,
             row_buffer: Vec::new(),
             templates: Templates::default(),
         })
+    }
+
+    /// Says that the client has asked for its answers, and may wait for them.
+    pub fn pause(&mut self) {
+        self.has_paused = true;
     }
 
     /// The process id and the secret of BackendKeyData.
@@ -196,7 +204,12 @@ impl Session {
         let runner = self.runner.get_or_insert_with(|| Runner::begin(&self.state, now));
         runner.statement_started_at.set(now);
         let deadline = runner.values().statement_timeout.map(|limit| Instant::now() + limit);
-        self.state.connection.interrupt().reset(deadline, runner.values().lock_timeout);
+        let interrupt = self.state.connection.interrupt();
+        if std::mem::take(&mut self.has_paused) {
+            interrupt.forget();
+        }
+        interrupt.set_limits(deadline, runner.values().lock_timeout);
+        interrupt.check()?;
         self.state.activity.check_alive()
     }
 
@@ -260,6 +273,7 @@ impl Session {
         progress.transaction_started_at = self.runner.as_ref().map(siding_values::Context::transaction_time);
         drop(progress);
         self.row_buffer.shrink_to(1 << 16);
+        self.pause();
         self.poll(client)?;
         Ok(self.status)
     }

@@ -49,11 +49,20 @@ impl Interrupt {
         }
     }
 
-    /// Forgets what was raised, and sets the time-outs of the next statement.
-    pub fn reset(&self, deadline: Option<Instant>, lock_timeout: Option<Duration>) {
+    /// Forgets what was raised, and the deadline.
+    pub fn forget(&self) {
         let mut state = self.state.lock();
-        *state = State { deadline, lock_timeout, ..State::default() };
-        self.attention_at.store(deadline.map_or(NEVER, since_epoch), Ordering::Relaxed);
+        (state.raised, state.deadline) = (None, None);
+        self.attention_at.store(NEVER, Ordering::Relaxed);
+    }
+
+    /// Sets the time-outs of the next statement.
+    pub fn set_limits(&self, deadline: Option<Instant>, lock_timeout: Option<Duration>) {
+        let mut state = self.state.lock();
+        (state.deadline, state.lock_timeout) = (deadline, lock_timeout);
+        if state.raised.is_none() {
+            self.attention_at.store(deadline.map_or(NEVER, since_epoch), Ordering::Relaxed);
+        }
     }
 
     /// Fails if an error was raised or the deadline has passed. Cheap enough to call for every row.

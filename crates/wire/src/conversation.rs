@@ -100,7 +100,10 @@ impl Conversation<'_> {
                 }
                 channel.output.complete(Complete::Close);
             }
-            Request::Flush => channel.flush()?,
+            Request::Flush => {
+                session.pause();
+                channel.flush()?;
+            }
             Request::Sync => session.sync(channel)?,
             Request::FunctionCall => {
                 session.abort();

@@ -27,8 +27,10 @@ impl Binder<'_> {
         if self.catalog.relation(relation.oid()).is_some() {
             // What was stored while another node renamed its table must not read whatever has the old name now.
             if self.used_when_stored().is_some_and(|used| !used.contains(&relation.oid())) {
-                let user = self.views.last().map_or("the function".to_owned(), |view| format!("view \"{}\"", view.name));
-                let stale = error!(UNDEFINED_TABLE, "the \"{}\" that {user} reads has been renamed or dropped", name.name);
+                let user =
+                    self.views.last().map_or("the function".to_owned(), |view| format!("view \"{}\"", view.name));
+                let stale =
+                    error!(UNDEFINED_TABLE, "the \"{}\" that {user} reads has been renamed or dropped", name.name);
                 return Err(stale.with_hint("Define it again with CREATE OR REPLACE."));
             }
             self.depend_on(relation.oid());

@@ -182,6 +182,24 @@ fn only_the_right_key_cancels_a_statement() {
 }
 
 #[test]
+fn a_cancel_request_between_two_statements_stops_a_pipeline_but_not_what_follows_a_pause() {
+    let node = found(&fleet(), TABLE);
+    for (flushes, ending) in [(false, "ERROR:57014 Z:I"), (true, "D:2 C Z:I")] {
+        let mut client = RawClient::log_in(&node);
+        client.execute("SELECT pg_advisory_xact_lock(1)", 0);
+        node.eventually("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'", &["1"]);
+        if flushes {
+            client.send(b'H', &[]);
+            while client.receive_summary() != "C" {}
+        }
+        node.run("SELECT pg_cancel_backend(pid) FROM pg_locks WHERE locktype = 'advisory'");
+        client.execute("SELECT 2", 0);
+        client.send(b'S', &[]);
+        assert!(client.answers().ends_with(ending));
+    }
+}
+
+#[test]
 fn a_notification_reaches_a_client_that_is_idle() {
     let node = found(&fleet(), TABLE);
     let mut listener = node.connect().unwrap();

@@ -35,9 +35,14 @@ impl Runner {
         if concurrently && definition.materialized.as_ref().is_some_and(|view| !view.populated) {
             bail!(FEATURE_NOT_SUPPORTED, "CONCURRENTLY cannot be used when the materialized view is not populated");
         }
-        let is_key = |index: &Index| index.unique && index.predicate.is_none() && index.keys.iter().all(|key| key.position().is_some());
+        let is_key = |index: &Index| {
+            index.unique && index.predicate.is_none() && index.keys.iter().all(|key| key.position().is_some())
+        };
         if concurrently && !self.table(oid)?.indexes.iter().any(|index| is_key(index)) {
-            let error = error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot refresh materialized view \"{}\" concurrently", name.name);
+            let error = error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot refresh materialized view \"{}\" concurrently", name.name
+            );
             return Err(error.with_hint("Create a unique index with no WHERE clause on one or more of its columns."));
         }
         if let Some(view) = definition.materialized.as_mut().filter(|view| view.populated != with_data) {

@@ -170,6 +170,13 @@ impl<'a> Frame<'a> {
             return Err(error);
         };
         self.runner.roll_back_to(&mark);
+        if self
+            .runner
+            .check_interrupt()
+            .is_err_and(|raised| raised.state == SqlState::QUERY_CANCELED && raised.state == error.state)
+        {
+            self.runner.session.connection.interrupt().forget();
+        }
         self.give(handlers.state, (error.state.as_str().into(), Type::TEXT), false);
         self.give(handlers.message, (Value::text(&error.message), Type::TEXT), false);
         let outer = self.caught.replace(error.with_context(self.context()));

@@ -115,6 +115,12 @@ fn check_result(columns: Option<&[OutputColumn]>, result: &Type) -> Result<()> {
     if good {
         Ok(())
     } else {
-        Err(error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}"))
+        let detail = match columns {
+            None => "Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING.".to_owned(),
+            Some([only]) => format!("Actual return type is {}.", only.ty),
+            Some(columns) => format!("Final statement returns {} columns.", columns.len()),
+        };
+        let error = error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}");
+        Err(error.with_detail(detail))
     }
 }

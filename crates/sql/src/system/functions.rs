@@ -4,6 +4,7 @@
 //! of an object that it had no interest in.
 
 mod codecs;
+mod introspection;
 mod privileges;
 mod sizes;
 
@@ -24,8 +25,16 @@ use crate::runner::Runner;
 pub(crate) fn functions() -> &'static Library {
     static FUNCTIONS: LazyLock<Library> = LazyLock::new(|| {
         let mut library = Library::new(10_500);
-        let parts =
-            [names, definitions, descriptions, absent_features, codecs::declare, privileges::declare, sizes::declare];
+        let parts = [
+            names,
+            definitions,
+            descriptions,
+            absent_features,
+            codecs::declare,
+            privileges::declare,
+            sizes::declare,
+            introspection::declare,
+        ];
         parts.into_iter().for_each(|declare| declare(&mut library));
         library
     });

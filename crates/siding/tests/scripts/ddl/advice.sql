@@ -72,3 +72,26 @@ SELECT crypt('secret', '$2a$04$RQiOJ.3ELirrXwxIZY8q0O'), crypt('secret', h) = h 
 SELECT uuid_generate_v5(uuid_ns_dns(), 'a'), uuid_generate_v3(uuid_ns_url(), 'a'), substr(uuid_generate_v1()::text, 15, 1);
 > uuid_generate_v5 uuid | uuid_generate_v3 uuid | substr text
 > 4f3f2898-69e3-5a0d-820a-c4e87987dbce | 33838e93-63bc-3732-bf9e-b68d970b79c2 | 1
+
+-- What drivers and schema tools ask.
+SELECT count(*), md5(string_agg(k::text, '' ORDER BY word)) FROM pg_get_keywords() k;
+> count int8 | md5 text
+> 460 | ee825b2a881919ee312aa9186379fb00
+CREATE INDEX sorted ON t (a DESC, b) INCLUDE (r);
+> CREATE INDEX
+SELECT p, array_agg(pg_index_column_has_property('sorted', n, p) ORDER BY n) FROM generate_series(0, 4) n,
+unnest('{asc,desc,nulls_first,nulls_last,orderable,returnable,search_array,search_nulls,other}'::text[]) p GROUP BY 1 ORDER BY 1;
+> p text | array_agg _bool
+> asc | {NULL,f,t,NULL,NULL}
+> desc | {NULL,t,f,NULL,NULL}
+> nulls_first | {NULL,t,f,NULL,NULL}
+> nulls_last | {NULL,f,t,NULL,NULL}
+> orderable | {NULL,t,t,f,NULL}
+> other | {NULL,NULL,NULL,NULL,NULL}
+> returnable | {NULL,t,t,t,NULL}
+> search_array | {NULL,t,t,NULL,NULL}
+> search_nulls | {NULL,t,t,NULL,NULL}
+SELECT amname, pg_indexam_has_property(oid, 'can_order') FROM pg_am WHERE amname IN ('btree', 'gin') ORDER BY 1;
+> amname name | pg_indexam_has_property bool
+> btree | t
+> gin | f

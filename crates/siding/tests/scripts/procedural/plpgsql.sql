@@ -136,3 +136,8 @@ CREATE FUNCTION bad() RETURNS void AS $$ BEGIN RETURN 1; END $$ LANGUAGE plpgsql
 > ERROR 42804
 CREATE FUNCTION bad() RETURNS int AS $$ BEGIN RETURN; END $$ LANGUAGE plpgsql;
 > ERROR 42601
+
+-- A handler that catches a cancel request can go on working.
+DO $$ BEGIN PERFORM pg_cancel_backend(pg_backend_pid()), pg_sleep(600); EXCEPTION WHEN query_canceled THEN RAISE NOTICE '%', (SELECT 1); END $$;
+> NOTICE 00000 1
+> DO
