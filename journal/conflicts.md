@@ -35,7 +35,16 @@ write to every row: 8.5 s and 10 s for 2M rows, where PostgreSQL takes no time.
 
 **The model test** passed at its first run, which proved nothing about the test. So the node was broken on purpose. Leaving out the
 notes of lost parents, the notes of new unique keys, or the erasure in `DROP COLUMN` failed it within four seeds. Not
-deriving again after `SET NOT NULL` did not, and it now runs twelve.
+deriving again after `SET NOT NULL` did not, and it now runs twelve. It has since gained renames, changes of type, a view, a check
+that calls a function, an index on two expressions and keys that refer to their own table. Forty further seeds found nothing.
+
+**Bursts.** In `shift-end` the checker took two fifths of a tablet's CPU, mostly in decompressing blocks: it ran every two seconds, and
+each round's children point all over the parents' index. It now waits until notes stop coming, for 30 s at most or until somebody reads
+the list, and sorts 400,000 of them by the key that they probe. With 80,000 children of 400,000 parents arriving in 20 commits over 20 s,
+at two tablets side by side with 16 MB of cache, its thread took 2.15 s before and 0.79 s after (one run, an unoptimised build, a busy machine).
+The price is that the first read in a burst has up to 30 s of notes to go through. `shift-end` itself was not run again for this.
+Checking a child only if its parent's key was ever lost here would need no look-ups, but a key can be made and changed before it arrives
+(only reasoned about).
 
 **Wrong guesses.**
 

@@ -18,7 +18,8 @@ of all 31 bits among 3,040 nodes would give only 706,000.
 **Loans** top a share up (`loans.rs`). One grantor would have tied the fleet to its founder, and more slots for a busy node would have run
 out of slots. So any node lends from its own count, as if it had called `nextval`, which needs no agreement and no new way of surviving
 a crash. Our first idea was to lend the *last* values, to leave the lender no gap. But one `setval(max(id))` would then have put every
-node at the end of the range.
+node at the end of the range. On real nodes a tablet took 1.5M values in one statement and a depot 20M, with no error or warning. The first
+try took 118 s for the tablet and the second 14 s (unoptimised, on a busy machine): each lent value had gone through all 256 used-up blocks.
 
 **Slots.** A depot that had used its own slots used to take those of others, and two that were apart could take the same one. With
 loans a node can wait for a slot, so the depot now only wishes for it and its owner confirms. That also ended the limit of 4,096 nodes,

@@ -32,6 +32,7 @@ use crate::tally::Tally;
 use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
 use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
 
+type Sequel = Box<dyn Fn(Instant, u64) + Send + Sync>;
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
 
 /// What only the holder of the commit lock may touch. Every change becomes visible under that lock.
@@ -163,7 +164,7 @@ pub struct Store {
     clock: Mutex<Clock>,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
-    sequel: OnceLock<Box<dyn Fn(Instant) + Send + Sync>>,
+    sequel: OnceLock<Sequel>,
     pub(crate) salvage_turn: Mutex<()>,
 }
 
@@ -272,9 +273,9 @@ impl Store {
         self.shared.listeners.write().push(Box::new(listener));
     }
 
-    /// Has [`Store::publish`] call `sequel` before it returns, with no lock held and with the time at which it began.
-    /// What that commits is therefore in place before the merge is acknowledged.
-    pub fn follow_merges(&self, sequel: impl Fn(Instant) + Send + Sync + 'static) {
+    /// Has [`Store::publish`] call `sequel` before it returns, with no lock held and with the time at which it began and
+    /// the lowest number that its notes can have. What that commits is therefore in place before the merge is acknowledged.
+    pub fn follow_merges(&self, sequel: impl Fn(Instant, u64) + Send + Sync + 'static) {
         assert!(self.sequel.set(Box::new(sequel)).is_ok(), "merges have one sequel");
     }
 
@@ -379,9 +380,9 @@ impl Store {
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
     /// It takes no row lock, and a small publication does not wait for a large one.
     pub fn publish(&self, publication: Publication) -> Result<()> {
-        let began = Instant::now();
+        let (began, first_note) = (Instant::now(), self.next_note_number());
         self.merge(publication)?;
-        self.sequel.get().into_iter().for_each(|sequel| sequel(began));
+        self.sequel.get().into_iter().for_each(|sequel| sequel(began, first_note));
         Ok(())
     }
 

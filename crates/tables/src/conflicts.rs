@@ -58,6 +58,7 @@ impl Snapshot {
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
         while let Some(batch) = verify::next_batch(&mut pages)? {
+            self.reader.database.iter().for_each(|database| database.checker.hurry());
             suspects.extend(verify::suspects(self, &batch)?);
         }
 

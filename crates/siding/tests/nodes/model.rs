@@ -204,7 +204,7 @@ fn for_each_seed(usual: &str, run: fn(u64)) {
 
 #[test]
 fn nodes_agree_with_a_model_of_the_merge_rule() {
-    for_each_seed("0..8", run);
+    for_each_seed("0..12", run);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! It clears a batch of notes and stores their suspects in one atomic write, so any snapshot has one or the other. It
 //! is never needed for a right answer, only for a quick one, and so it can wait for a resync to get out of the way.
 //!
-//! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them does the
-//! checker's work itself before it is acknowledged, so `siding.wait_for_sync` covers it. So does one that brings
+//! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them sees
+//! to them itself before it is acknowledged, so `siding.wait_for_sync` covers it. So does one that brings
 //! a plea for the values of a sequence, for which a statement may be waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +34,10 @@ const SUSPECTS: &[u8] = b"suspect/";
 /// How long notes are left to gather, so that a stream of small merges does not cost a write each.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// How long they are left while more keep coming. Each round reads much the same blocks of the parents' indexes, so one
+/// after a burst of merges costs far less than several during it.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
+
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
 
@@ -57,8 +61,12 @@ struct Work {
     interpreter: OnceLock<Arc<dyn Interpreter>>,
     /// Set by a reader that found a suspect innocent.
     should_review: AtomicBool,
+    /// Set by a reader that had to go through notes itself.
+    should_hurry: AtomicBool,
     /// Held for a round.
     turn: Mutex<()>,
+    /// Held from reading unsettled rows to committing, so that none is given two defaults.
+    settling: Mutex<()>,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -90,7 +98,8 @@ impl Bell {
 impl Checker {
     pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
-        let (overheard, provided_for, bell, interrupt, interpreter, should_review, turn) = Default::default();
+        let (overheard, provided_for, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
+            Default::default();
         let work = Arc::new(Work {
             store,
             sequences,
@@ -100,7 +109,9 @@ impl Checker {
             interrupt,
             interpreter,
             should_review,
+            should_hurry,
             turn,
+            settling,
         });
         Self { work, thread: Mutex::default() }
     }
@@ -111,7 +122,9 @@ impl Checker {
         let (bell, weak, worker) = (Arc::clone(&work.bell), Arc::downgrade(work), Arc::clone(work));
         bell.ring();
         work.store.listen(move |_| bell.ring());
-        work.store.follow_merges(move |began| weak.upgrade().iter().for_each(|work| work.follow_merge(began)));
+        work.store.follow_merges(move |began, first_note| {
+            weak.upgrade().iter().for_each(|work| work.follow_merge(began, first_note))
+        });
         let builder = thread::Builder::new().name("conflicts".into()).stack_size(siding_store::STACK_BYTES);
         *thread.lock() = Some(builder.spawn(move || worker.run())?);
         Ok(())
@@ -137,6 +150,10 @@ impl Checker {
         self.work.bell.ring();
     }
 
+    pub fn hurry(&self) {
+        self.work.should_hurry.store(true, Ordering::Relaxed);
+    }
+
     pub fn settle(&self) -> Result<()> {
         self.work.should_review.store(true, Ordering::Relaxed);
         self.work.round().map(drop)
@@ -145,13 +162,18 @@ impl Checker {
 
 impl Work {
     fn run(&self) {
-        let mut rest = Duration::ZERO;
+        let (mut rest, mut next_note, mut put_off_at) = (Duration::ZERO, self.store.next_note_number(), None);
         while self.bell.wait(PATIENCE.max(rest)) {
-            let is_ready = self.is_ready();
-            if is_ready {
-                self.report(self.round().map(|review| rest = review * REST_PER_REVIEW).and_then(|()| self.step_in()));
+            let is_burst = std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
+            let is_overdue = put_off_at.get_or_insert_with(Instant::now).elapsed() > LONGEST_PATIENCE;
+            if self.is_ready() {
+                self.report(self.step_in());
+                if self.should_hurry.swap(false, Ordering::Relaxed) || !is_burst || is_overdue {
+                    self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
+                    put_off_at = None;
+                }
             }
-            if !is_ready || !self.overheard.lock().is_empty() {
+            if put_off_at.is_some() || !self.overheard.lock().is_empty() {
                 self.bell.ring();
             }
         }
@@ -161,7 +183,7 @@ impl Work {
         self.interpreter.get().is_some_and(|interpreter| interpreter.is_ready())
     }
 
-    fn follow_merge(&self, began: Instant) {
+    fn follow_merge(&self, began: Instant, first_note: u64) {
         let stored = self.store.snapshot();
         let catalog = StoredSchema::catalog_of(&**stored.schema());
         if self.provided_for.swap(catalog.version(), Ordering::Relaxed) != catalog.version() {
@@ -169,9 +191,26 @@ impl Work {
         }
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
         if is_urgent && *stored.holdings() == Holdings::Everything && self.is_ready() {
-            let _turn = self.turn.lock();
-            self.report(self.clear_notes());
+            let mut pages = stored.notes().filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
+            let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
+            self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
         }
+    }
+
+    /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
+    fn settle_rows(&self, pages: &[NotePage]) -> Result<()> {
+        let keys = BTreeSet::from_iter(pages.iter().flat_map(NotePage::notes).filter_map(Note::unsettled));
+        let (_settling, snapshot) = (self.settling.lock(), self.snapshot());
+        let mut draft = self.store.draft(&snapshot.stored);
+        draft.skip_gate();
+        for key in keys {
+            match self.upkeep(&snapshot) {
+                _ if key.table == LOANS => self.hear_plea(&snapshot, key)?,
+                Some(upkeep) => upkeep.settle(key, &mut draft)?,
+                None => {}
+            }
+        }
+        self.store.commit(draft).map(drop).map_err(from_store)
     }
 
     fn hear_plea(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
@@ -220,6 +259,7 @@ impl Work {
             && let Some(pages) = verify::next_batch(&mut snapshot.stored.notes())?
             && pages[0].number < end
         {
+            self.settle_rows(&pages)?;
             self.check(&snapshot, &pages)?;
         }
         Ok(())
@@ -235,14 +275,6 @@ impl Work {
         draft.skip_gate();
         for suspect in verify::suspects(snapshot, pages)? {
             draft.put_local(&local_key(&suspect), &[]);
-        }
-        let notes = pages.iter().flat_map(NotePage::notes).filter_map(Note::unsettled);
-        for key in BTreeSet::from_iter(notes) {
-            match self.upkeep(snapshot) {
-                _ if key.table == LOANS => self.hear_plea(snapshot, key)?,
-                Some(upkeep) => upkeep.settle(key, &mut draft)?,
-                None => {}
-            }
         }
         pages.iter().for_each(|page| draft.clear_notes(page.number));
         self.store.commit(draft).map(drop).map_err(from_store)

@@ -1,4 +1,4 @@
-//! What a merge leaves to be looked into. Notes sort so that those of one index are together and in its order.
+//! What a merge leaves to be looked into.
 //!
 //! ```text
 //! | 'u' | key in a unique index |
@@ -63,6 +63,11 @@ impl<'a> Note<'a> {
             }
         }
         out
+    }
+
+    /// Starts with the key that the note has to be checked against, so notes sort by it into one pass through each index.
+    pub fn probe(bytes: &[u8]) -> &[u8] {
+        bytes.get(if let [b'c' | b'f', ..] = bytes { 5 } else { 1 }..).unwrap_or_default()
     }
 
     /// The row of a note that is [`Self::Unsettled`].

@@ -52,7 +52,7 @@ pub(super) fn index_of(key: &[u8]) -> Oid {
 pub(super) fn next_batch(
     pages: &mut impl Iterator<Item = siding_store::Result<NotePage>>,
 ) -> Result<Option<Vec<NotePage>>> {
-    const BATCH_NOTES: usize = 100_000;
+    const BATCH_NOTES: usize = 400_000;
     let (mut batch, mut notes) = (Vec::new(), 0);
     while notes < BATCH_NOTES
         && let Some(page) = pages.next().transpose().map_err(from_store)?
@@ -66,7 +66,7 @@ pub(super) fn next_batch(
 /// The suspects that these notes lead to. Nearly all lead to none.
 pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeSet<Suspect>> {
     let mut notes: Vec<&[u8]> = pages.iter().flat_map(NotePage::notes).collect();
-    notes.sort_unstable();
+    notes.sort_unstable_by_key(|note| (Note::probe(note), *note));
     notes.dedup();
     let (catalog, mut suspects) = (snapshot.catalog(), BTreeSet::new());
     let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();

@@ -145,8 +145,10 @@ impl Counter {
         let (lanes, slot) = (*lanes, node.slot);
         let first_block = slot.map(|slot| lanes.block_from(slot, self.resumes_at(sequence, &lanes)));
         let blocks = std::iter::successors(first_block, move |block| Some(lanes.block_from(slot?, block.end)));
-        let blocks =
-            blocks.take(ROUNDS as usize + 1).map(move |block| (Source::Block, block.start..block.end.min(end)));
+        let blocks = blocks
+            .take_while(move |block| block.start < end)
+            .take(ROUNDS as usize + 1)
+            .map(move |block| (Source::Block, block.start..block.end.min(end)));
         let lent =
             self.lent.iter().map(move |(first, last)| (Source::Loan, lanes.place(*first)..lanes.place(*last) + 1));
         let all = plain.map(|plain| (Source::Plain, plain)).into_iter().chain(blocks).chain(lent);
