@@ -1,12 +1,15 @@
 //! Which peers to hear every change from.
 //!
 //! Forty depots that each followed the other 39 would receive everything 39 times. So a link *rests* when there is a
-//! better way round: a third node that holds everything, is in contact with both ends, and outranks both. Nodes that
-//! hold everything outrank those that do not, and then the lower key wins.
+//! better way round: a third node that holds everything and is in contact with both ends, by two links that both outrank it.
+//! Each rested link is replaced by two of higher rank, so nodes that were connected stay connected, whatever the shape of
+//! the network.
 //!
-//! Each rested link is replaced by two of higher rank, so nodes that were connected stay connected, whatever the shape
-//! of the network. A full mesh becomes a star, in which each change crosses each link once and takes two hops. When the
-//! centre falls silent, its neighbours say so within a second or two and the next in rank takes over. In case the way
+//! Nodes that hold everything fall into six *branches* by their keys. Links within a branch rank highest, then those
+//! between branches, and among either the lower keys win. A full mesh so becomes a tree: a star in each branch, and a star
+//! of their centres. Each change crosses each link once, in at most four hops, and no depot feeds more than about a dozen.
+//!
+//! When a centre falls silent, its neighbours say so within a second or two and the next in rank takes over. In case the way
 //! round is connected but stuck, each node now and then syncs over one of its resting links.
 
 use std::collections::BTreeSet;
@@ -24,18 +27,41 @@ use crate::node::Node;
 /// on its way round, so it is once for the node and not once for each link.
 pub(crate) const RESTING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// About the square root of the number of depots that we plan for. It must be the same on every node.
+const BRANCHES: u64 = 6;
+
 /// One end of a link.
-pub(crate) struct End<'a> {
-    pub id: u64,
-    pub holds_everything: bool,
-    pub neighbours: &'a BTreeSet<u64>,
+#[derive(Clone, Copy)]
+struct End {
+    id: u64,
+    holds_everything: bool,
 }
 
-/// Whether the link between two nodes may rest. Both ends come to the same answer.
-fn may_rest(ours: &End, theirs: &End) -> bool {
-    // Two tablets that are linked directly are likely to be side by side, and far from their depot.
-    let best_end = [ours, theirs].into_iter().filter(|end| end.holds_everything).map(|end| end.id).min();
-    best_end.is_some_and(|best| ours.neighbours.range(..best).any(|third| theirs.neighbours.contains(third)))
+/// Lower is better.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    WithinBranch(u64, u64),
+    BetweenBranches(u64, u64),
+    /// Mixing the two keys shares the tablets out among the depots.
+    ToDepot(u64),
+}
+
+/// Two tablets that are linked directly are likely to be side by side and far from their depot, so their link has no rank
+/// and never rests.
+fn rank(one: End, other: End) -> Option<Rank> {
+    let (low, high) = (one.id.min(other.id), one.id.max(other.id));
+    match (one.holds_everything, other.holds_everything) {
+        (true, true) if low % BRANCHES == high % BRANCHES => Some(Rank::WithinBranch(low, high)),
+        (true, true) => Some(Rank::BetweenBranches(low, high)),
+        (false, false) => None,
+        _ => Some(Rank::ToDepot(low ^ high)),
+    }
+}
+
+/// Whether the link between two nodes may rest, given the neighbours that they share. Both ends come to the same answer.
+fn may_rest<'a>(ours: End, theirs: End, mut shared: impl Iterator<Item = &'a u64>) -> bool {
+    let direct = rank(ours, theirs);
+    shared.any(|&id| [ours, theirs].into_iter().all(|end| rank(end, End { id, holds_everything: true }) < direct))
 }
 
 impl Node {
@@ -56,18 +82,14 @@ impl Node {
         };
         let hubs = connections.iter().filter(is_sound).filter(|connection| holds_everything(connection.peer));
         let neighbours: BTreeSet<u64> = hubs.map(|connection| short_id(connection.peer)).collect();
-        let ours = End { id: short_id(self.id), holds_everything: holds_everything(self.id), neighbours: &neighbours };
+        let end = |node| End { id: short_id(node), holds_everything: holds_everything(node) };
         for connection in connections {
-            let reported = connection.neighbours();
-            let theirs = End {
-                id: short_id(connection.peer),
-                holds_everything: holds_everything(connection.peer),
-                neighbours: &reported,
-            };
+            let theirs = end(connection.peer);
             // A strict node names no neighbours, because its commits cannot wait for a way round.
-            let outranking = neighbours.iter().copied().filter(|id| *id != theirs.id && self.strict.is_none());
-            connection.announce_neighbours(outranking.filter(|id| !ours.holds_everything || *id < ours.id).collect());
-            connection.set_resting(self.strict.is_none() && may_rest(&ours, &theirs));
+            let others = neighbours.iter().copied().filter(|id| *id != theirs.id && self.strict.is_none());
+            connection.announce_neighbours(others.collect());
+            let may_rest = may_rest(end(self.id), theirs, neighbours.intersection(&connection.neighbours()));
+            connection.set_resting(self.strict.is_none() && may_rest);
         }
     }
 }
@@ -84,8 +106,9 @@ mod tests {
         let linked = |a: u64, b: u64| links.contains(&(a.min(b), a.max(b)));
         let around: Vec<BTreeSet<u64>> =
             (0..count).map(|id| depots.iter().copied().filter(|depot| linked(id, *depot)).collect()).collect();
-        let end = |id: u64| End { id, holds_everything: depots.contains(&id), neighbours: &around[id as usize] };
-        links.iter().copied().filter(|(a, b)| !may_rest(&end(*a), &end(*b))).collect()
+        let end = |id: u64| End { id, holds_everything: depots.contains(&id) };
+        let shared = |a: u64, b: u64| around[a as usize].intersection(&around[b as usize]);
+        links.iter().copied().filter(|&(a, b)| !may_rest(end(a), end(b), shared(a, b))).collect()
     }
 
     fn reachable(from: u64, links: &[(u64, u64)]) -> BTreeSet<u64> {
@@ -101,8 +124,10 @@ mod tests {
     }
 
     #[test]
-    fn a_full_mesh_becomes_a_star() {
-        assert_eq!(active(40, &(0..40).collect(), &mesh(40)), Vec::from_iter((1..40).map(|depot| (0, depot))));
+    fn a_full_mesh_becomes_a_star_of_stars() {
+        let mut tree = Vec::from_iter((1..40).map(|depot| (if depot < BRANCHES { 0 } else { depot % BRANCHES }, depot)));
+        tree.sort();
+        assert_eq!(active(40, &(0..40).collect(), &mesh(40)), tree);
     }
 
     #[test]
@@ -113,12 +138,12 @@ mod tests {
     #[test]
     fn resting_never_parts_nodes_that_were_connected() {
         let mut random = StdRng::seed_from_u64(1);
-        for _ in 0..500 {
-            let depots = (0..9).filter(|_| random.random_bool(0.6)).collect();
+        for _ in 0..200 {
+            let depots = (0..14).filter(|_| random.random_bool(0.6)).collect();
             let density = random.random_range(0.1..1.0);
-            let links: Vec<_> = mesh(9).into_iter().filter(|_| random.random_bool(density)).collect();
-            let kept = active(9, &depots, &links);
-            assert!((0..9).all(|node| reachable(node, &kept) == reachable(node, &links)));
+            let links: Vec<_> = mesh(14).into_iter().filter(|_| random.random_bool(density)).collect();
+            let kept = active(14, &depots, &links);
+            assert!((0..14).all(|node| reachable(node, &kept) == reachable(node, &links)));
         }
     }
 }

@@ -101,7 +101,7 @@ fn a_restarted_peer_is_redialled() {
 }
 
 #[test]
-fn depots_that_are_all_given_one_list_form_a_star_and_survive_its_centre() {
+fn depots_that_are_all_given_one_list_form_a_tree_and_survive_its_centre() {
     let founder = Node::founder();
     let mut stopped: Vec<_> = (0..5).map(|number| founder.depot(&format!("depot-{number}")).ready().stop()).collect();
     stopped.push(founder.stop());
