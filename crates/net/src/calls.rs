@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use siding_members::{Caller, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::{Role, Session};
+use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
@@ -40,12 +41,19 @@ const MOST_GREETINGS: usize = 512;
 const MOST_GREETING_BYTES: u64 = 2 * LARGEST_FRAME as u64;
 
 /// The sockets that calls are made from: one for each address family, opened when it is first needed.
-#[derive(Default)]
-pub(crate) struct Diallers(Mutex<[Option<Dialler>; 2]>);
+pub(crate) struct Diallers {
+    sockets: Mutex<[Option<Dialler>; 2]>,
+    /// Where their packets are handled.
+    runtime: Handle,
+}
 
 impl Diallers {
+    pub fn new(runtime: Handle) -> Self {
+        Self { sockets: Mutex::default(), runtime }
+    }
+
     fn for_peer(&self, node: &Node, peer: SocketAddr) -> io::Result<Dialler> {
-        let slot = &mut self.0.lock()[usize::from(peer.is_ipv6())];
+        let (slot, _inside) = (&mut self.sockets.lock()[usize::from(peer.is_ipv6())], self.runtime.enter());
         match slot {
             Some(dialler) => Ok(dialler.clone()),
             None => Ok(slot.insert(Dialler::new(peer, &node.store.key().to_pkcs8())?).clone()),

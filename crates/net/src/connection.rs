@@ -1,8 +1,9 @@
 //! Drives the sync session of one admitted peer.
 //!
 //! A connection is a handful of loops, one for each end of each lane, and the first to fail ends them all. They share one
-//! task and only wait; whatever reads the disk goes to a blocking thread. A loop that hands a frame to the session does
-//! not read the next until that is done, so a slow disk holds the peer back instead of filling memory.
+//! task. The small steps that make up a live connection run in that task, since waking a thread for each would cost several
+//! times the step; comparisons and large frames go to blocking threads. A loop that hands a frame to the session does not
+//! read the next until that is done, so a slow disk holds the peer back instead of filling memory.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -21,7 +22,7 @@ use tokio::task::JoinHandle;
 use crate::calls::say_last;
 use crate::error::Trouble;
 use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
-use crate::node::Node;
+use crate::node::{Node, briefly};
 use crate::pace::{Pace, Transfer};
 use crate::peers::Acquaintance;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
@@ -35,6 +36,8 @@ const MOST_UNSENT_BYTES: u64 = 512 << 10;
 const UNSENT_INTERVAL: Duration = Duration::from_millis(4);
 /// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
 const SMALL_FRAME: usize = 8 << 10;
+/// A control frame of up to this size is an acknowledgement or the like, and asks for no search.
+const TINY_FRAME: usize = 24;
 const LARGE_FRAME: usize = 4 << 20;
 /// How soon sending goes on once a silent peer is heard again.
 const SILENT_INTERVAL: Duration = Duration::from_millis(25);
@@ -44,7 +47,13 @@ const LONGEST_FAILURE: usize = 500;
 
 /// What a loop of a connection returns, since it only ever ends by failing.
 pub(crate) type Ending = Result<Infallible, Trouble>;
-type Encoding = (Demand, JoinHandle<Result<(Bytes, Option<Job>), Trouble>>);
+
+/// A job that is waiting for its turn on the link.
+enum Encoding {
+    /// It is run when its turn comes.
+    Small(Job),
+    Running(JoinHandle<Result<(Bytes, Option<Job>), Trouble>>),
+}
 
 /// A link whose greeting is done.
 pub(crate) struct Opened {
@@ -286,14 +295,21 @@ impl Driver<'_> {
     }
 
     /// Asks the session what it has to say whenever it may have something, and starts its jobs.
-    async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<Encoding>) -> Ending {
+    async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<(Demand, Encoding)>) -> Ending {
         loop {
             // Commits made during an outage are better sent as one batch at its end than queued one by one.
             let is_silent = self.connection.line.is_silent();
-            let (connection, room) = (self.connection.clone(), if is_silent { 0 } else { jobs.capacity() });
-            let turn = self.node.blocking(move |node| take_turn(node, &connection, room)).await?;
+            let room = if is_silent { 0 } else { jobs.capacity() };
+            let turn = briefly(|| take_turn(self.node, self.connection, room))?;
+            if turn.has_new_stage {
+                // At once, so that a node is ready by the time that its peer hears that it is in sync.
+                self.node.blocking(|node| node.review_catch_up()).await?;
+                self.node.wakers.review.notify_one();
+            }
+            self.node.progress.raise();
             for job in turn.jobs {
-                _ = jobs.try_send((job.demand(), tokio::spawn(encode_rows(self.node.clone(), job))));
+                let start = |job| Encoding::Running(tokio::spawn(encode_rows(self.node.clone(), job)));
+                _ = jobs.try_send((job.demand(), if job.is_small() { Encoding::Small(job) } else { start(job) }));
             }
             for frame in turn.frames {
                 lane.write(frame).await?;
@@ -305,12 +321,15 @@ impl Driver<'_> {
         }
     }
 
-    async fn send_rows(self, lane: &mut FrameWriter, mut encodings: mpsc::Receiver<Encoding>) -> Ending {
+    async fn send_rows(self, lane: &mut FrameWriter, mut encodings: mpsc::Receiver<(Demand, Encoding)>) -> Ending {
         // What the count of bytes sent will be, at the least, once all that was written has left.
         let (sent, mut drained_at) = (|| self.connection.line.reading().bytes_sent, 0);
         loop {
             let (demand, encoding) = encodings.recv().await.expect("the sender lives as long as this loop");
-            let (mut frame, mut rest) = encoding.await??;
+            let (mut frame, mut rest) = match encoding {
+                Encoding::Small(job) => briefly(|| job.run())?,
+                Encoding::Running(task) => task.await??,
+            };
             loop {
                 while drained_at > sent() + MOST_UNSENT_BYTES {
                     tokio::time::sleep(UNSENT_INTERVAL).await;
@@ -332,8 +351,14 @@ impl Driver<'_> {
             let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
             let connection = self.connection.clone();
             connection.control_bytes_received.fetch_add(frame.len() as u64, Ordering::Relaxed);
-            self.node.blocking(move |_| connection.session.receive_control(&frame, Instant::now())).await?;
-            self.follow_up();
+            let (is_tiny, receive) =
+                (frame.len() <= TINY_FRAME, move || connection.session.receive_control(&frame, Instant::now()));
+            if is_tiny {
+                briefly(receive)?
+            } else {
+                self.node.blocking(move |_| receive()).await?
+            }
+            self.follow_up().await;
         }
     }
 
@@ -341,15 +366,23 @@ impl Driver<'_> {
         loop {
             let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
             let connection = self.connection.clone();
-            let _turn = if frame.len() > SMALL_FRAME { self.node.decoders.acquire().await.ok() } else { None };
-            self.node.blocking(move |_| connection.session.receive_bulk(&frame, Instant::now())).await?;
-            self.follow_up();
+            let (is_small, receive) =
+                (frame.len() <= SMALL_FRAME, move || connection.session.receive_bulk(&frame, Instant::now()));
+            if is_small {
+                briefly(receive)?;
+            } else {
+                let _turn = self.node.decoders.acquire().await;
+                self.node.blocking(move |_| receive()).await?;
+            }
+            self.follow_up().await;
         }
     }
 
-    fn follow_up(self) {
+    /// It yields, or a peer that never paused could keep this thread from the other loops and connections.
+    async fn follow_up(self) {
         self.connection.wake();
         self.node.wakers.publications.notify_one();
+        tokio::task::yield_now().await;
     }
 
     async fn hear_notices(self, lane: &mut FrameReader) -> Ending {
@@ -402,6 +435,8 @@ struct Turn {
     frames: Vec<Bytes>,
     jobs: Vec<Job>,
     deadline: Option<Instant>,
+    /// Whether something has changed that bears on catching up or on the choice of partners.
+    has_new_stage: bool,
 }
 
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
@@ -417,15 +452,10 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
     }
     let stage =
         |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
-    if stage(&before) != stage(&after) {
-        // At once, so that a node is ready by the time that it is in sync.
-        node.review_catch_up()?;
-        node.wakers.review.notify_one();
-    }
-    node.progress.raise();
+    let has_new_stage = stage(&before) != stage(&after);
     // With no room for another job, it is the sending of one that wakes the connection.
     let bulk_deadline = session.bulk_deadline().filter(|_| jobs.len() < room_for_jobs);
-    Ok(Turn { frames, jobs, deadline: session.deadline().into_iter().chain(bulk_deadline).min() })
+    Ok(Turn { frames, jobs, deadline: session.deadline().into_iter().chain(bulk_deadline).min(), has_new_stage })
 }
 
 async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::node::Node;
+use crate::error::Trouble;
+use crate::node::{Node, briefly};
 use crate::partners::RESTING_INTERVAL;
 use crate::{Result, local, sightings};
 
@@ -59,19 +60,15 @@ async fn wake_sessions(node: Arc<Node>) {
 /// Runs each publication on a thread of its own, as soon as the replica offers it.
 async fn publish(node: Arc<Node>) {
     loop {
-        let next = node.clone();
-        let (taken, was_taken) = tokio::sync::oneshot::channel();
+        let Ok(Some(publication)) = briefly(|| Ok::<_, Trouble>(node.replica.next_publication(Instant::now()))) else {
+            _ = timeout(IDLE_INTERVAL, node.wakers.publications.notified()).await;
+            continue;
+        };
         tokio::task::spawn_blocking(move || {
-            let Some(publication) = next.replica.next_publication(Instant::now()) else { return };
-            _ = taken.send(());
             if let Err(error) = publication.run() {
                 tracing::warn!(%error, hint = "it is fetched again; if this goes on, check the disk's free space", "could not publish what a peer sent");
             }
-            next.wakers.wake_all();
         });
-        if was_taken.await.is_err() {
-            _ = timeout(IDLE_INTERVAL, node.wakers.publications.notified()).await;
-        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Peers over QUIC.
 //!
 //! `sync` says what two nodes tell each other; this crate finds the nodes, decides whether to talk to them, and moves the
-//! frames. It is the only asynchronous part of a node: a small Tokio runtime does the waiting, and all that reads the
-//! disk runs on its blocking threads. [`Network`] is the blocking surface that the rest of the node uses.
+//! frames. It is the only asynchronous part of a node: a few threads serve all connections, and long work
+//! goes to blocking threads. [`Network`] is the blocking surface that the rest of the node uses.
 //!
 //! A connection's life, by module:
 //!

@@ -29,7 +29,23 @@ const FULL_PEER_MEMORY: Duration = Duration::from_secs(3);
 pub struct Network {
     node: Arc<Node>,
     local_address: Option<SocketAddr>,
-    runtime: Mutex<Option<Runtime>>,
+    runtimes: Mutex<Option<Runtimes>>,
+}
+
+/// QUIC has threads of its own, so that it goes on acknowledging packets while a session waits for the disk.
+struct Runtimes {
+    sessions: Runtime,
+    packets: Runtime,
+}
+
+fn runtime(name: &str, workers: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(workers.max(1))
+        .thread_keep_alive(Duration::from_secs(3))
+        .thread_name(name)
+        .thread_stack_size(siding_store::STACK_BYTES)
+        .enable_all()
+        .build()
 }
 
 impl Network {
@@ -39,30 +55,28 @@ impl Network {
         let bind = |address| UdpSocket::bind(address).map_err(|error| Error::Listen(address, error));
         let socket = config.listen.map(bind).transpose()?;
         let local_address = socket.as_ref().map(UdpSocket::local_addr).transpose()?;
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(if socket.is_some() { store.options().threads.clamp(1, 4) } else { 1 })
-            .thread_keep_alive(Duration::from_secs(3))
-            .thread_name("net")
-            .thread_stack_size(siding_store::STACK_BYTES)
-            .enable_all()
-            .build()?;
+        let workers = if socket.is_some() { store.options().threads } else { 1 };
+        let runtimes =
+            Runtimes { sessions: runtime("net", workers.min(4))?, packets: runtime("packets", workers.min(2))? };
         let node = Arc::new(Node::open(store, config)?);
         node.review()?;
         if let Some(strict) = node.strict {
             node.store.set_gate(Some(Arc::new(StrictGate::new(&node, strict))));
         }
 
-        let _inside = runtime.enter();
+        let _inside = runtimes.sessions.enter();
         if let Some(socket) = socket {
+            let _for_endpoint = runtimes.packets.enter();
             let listener = Listener::new(socket, &node.store.key().to_pkcs8())?;
-            tokio::spawn(calls::keep_listening(node.clone(), listener));
+            runtimes.sessions.spawn(calls::keep_listening(node.clone(), listener));
         }
-        let (diallers, dials) = (Arc::<Diallers>::default(), node.peers.lock().dials.len());
+        let diallers = Arc::new(Diallers::new(runtimes.packets.handle().clone()));
+        let dials = node.peers.lock().dials.len();
         for index in 0..dials {
             tokio::spawn(calls::keep_dialling(node.clone(), diallers.clone(), index));
         }
         housekeeping::start(&node);
-        Ok(Self { node, local_address, runtime: Mutex::new(Some(runtime)) })
+        Ok(Self { node, local_address, runtimes: Mutex::new(Some(runtimes)) })
     }
 
     /// For inviting, revoking, changing scopes and listing members.
@@ -83,8 +97,8 @@ impl Network {
     /// Calls `give_up` with the reason if this node's invite turns out to be no good, so that it can never be ready.
     pub fn on_failed_join(&self, give_up: impl FnOnce(String) + Send + 'static) {
         let mut failure = self.node.failed_join.subscribe();
-        if let Some(runtime) = &*self.runtime.lock() {
-            runtime.spawn(async move {
+        if let Some(runtimes) = &*self.runtimes.lock() {
+            runtimes.sessions.spawn(async move {
                 if let Some(reason) = failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone()) {
                     give_up(reason);
                 }
@@ -142,7 +156,7 @@ impl Network {
 
     /// Says goodbye to the peers and stops all threads. Waiting calls return.
     pub fn shutdown(&self) {
-        let Some(runtime) = self.runtime.lock().take() else { return };
+        let Some(runtimes) = self.runtimes.lock().take() else { return };
         self.node.is_stopping.store(true, Ordering::Relaxed);
         let connections = self.node.connections();
         connections.iter().for_each(|connection| connection.end(Trouble::Link("this node is stopping".to_owned())));
@@ -150,7 +164,8 @@ impl Network {
             // Time for the closes to leave, which spare the peers a wait for silence.
             std::thread::sleep(Duration::from_millis(50));
         }
-        runtime.shutdown_timeout(LONGEST_SHUTDOWN);
+        runtimes.sessions.shutdown_timeout(LONGEST_SHUTDOWN);
+        runtimes.packets.shutdown_timeout(LONGEST_SHUTDOWN);
         self.node.save_sightings();
         // If this fails, some commits count as unsynced until the next contact.
         _ = self.node.store.save_tally();

@@ -1,5 +1,6 @@
 //! What all of a node's connections and tasks share, and how it is set up from the options.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -158,6 +159,13 @@ impl Node {
         let node = self.clone();
         tokio::task::spawn_blocking(move || work(&node).map_err(Into::into)).await?
     }
+}
+
+/// Runs `work`, which is short but may read the disk, in the caller's task. A panic costs only the caller's connection.
+pub(crate) fn briefly<T, E: Into<Trouble>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, Trouble> {
+    catch_unwind(AssertUnwindSafe(work))
+        .map_err(|_| Trouble::Failed("internal error; see the log".to_owned()))?
+        .map_err(Into::into)
 }
 
 /// Founds a fleet, or starts to join one, if the store is in none.

@@ -125,7 +125,8 @@ mod tests {
 
     #[test]
     fn a_full_mesh_becomes_a_star_of_stars() {
-        let mut tree = Vec::from_iter((1..40).map(|depot| (if depot < BRANCHES { 0 } else { depot % BRANCHES }, depot)));
+        let mut tree =
+            Vec::from_iter((1..40).map(|depot| (if depot < BRANCHES { 0 } else { depot % BRANCHES }, depot)));
         tree.sort();
         assert_eq!(active(40, &(0..40).collect(), &mesh(40)), tree);
     }

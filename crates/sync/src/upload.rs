@@ -22,6 +22,8 @@ const MAX_SPANS_IN_A_JOB: usize = 1024;
 /// A stretch of one lane that is longer than this share of a chunk goes alone, and is cached.
 const LONG_STRETCH_SHARE: u64 = 8;
 
+const SMALL_JOB_POSITIONS: u64 = 512;
+
 /// What all jobs of one batch share.
 pub(crate) struct Source {
     pub replica: Arc<Replica>,
@@ -156,6 +158,12 @@ impl Job {
             end,
             points,
         }
+    }
+
+    /// Whether it takes about as long as a commit, rather than tens of milliseconds.
+    pub fn is_small(&self) -> bool {
+        let manifest = &self.source.manifest;
+        self.is_offer || (manifest.mends.is_none() && manifest.positions() <= SMALL_JOB_POSITIONS)
     }
 
     pub fn demand(&self) -> Demand {
