@@ -22,7 +22,7 @@ use siding_sync::{Error, Ticket};
 
 use crate::fleet::{Fleet, Tuning, scope};
 use crate::ledger::{Ledger, SCOPES, differences, query, visible_rows};
-use crate::link::Step;
+use crate::link::{Link, Step};
 use crate::membership::release;
 use crate::strictness::{Outcomes, Strictness};
 use crate::undertaker::{Undertaker, tombstones};
@@ -509,6 +509,17 @@ fn collecting_tombstones_brings_no_row_back_and_loses_no_write() {
 #[test]
 fn strict_mode_and_all_else_hold_in_any_mixture() {
     run_seeds(Simulation::mixed);
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    let outcome = |seed| {
+        let mut simulation = Simulation::mixed(seed, false);
+        simulation.run();
+        let bytes = Vec::from_iter(simulation.fleet.links.values().map(Link::bytes));
+        (simulation.fleet.heads(0), bytes, simulation.random.random::<u64>())
+    };
+    (0..3).for_each(|seed| assert_eq!(outcome(seed), outcome(seed), "seed {seed}"));
 }
 
 fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
