@@ -43,3 +43,8 @@ The logic was first written among `net`'s tasks, where only real links could tes
   parts missing. **Settling that would have committed part of a transaction.** `Prepare` now goes with the parts, and settling counts the rows.
 - A peer asked about its copies only when a connection began. One that an older connection stored after that stayed in doubt.
 - A peer that lost the transaction's scope kept the copy while it waited to show it.
+
+With the collection of tombstones in the same runs, it found a fourth. A transaction can reach a peer by sync while its copy stays, if the writer
+is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** A copy now records how far the
+node had its author. Settling does nothing if a cell of the transaction is there, and refuses if something past that point has been collected.
+What remains is a node that settles while it lacks what others have collected, which takes a restored folder or a roll call that went without it.

@@ -6,7 +6,7 @@
 //! doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8             Header, once all parts are in
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ pub struct KeptCopy {
     pub id: Version,
     pub rows: u64,
     after: Vec<Need>,
+    floors: Vec<Need>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +34,25 @@ pub(super) struct Header {
     pub rows: u64,
     /// What the transaction may have seen and this node may have lacked.
     pub after: Vec<Need>,
+    /// How far this node had its author when the copy came. The transaction's own places are past that.
+    pub floors: Vec<Need>,
+}
+
+impl Header {
+    pub fn new(
+        snapshot: &Snapshot,
+        id: Version,
+        rows: u64,
+        after: Vec<Need>,
+        scopes: &BTreeSet<ScopeId>,
+    ) -> Result<Self> {
+        let mut floors = Vec::new();
+        for &scope in scopes {
+            let position = snapshot.head(scope, id.author)?.map_or(0, |head| head.position);
+            floors.push(Need { scope, writer: id.author, position });
+        }
+        Ok(Self { rows, after, floors })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -107,8 +127,9 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
     Ok(())
 }
 
-/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
-pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<()> {
+/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name. Returns their scopes.
+pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<BTreeSet<ScopeId>> {
+    let mut scopes = BTreeSet::new();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
     let rights = authority.rights(&writer).ok_or_else(|| malformed("its writer is unknown"))?;
     for (key, encoded) in rows {
@@ -123,6 +144,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
                 return Err(malformed("a cell lacks its time, its location or its signature"));
             }
         }
+        scopes.extend(cells.iter().map(|cell| cell.scope));
         if key.table.is_catalog() {
             let item = Item { key: *key, scope: ScopeId::GLOBAL, place: Place::MIN, cells };
             // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
@@ -130,7 +152,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             verdict.map_err(|why| malformed(&why))?;
         }
     }
-    Ok(())
+    Ok(scopes)
 }
 
 /// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
@@ -148,8 +170,8 @@ impl Clerk {
         let (mut copies, mut cursor) = (Vec::new(), self.replica.store.snapshot().locals(DOUBT));
         while let Some((key, value)) = cursor.advance()? {
             if let (CopyKey { writer, id }, true) = CopyKey::parse(key)? {
-                let Header { rows, after } = decode(value)?;
-                copies.push(KeptCopy { writer, id, rows, after });
+                let Header { rows, after, floors } = decode(value)?;
+                copies.push(KeptCopy { writer, id, rows, after, floors });
             }
         }
         Ok(copies)
@@ -161,13 +183,23 @@ impl Clerk {
         if !is_met(&snapshot, &copy.after)? {
             return Ok(Err("this node lacks writes that came before it, so it never acknowledged it"));
         }
-        let (mut draft, mut rows) = (store.draft(&snapshot), 0);
+        let mut may_be_collected = false;
+        for Need { scope, writer, position } in &copy.floors {
+            may_be_collected |= snapshot.head(*scope, *writer)?.is_some_and(|head| head.horizon > *position);
+        }
+        let (mut draft, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
         let mut parts = snapshot.locals(&CopyKey { writer: copy.writer, id: copy.id }.header());
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
             for (key, change) in decode::<Rows>(part)? {
                 let change = Document::decode(&change)?;
-                if !stays_within(writable, &snapshot.document(key)?, &change) {
+                let stored = snapshot.document(key)?;
+                // It has come by sync after all, and so is here entirely.
+                if stored.columns().any(|cell| cell.version == copy.id) {
+                    return Ok(Ok(()));
+                }
+                would_revive |= may_be_collected && change.has_root() && !stored.has_root();
+                if !stays_within(writable, &stored, &change) {
                     return Ok(Err("it reaches a row outside its writer's scopes, so it is forged"));
                 }
                 draft.adopt(key, change)?;
@@ -176,6 +208,9 @@ impl Clerk {
         }
         if rows != copy.rows {
             return Ok(Err("this node lacks some of its rows"));
+        }
+        if would_revive {
+            return Ok(Err("it may have come already, and its rows have been deleted since"));
         }
         // The writer may well be one of this node's own required peers.
         draft.skip_gate();

@@ -1,10 +1,10 @@
 //! The peer's side of strict mode: keeps one writer's copies for the life of a connection, and answers for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_store::{Draft, Need, Version};
+use siding_store::{Draft, Need, ScopeId, Version};
 
 use super::copies::{self, CopyKey, Header, is_met};
 use super::{Channel, Message, Request, encode, malformed};
@@ -18,8 +18,10 @@ const MOST_OPEN: usize = 16_384;
 const MOST_CONDITIONS: usize = 1 << 20;
 
 /// What the keeper waits for before its next step with a transaction.
+#[derive(Default)]
 enum Wait {
     /// More parts, or word from the writer.
+    #[default]
     Writer,
     /// These heads, to answer "stored".
     Before(Vec<Need>),
@@ -29,8 +31,11 @@ enum Wait {
     Sync(Ticket),
 }
 
+#[derive(Default)]
 struct Open {
     bytes: u64,
+    /// Of the parts that came on this connection.
+    scopes: BTreeSet<ScopeId>,
     wait: Wait,
 }
 
@@ -88,7 +93,7 @@ impl Keeper {
         for (id, bytes) in copies::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
             self.open.entry(id).or_insert_with(|| {
                 self.channel.send(Message::Enquire { id });
-                Open { bytes, wait: Wait::Writer }
+                Open { bytes, ..Open::default() }
             });
         }
         Ok(())
@@ -102,15 +107,17 @@ impl Keeper {
         ended: &mut Vec<Version>,
     ) -> Result<()> {
         let writer = self.channel.peer;
+        let mut scopes = BTreeSet::new();
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
-                copies::check_rows(self.replica(), writer, &rows)?;
+                scopes = copies::check_rows(self.replica(), writer, &rows)?;
                 let encoded = encode(&rows);
                 draft.put_local(&CopyKey { writer, id }.part(number), &encoded);
                 (id, encoded.len(), Wait::Writer)
             }
             Message::Prepare { id, rows, after } => {
-                let encoded = encode(&Header { rows, after: after.clone() });
+                let scopes = self.open.get(&id).map_or(&scopes, |open| &open.scopes);
+                let encoded = encode(&Header::new(&self.replica().store.snapshot(), id, rows, after.clone(), scopes)?);
                 draft.put_local(&CopyKey { writer, id }.header(), &encoded);
                 (id, encoded.len(), Wait::Before(after))
             }
@@ -128,15 +135,16 @@ impl Keeper {
                 return Err(malformed("it is out of turn"));
             }
         };
-        let before = self.open.get(&id).map_or(0, |open| open.bytes);
-        self.open.insert(id, Open { bytes: before + bytes as u64, wait });
+        let open = self.open.entry(id).or_default();
+        (open.bytes, open.wait) = (open.bytes + bytes as u64, wait);
+        open.scopes.extend(scopes);
         Ok(())
     }
 
     fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
-            Wait::Before(needs) | Wait::Reach(needs) => needs.len(),
-            Wait::Writer | Wait::Sync(_) => 0,
+            Wait::Before(needs) | Wait::Reach(needs) => open.scopes.len() + needs.len(),
+            Wait::Writer | Wait::Sync(_) => open.scopes.len(),
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
         if self.open.len() > MOST_OPEN

@@ -188,8 +188,12 @@ impl Simulation {
         }
     }
 
+    fn is_orderly(&self) -> bool {
+        !self.troubles.restores && !self.troubles.lost_forwarding && !self.troubles.scope_changes
+    }
+
     fn collect(&mut self, node: usize) {
-        let is_orderly = !self.troubles.restores && !self.troubles.lost_forwarding && !self.troubles.scope_changes;
+        let is_orderly = self.is_orderly();
         let count = self.undertaker.as_mut().unwrap().collect(&self.fleet, node, is_orderly);
         if count > 0 {
             self.trace(|| format!("node {node} collected {count}"));

@@ -66,7 +66,7 @@ pub struct Strictness {
     writers: BTreeMap<usize, Writer>,
     clients: Vec<Client>,
     promises: BTreeMap<Version, Promise>,
-    /// A node that gives a scope up is no longer bound to show it.
+    /// A node that gives a scope up is no longer bound to show it, or to pass on what it saw there.
     rescoped: BTreeSet<usize>,
     pub outcomes: Outcomes,
 }
@@ -193,13 +193,18 @@ impl Strictness {
         let Some(copy) = copies.choose(random).filter(|_| !self.rescoped.contains(&node)) else { return };
         let heads = fleet.heads(node);
         if let Err(reason) = clerk.commit_copy(&copy, &Holdings::Everything).unwrap() {
-            return assert!(reason.contains("came before"), "a copy is listed, and cannot be committed: {reason}");
+            return assert!(
+                reason.contains("came before") || (reason.contains("deleted since") && ledger.is_collecting),
+                "a copy is listed, and cannot be committed: {reason}"
+            );
         }
         clerk.discard_copy(&copy).unwrap();
         let mut seen = self.promises[&copy.id].seen.iter().filter(|((scope, _), _)| holdings.contains(*scope));
         let lacking = seen.find(|(lane, position)| heads.get(lane) < Some(position));
         assert!(
-            lacking.is_none() || self.is_excused(copy.id, node),
+            lacking.is_none()
+                || self.is_excused(copy.id, node)
+                || self.rescoped.contains(&self.promises[&copy.id].node),
             "a copy is shown without {lacking:?}, which it saw"
         );
         assert!(ledger.shows(copy.id, &fleet.store(node).snapshot()), "a settled copy is not shown");

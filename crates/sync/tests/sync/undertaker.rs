@@ -41,11 +41,16 @@ impl Undertaker {
             return store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
         }
         let count = fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
-        if count > 0 && is_orderly && !self.is_hasty {
+        if count > 0 && self.waits_for_all(is_orderly) {
             let others = fleet.nodes.values().map(|other| other.store.snapshot());
             others.for_each(|other| assert_covers_horizons(&other, &store.snapshot()));
         }
         count
+    }
+
+    /// Settling a strict copy announces its inserts anew, which is safe only because collection waits for every node.
+    pub fn waits_for_all(&self, is_orderly: bool) -> bool {
+        is_orderly && !self.is_hasty
     }
 
     pub fn forget(&mut self, node: usize) {
