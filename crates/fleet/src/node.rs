@@ -63,6 +63,7 @@ impl Fleet {
             name: name.into(),
             data: self.folder.join(name),
             listens: true,
+            has_status_page: false,
             sync_host: Ipv4Addr::LOCALHOST.into(),
             invite: None,
             peers: Vec::new(),
@@ -81,6 +82,7 @@ pub struct NodeBuilder {
     name: String,
     data: PathBuf,
     listens: bool,
+    has_status_page: bool,
     sync_host: IpAddr,
     invite: Option<String>,
     peers: Vec<SocketAddr>,
@@ -106,6 +108,12 @@ impl NodeBuilder {
     /// Accepts no connections from peers, as a tablet in the field.
     pub fn dial_only(mut self) -> Self {
         self.listens = false;
+        self
+    }
+
+    /// Serves its status page, at [`Node::status_address`].
+    pub fn status_page(mut self) -> Self {
+        self.has_status_page = true;
         self
     }
 
@@ -161,7 +169,8 @@ impl NodeBuilder {
 
     /// Gives the node its addresses, and leaves it to be started later.
     pub fn stopped(self) -> Result<Node> {
-        Ok(Node { process: None, port: Port::claim()?, settings: self })
+        let status_port = self.has_status_page.then(Port::claim).transpose()?;
+        Ok(Node { process: None, port: Port::claim()?, status_port, settings: self })
     }
 }
 
@@ -171,6 +180,7 @@ pub struct Node {
     process: Option<Process>,
     /// SQL over TCP and sync over UDP use the same number.
     port: Port,
+    status_port: Option<Port>,
     settings: NodeBuilder,
 }
 
@@ -193,6 +203,11 @@ impl Node {
     /// Where peers reach it.
     pub fn sync_address(&self) -> SocketAddr {
         SocketAddr::new(self.settings.sync_host, self.port.address().port())
+    }
+
+    /// Where it serves its status page, if it does.
+    pub fn status_address(&self) -> Option<SocketAddr> {
+        self.status_port.as_ref().map(Port::address)
     }
 
     /// A connection URL that psql and most drivers take.
@@ -337,6 +352,9 @@ impl Node {
         command.args(["--name", &settings.name, "--listen", &self.sql_address().to_string()]);
         if settings.listens {
             command.args(["--sync-listen", &self.sync_address().to_string()]);
+        }
+        if let Some(address) = self.status_address() {
+            command.args(["--http-listen", &address.to_string()]);
         }
         if let Some(invite) = &settings.invite {
             command.arg(format!("--join={invite}"));

@@ -15,6 +15,9 @@ use signal_hook::iterator::Signals;
 
 use control::{Control, NamedLink};
 
+/// A large fleet would run out of ports.
+const TABLETS_WITH_PAGES: u16 = 20;
+
 #[derive(clap::Args)]
 pub struct Options {
     /// The folder for the nodes' data and logs.
@@ -58,7 +61,7 @@ fn start_depots(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links: 
     let profile = if options.link == Profile::PERFECT { Profile::PERFECT } else { Profile::BACKBONE };
     for number in 1..=options.depots {
         let name = format!("depot-{number}");
-        let mut depot = fleet.node(&name);
+        let mut depot = fleet.node(&name).status_page();
         if let Some(founder) = nodes.first() {
             depot = depot.join(founder.invite(&[])?);
         }
@@ -79,6 +82,7 @@ fn start_tablets(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links:
         // Tablets are enrolled in the workshop, and meet their poor links afterwards.
         let link = Link::start(depot.sync_address(), Profile::PERFECT, links.len() as u64)?;
         let tablet = fleet.node(&name).dial_only().arguments(["--cache-mb", "256"]);
+        let tablet = if number < TABLETS_WITH_PAGES { tablet.status_page() } else { tablet };
         let tablet = tablet.join(depot.invite(&[&scope])?).peer(link.address()).start()?;
         link.set_profile(options.link);
         let role = format!("scope {scope}, {} link to {}", options.link.name, depot.name());
@@ -89,6 +93,8 @@ fn start_tablets(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links:
 }
 
 fn announce(node: Node, role: &str) -> Node {
-    println!("{:<11} psql {}  # {role}; process {}", node.name(), node.url(), node.process_id().unwrap_or_default());
+    let page = node.status_address().map(|address| format!("; status at http://{address}/")).unwrap_or_default();
+    let process = node.process_id().unwrap_or_default();
+    println!("{:<11} psql {}  # {role}; process {process}{page}", node.name(), node.url());
     node
 }

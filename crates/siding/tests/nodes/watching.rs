@@ -1,11 +1,11 @@
 //! `siding status`, the status page in a real browser, `/metrics` and the log.
 
 use std::collections::BTreeSet;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use siding_fleet::{Fleet, Link, Node, PASSWORD, Port, Profile, wait_until};
+use siding_fleet::{Fleet, Link, Node, PASSWORD, Profile, wait_until};
 use siding_members::{Caller, Membership, Scopes, Terms};
 use siding_store::{NodeKey, Store};
 
@@ -20,20 +20,17 @@ struct Site {
     depot: Node,
     tablet: Node,
     link: Link,
-    /// Of the depot's page, and of the tablet's.
-    ports: [Port; 2],
     fleet: Fleet,
 }
 
 impl Site {
     /// A depot and a tablet, and one conflict between them.
     fn start() -> Self {
-        let (fleet, ports) = (fleet(), [Port::claim().unwrap(), Port::claim().unwrap()]);
-        let node = |name, port: &Port| fleet.node(name).arguments(["--http-listen", &port.address().to_string()]);
-        let depot = node("depot", &ports[0]).start().unwrap();
+        let fleet = fleet();
+        let depot = fleet.node("depot").status_page().start().unwrap();
         depot.run(SCOPED_SCHEMA);
         let link = link_to(&depot);
-        let tablet = node("tablet-17", &ports[1]).dial_only().join(depot.invite(&["1"]).unwrap());
+        let tablet = fleet.node("tablet-17").status_page().dial_only().join(depot.invite(&["1"]).unwrap());
         let tablet = tablet.peer(link.address()).start().unwrap();
         link.cut();
         for node in [&depot, &tablet] {
@@ -41,12 +38,16 @@ impl Site {
         }
         link.heal();
         tablet.wait_for_sync().unwrap();
-        Self { depot, tablet, link, ports, fleet }
+        Self { depot, tablet, link, fleet }
     }
+}
 
-    fn url(&self, scheme: &str, node: usize) -> String {
-        format!("{scheme}://{}/", self.ports[node].address())
-    }
+fn address(node: &Node) -> SocketAddr {
+    node.status_address().unwrap()
+}
+
+fn url(scheme: &str, node: &Node) -> String {
+    format!("{scheme}://{}/", address(node))
 }
 
 fn status(node: &Node) -> Value {
@@ -69,7 +70,7 @@ fn log_in(browser: &Browser, user: &str, password: &str) {
 #[test]
 fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     let (mut site, browser) = (Site::start(), Browser::start());
-    browser.open(&site.url("http", 1));
+    browser.open(&url("http", &site.tablet));
     browser.sees("h1", "tablet-17");
     browser.sees("#node-rows", "in sync");
     browser.sees("#conflict-count", "2");
@@ -100,7 +101,7 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     browser.sees("#transfers", " left");
     assert_says(&succeeds(&mut siding("status", site.tablet.data())), "receiving from depot: ");
     assert_says(
-        &get(site.ports[1].address(), "/metrics"),
+        &get(address(&site.tablet), "/metrics"),
         "siding_transfer_rows{peer=\"depot\",direction=\"receiving\"}",
     );
     site.link.set_profile(Profile::PERFECT);
@@ -110,7 +111,7 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     site.tablet.kill();
     browser.sees("#stale", "does not answer");
 
-    browser.open(&site.url("https", 0));
+    browser.open(&url("https", &site.depot));
     log_in(&browser, "siding", PASSWORD);
     browser.sees("#conflict-rows", SECRET);
     browser.click("#login button");
@@ -140,7 +141,7 @@ fn a_depot_lists_three_thousand_tablets_a_page_at_a_time_with_when_each_was_last
     site.depot.run("SELECT siding.revoke('tablet-500')");
 
     let browser = Browser::start();
-    browser.open(&site.url("http", 0));
+    browser.open(&url("http", &site.depot));
     browser.sees(".groups", "all 3,000");
     browser.sees("#node-rows .pager", "Page 1 of 60");
     assert!(browser.evaluate("document.querySelectorAll('*').length").as_u64().unwrap() < 1500);
@@ -149,7 +150,7 @@ fn a_depot_lists_three_thousand_tablets_a_page_at_a_time_with_when_each_was_last
     browser.types("[name=search]", "tablet-2999");
     browser.sees(".groups", "all 1");
     browser.sees("#node-rows table", "tablet-2999\tnot seen\tnorth");
-    browser.open(&site.url("http", 0));
+    browser.open(&url("http", &site.depot));
     browser.click(".groups [href*=offline]");
     browser.sees(".groups [aria-current]", "offline 1");
     browser.sees("#node-rows time", " ago");
@@ -188,7 +189,7 @@ fn the_status_command_works_while_logins_are_refused_and_says_when_no_node_runs(
 #[test]
 fn no_path_gives_rows_to_a_stranger_and_idle_sockets_keep_nobody_out() {
     let mut site = Site::start();
-    let address = site.ports[0].address();
+    let address = address(&site.depot);
     let _idle = Vec::from_iter((0..300).map(|_| TcpStream::connect(address).unwrap()));
     comes_to_say(|| get(address, "/metrics"), "siding_conflicts 2\n");
     for path in
@@ -216,7 +217,7 @@ fn the_metrics_name_each_series_once_even_for_a_node_that_joined_again() {
     site.tablet.kill();
     std::fs::remove_dir_all(site.tablet.data()).unwrap();
     let _again = enrol(&site.fleet, "tablet-17", &site.depot, &["1"]);
-    let metrics = || get(site.ports[0].address(), "/metrics");
+    let metrics = || get(address(&site.depot), "/metrics");
     comes_to_say(metrics, "siding_peer_connected{peer=\"tablet-17\"} 1\n");
     comes_to_say(metrics, "siding_unsynced_commits{on_no=\"peer\"} 0\n");
 

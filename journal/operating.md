@@ -1,0 +1,61 @@
+# Moving in, watching and backing up
+
+Options here were reasoned about and not built, unless a figure is given.
+
+## Import: rehearse, rather than keep a list
+
+The import must say first what it cannot take. A list of unsupported features, checked against PostgreSQL's catalogs, would be a second
+description of Siding, and wrong after the next change. DDL is transactional here, so the import runs the whole schema on the node with a
+savepoint for each statement, and rolls it back. What fails is the list, in the node's own words, dependants included.
+
+The schema comes from `pg_dump`, since reading the catalogs ourselves would be rewriting it. That makes PostgreSQL's client programs a
+requirement, so the rows come from `psql` too, and every way of connecting that libpq knows works without any code of ours. The dump is not
+fed to `psql`, though: a hostile server can put backslash commands in one.
+
+Scopes are set before the rows are copied. Setting them afterwards would write every row twice, and leave its old values in the scope that
+every tablet holds.
+
+## Backup: documents, not files
+
+| option | for | against |
+| --- | --- | --- |
+| A RocksDB checkpoint, in a tar file | Quickest both ways | Carries indexes, items and summaries. Cannot be cut down to a tablet's scopes, so seeds would need a second format. |
+| Every key of a snapshot | Simple | The same. |
+| A snapshot's documents and heads | One format for backups and seeds. Small. A restore derives the indexes anew, so it does not inherit damage in them. | A restore costs as much as a first sync. |
+
+The last was chosen. A depot is rarely restored, and then has peers, while tablets are seeded by the hundred.
+
+@FIGURES@
+
+A copy of a stopped folder ends a run, and a backup is taken in the middle of one. Two things had relied on the former, and were found by
+reading the code before the tests were written:
+
+- Peers know a folder is old when it shows a count of starts that they have seen. A restored backup would have shown the next one. So a
+  restore takes one off.
+- A sequence ignored the marks of the run that saved it, as being merely ahead. After a restore they are a lost future, and 32-bit keys would
+  have come twice. So a restore records which run each counter is from.
+
+The first restores wrote the key file and then opened the store, which takes a key without a database for damage. The tests with peers
+passed all the same, because the node mended itself by fetching everything. They now count the rows that it fetches.
+
+## Reaching a running node
+
+`siding status` is most wanted when a node refuses logins, and a nightly backup should need no password. So these do not use SQL, but a Unix
+socket that checks the caller's user. Its name is abstract: a socket file would be left by a crash, and some programs that copy folders fail on
+one. The price is that the command must run in the node's network namespace.
+
+## Counting commits that no peer has
+
+Heads count rows and not commits, and a peer confirms whole snapshots in its own scopes. One counter, cleared by any peer with all of the
+node's scopes, would have been wrong on the commonest first fleet: a depot whose only peers are tablets would count every commit for ever.
+A record of each commit would grow for ever on a lone node. So commits are counted for each set of scopes, in at most 256 stretches each, at the
+cost of one small key in each commit's write.
+
+## The page
+
+It is rendered on the node, one page of nodes at a time, and a short script swaps the parts that change. Sending all 3,000 tablets as JSON
+every two seconds would have been simpler, and useless over a poor link. Counting conflicts can take seconds after a large merge and anybody may
+ask, so it runs at most a tenth of the time and a report makes do with the last count.
+
+"Last seen" is each node's own. Replicating it would send 3,000 tablets' comings and goings to 3,000 tablets. Prometheus can take the
+latest over all depots.
