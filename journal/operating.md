@@ -57,5 +57,5 @@ It is rendered on the node, one page of nodes at a time, and a short script swap
 every two seconds would have been simpler, and useless over a poor link. Counting conflicts can take seconds after a large merge and anybody may
 ask, so it runs at most a tenth of the time and a report makes do with the last count.
 
-"Last seen" is each node's own. Replicating it would send 3,000 tablets' comings and goings to 3,000 tablets. Prometheus can take the
-latest over all depots.
+"Last seen" was at first each depot's own, which left 2,925 of 3,000 tablets "not seen" on any one page. As replicated rows, 3,000 tablets'
+comings and goings would go to 3,000 tablets. So depots pass the times on among themselves, outside sync, over the links that do not rest.

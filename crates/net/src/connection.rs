@@ -25,6 +25,7 @@ use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
 use crate::node::{Node, briefly};
 use crate::pace::{Pace, Transfer};
 use crate::peers::Acquaintance;
+use crate::sightings::Gossip;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
 use crate::{local, strict};
 
@@ -76,6 +77,7 @@ pub(crate) struct Connection {
     pub strict: strict::Lane,
     /// What the peer has said, besides its batches, to find and confirm the difference.
     pub control_bytes_received: AtomicU64,
+    gossips: bool,
     started: Instant,
     /// When the connection started by our wall clock, which changes if that clock is set.
     started_at: watch::Sender<i64>,
@@ -115,6 +117,7 @@ impl Connection {
             session,
             strict: strict::Lane::new(node.clerk.clone(), peer),
             control_bytes_received: AtomicU64::new(0),
+            gossips: node.gossips_with(peer),
             started,
             started_at: watch::Sender::new((node.store.options().clock)() as i64),
             large_frame: node.peers.lock().met.entry(peer).or_default().large_frame.clone(),
@@ -395,6 +398,8 @@ impl Driver<'_> {
                 }
                 Notice::ClockStep(step) => _ = self.connection.clock_skew_micros.fetch_add(step, Ordering::Relaxed),
                 Notice::Joined => self.connection.peer_has_joined.store(true, Ordering::Relaxed),
+                Notice::Sightings(sightings) if self.connection.gossips => self.node.hear_of(sightings),
+                Notice::Sightings(_) => {}
                 Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
                 Notice::Failure(text) => {
                     let printable = text.chars().filter(|character| !character.is_control());
@@ -409,8 +414,10 @@ impl Driver<'_> {
         let mut started_at = self.connection.started_at.subscribe();
         let mut told_start = *started_at.borrow();
         let (mut joined, mut has_told_joining) = (self.node.catch_up.joined.subscribe(), false);
+        let mut gossip = Gossip::new(self.node);
         loop {
             let notice = tokio::select! {
+                news = gossip.next(self.node, self.connection), if self.connection.gossips => Notice::Sightings(news),
                 Ok(_) = joined.wait_for(|joined| *joined), if !has_told_joining => {
                     has_told_joining = true;
                     Notice::Joined

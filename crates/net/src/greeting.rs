@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use siding_members::{Credential, Refusal, Witness};
 use siding_store::NodeId;
 
+use crate::Sighting;
+
 /// The version of all that peers say to each other, sync's frames included.
 pub const VERSION: u16 = 1;
 const MAGIC: &[u8] = b"siding";
@@ -75,6 +77,8 @@ pub enum Notice {
     ClockStep(i64),
     /// The sender, which may have greeted as one that is joining, has its first copy.
     Joined,
+    /// Between nodes that hold everything: when other nodes were last heard from.
+    Sightings(Vec<(NodeId, Sighting)>),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_members::Membership;
@@ -17,7 +17,7 @@ use crate::error::Trouble;
 use crate::node::Node;
 use crate::strict::StrictGate;
 use crate::transport::Listener;
-use crate::{Config, Error, InDoubt, PeerReport, Result, housekeeping};
+use crate::{Config, Error, InDoubt, PeerReport, Result, Sighting, housekeeping};
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
@@ -125,8 +125,8 @@ impl Network {
         self.node.reports()
     }
 
-    /// When this node last heard from each node that it has ever met.
-    pub fn last_seen(&self) -> BTreeMap<NodeId, SystemTime> {
+    /// When each node was last heard from, by this node or by a depot that has told it.
+    pub fn last_seen(&self) -> BTreeMap<NodeId, Sighting> {
         self.node.sightings()
     }
 

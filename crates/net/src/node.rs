@@ -32,6 +32,8 @@ pub(crate) struct Wakers {
     pub review: Notify,
     /// A connection has come or gone.
     pub sightings: Notify,
+    /// There may be sightings to tell other depots of.
+    pub gossip: watch::Sender<()>,
     /// While it is false, commits wake nobody, and so cost a lone node nothing.
     pub is_connected: AtomicBool,
 }

@@ -13,7 +13,7 @@ use siding_sync::Status;
 use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::greeting::Rejection;
-use crate::sightings::Sightings;
+use crate::sightings::{Sighting, Sightings};
 
 /// One `--peer`.
 pub(crate) struct Dial {
@@ -79,7 +79,7 @@ pub(crate) struct Peers {
     own: NodeId,
     pub dials: Vec<Dial>,
     pub met: BTreeMap<NodeId, Peer>,
-    /// As of each peer's last ended connection, in this run or an earlier one.
+    /// As of each peer's last ended connection, in this run or an earlier one, or as another depot has told.
     pub last_seen: Sightings,
 }
 
@@ -136,7 +136,7 @@ impl Peers {
     }
 
     pub fn remove(&mut self, ended: &Arc<Connection>, trouble: Trouble) {
-        self.last_seen.insert(ended.peer, ended.last_heard());
+        self.last_seen.insert(ended.peer, Sighting { at: ended.last_heard(), by: self.own });
         let peer = self.met.entry(ended.peer).or_default();
         peer.connections.retain(|connection| !Arc::ptr_eq(connection, ended));
         peer.totals.add(ended, &ended.status());

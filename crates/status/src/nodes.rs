@@ -3,12 +3,12 @@
 //! There can be thousands, so a view shows one page of those that a [`Selection`] picks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use siding_members::Member;
-use siding_net::{PeerReport, Transfer};
+use siding_net::{PeerReport, Sighting, Transfer};
 use siding_store::NodeId;
 
 const PAGE_NODES: usize = 50;
@@ -30,7 +30,7 @@ pub enum Show {
     #[default]
     All,
     Connected,
-    /// Those that have been away longest come first.
+    /// From this node. Those that have been away longest come first.
     Offline,
     NotSeen,
     ShutOut,
@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub group: Show,
     /// Seconds since 1970.
     pub last_seen_at: Option<u64>,
+    /// The depot that saw it then, if it was not this node.
+    pub last_seen_by: Option<String>,
     pub last_synced_at: Option<u64>,
     pub traffic: Option<Traffic>,
     pub last_error: Option<String>,
@@ -109,29 +111,33 @@ pub(crate) fn transfers(peers: &[PeerReport]) -> Vec<RunningTransfer> {
     both.filter_map(|(peer, direction, transfer)| Some(running(peer, direction, transfer?))).collect()
 }
 
-/// The peers, and those of `members` that are none.
-pub(crate) fn gather(
-    peers: &[PeerReport],
-    members: Vec<Member>,
-    last_seen: &BTreeMap<NodeId, SystemTime>,
-) -> Vec<Node> {
-    let mut members = BTreeMap::from_iter(members.into_iter().map(|member| (member.node, member)));
-    let known = |peer: &PeerReport| peer.node.and_then(|node| members.get(&node));
-    let mut nodes = Vec::from_iter(peers.iter().map(|peer| describe(known(peer), Some(peer), last_seen)));
-    peers.iter().filter_map(|peer| peer.node).for_each(|node| _ = members.remove(&node));
-    nodes.extend(members.values().map(|member| describe(Some(member), None, last_seen)));
-    nodes
+/// The peers, and those of `members` that are none. This node must not be among those.
+pub(crate) fn gather(peers: &[PeerReport], members: Vec<Member>, sightings: &BTreeMap<NodeId, Sighting>) -> Vec<Node> {
+    let members = BTreeMap::from_iter(members.into_iter().map(|member| (member.node, member)));
+    let describe = |id: Option<NodeId>, peer| {
+        let sighting = id.and_then(|id| sightings.get(&id));
+        let by = sighting.and_then(|sighting| members.get(&sighting.by)).map(|depot| depot.name.clone());
+        describe(id, id.and_then(|id| members.get(&id)), peer, sighting.map(|sighting| seconds(sighting.at)), by)
+    };
+    let met = BTreeSet::from_iter(peers.iter().filter_map(|peer| peer.node));
+    let others = members.keys().filter(|id| !met.contains(id)).map(|id| describe(Some(*id), None));
+    peers.iter().map(|peer| describe(peer.node, Some(peer))).chain(others).collect()
 }
 
-fn describe(member: Option<&Member>, peer: Option<&PeerReport>, last_seen: &BTreeMap<NodeId, SystemTime>) -> Node {
-    let id = member.map(|member| member.node).or(peer.and_then(|peer| peer.node));
-    let last_seen_at = id.and_then(|id| last_seen.get(&id)).copied().map(seconds);
+fn describe(
+    id: Option<NodeId>,
+    member: Option<&Member>,
+    peer: Option<&PeerReport>,
+    last_seen_at: Option<u64>,
+    last_seen_by: Option<String>,
+) -> Node {
     let (state, group) = match peer {
         _ if member.is_some_and(|member| member.shut_out.is_some()) => ("shut out", Show::ShutOut),
         Some(PeerReport { connected: true, held_back: true, .. }) => ("held back", Show::Connected),
         Some(PeerReport { connected: true, in_sync: true, .. }) => ("in sync", Show::Connected),
         Some(PeerReport { connected: true, .. }) => ("syncing", Show::Connected),
         None if last_seen_at.is_none() => ("not seen", Show::NotSeen),
+        _ if last_seen_by.is_some() => ("elsewhere", Show::Offline),
         _ => ("offline", Show::Offline),
     };
     Node {
@@ -142,6 +148,7 @@ fn describe(member: Option<&Member>, peer: Option<&PeerReport>, last_seen: &BTre
         state,
         group,
         last_seen_at,
+        last_seen_by,
         last_synced_at: peer.and_then(|peer| peer.last_synced_at).map(seconds),
         traffic: peer.map(|peer| Traffic {
             connected: peer.connected,

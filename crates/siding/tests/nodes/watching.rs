@@ -166,6 +166,19 @@ fn a_depot_lists_three_thousand_tablets_a_page_at_a_time_with_when_each_was_last
 }
 
 #[test]
+fn a_depot_learns_when_other_depots_saw_their_tablets_and_a_tablet_does_not() {
+    let site = Site::start();
+    let (second, _link) = enrol(&site.fleet, "second", &site.depot, &[]);
+    let (third, _link) = enrol(&site.fleet, "third", &second, &[]);
+    let (_far, _link) = enrol(&site.fleet, "far", &third, &["2"]);
+    let seen = "SELECT name FROM siding.nodes WHERE last_seen_at > now() - interval '1 hour' ORDER BY 1";
+    site.depot.eventually(seen, &["far", "second", "tablet-17", "third"]);
+    comes_to_say(|| get(address(&site.depot), "/?search=far"), "by third");
+    third.eventually(seen, &["depot", "far", "second", "tablet-17"]);
+    site.tablet.expect(seen, &["depot"]);
+}
+
+#[test]
 fn the_status_command_works_while_logins_are_refused_and_says_when_no_node_runs() {
     let mut site = Site::start();
     site.link.cut();

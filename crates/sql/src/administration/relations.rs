@@ -132,7 +132,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             member.rights.members.into(),
             member.rights.schema.into(),
             member.shut_out.map(|reason| reason.to_string()).into(),
-            last_seen.get(&member.node).copied().map(time).into(),
+            last_seen.get(&member.node).map(|sighting| time(sighting.at)).into(),
         ]
     };
     Ok(runner.engine().network.membership().roster().members().map_err(from_members)?.into_iter().map(row).collect())
