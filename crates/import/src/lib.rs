@@ -36,6 +36,8 @@ pub struct Options {
     pub scope_columns: Vec<String>,
     /// The same for foreign keys.
     pub scope_parents: Vec<String>,
+    /// Whether every other table that must refer to a scoped one takes its scope from that.
+    pub scope_children: bool,
     /// How many tables are copied at once.
     pub jobs: usize,
 }
@@ -72,6 +74,7 @@ impl Import {
         before.extend(rules.steps());
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
         findings.add_what_no_dump_has(&source)?;
+        findings.different.extend(rules.strays());
         findings.scoped = rules.describe();
         Ok(Self { options, source, rules, before, after, tables, findings })
     }

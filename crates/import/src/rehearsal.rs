@@ -31,7 +31,7 @@ pub struct Finding {
 }
 
 impl Finding {
-    fn new(object: impl ToString, reason: impl ToString) -> Self {
+    pub(crate) fn new(object: impl ToString, reason: impl ToString) -> Self {
         Self { object: object.to_string(), reason: reason.to_string() }
     }
 }

@@ -9,16 +9,16 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use crate::Options;
+use crate::{Finding, Options};
 use crate::dump::{Step, object};
 use crate::source::{Column, Source, Table, literal};
 
-#[derive(Default)]
 pub(crate) struct Rules {
     /// By the SQL name of their tables.
     rules: BTreeMap<String, Rule>,
     /// The objects of the dump that the rules rest on.
     needed: BTreeSet<String>,
+    keys: Vec<ForeignKey>,
 }
 
 struct Rule {
@@ -29,6 +29,10 @@ struct Rule {
 #[derive(Deserialize)]
 struct ForeignKey {
     name: String,
+    table: String,
+    column: String,
+    /// Whether the column is NOT NULL.
+    is_required: bool,
     parent: String,
     parent_schema: String,
     parent_name: String,
@@ -37,7 +41,7 @@ struct ForeignKey {
 
 impl Rules {
     pub fn new(options: &Options, source: &Source, tables: &[Table]) -> Result<Self> {
-        let mut rules = Self::default();
+        let mut rules = Self { rules: BTreeMap::new(), needed: BTreeSet::new(), keys: foreign_keys(source)? };
         let columns = options.scope_columns.iter().map(|name| (name, false));
         let mut named = Vec::from_iter(columns.chain(options.scope_parents.iter().map(|name| (name, true))));
         // A rule for one table beats a rule for all that have some column.
@@ -51,7 +55,34 @@ impl Rules {
                 }
             }
         }
+        while options.scope_children
+            && let Some((table, column)) = rules.next_child(tables)
+        {
+            rules.add(source, table, column, true)?;
+        }
         Ok(rules)
+    }
+
+    /// The keys that lead from a table with no scope to one with a scope.
+    fn loose_keys(&self) -> impl Iterator<Item = &ForeignKey> {
+        self.keys.iter().filter(|key| !self.rules.contains_key(&key.table) && self.rules.contains_key(&key.parent))
+    }
+
+    /// Of a table's keys, the one nearest to a scope column is taken, and then the first.
+    fn next_child<'a>(&self, tables: &'a [Table]) -> Option<(&'a Table, &'a Column)> {
+        let children = self.loose_keys().filter(|key| key.is_required).filter_map(|key| {
+            let table = tables.iter().find(|table| table.sql_name == key.table)?;
+            Some((self.depth(&key.parent), table, table.columns.iter().find(|column| column.name == key.column)?))
+        });
+        children.min_by_key(|(depth, ..)| *depth).map(|(_, table, column)| (table, column))
+    }
+
+    /// The tables that would be on every tablet, although the rows that they refer to are not.
+    pub fn strays(&self) -> Option<Finding> {
+        let tables = Vec::from_iter(BTreeSet::from_iter(self.loose_keys().map(|key| key.table.as_str())));
+        let reason = "they refer to tables with a scope but have none, so every tablet gets all of their rows; see \
+                      --scope-children and --scope-parent";
+        (!tables.is_empty()).then(|| Finding::new(tables.join(", "), reason))
     }
 
     fn add(&mut self, source: &Source, table: &Table, column: &Column, is_parent: bool) -> Result<()> {
@@ -65,13 +96,15 @@ impl Rules {
         );
         let mut parent = None;
         if is_parent {
-            let key = foreign_key(source, table, column)?;
+            let key = self.keys.iter().find(|key| key.table == *name && key.column == column.name).with_context(|| {
+                format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
+            })?;
             self.needed.extend([
                 object("fk constraint", &table.schema, &format!("{} {}", table.name, key.name)),
                 object("constraint", &key.parent_schema, &format!("{} {}", key.parent_name, key.index)),
                 object("index", &key.parent_schema, &key.index),
             ]);
-            parent = Some(key.parent);
+            parent = Some(key.parent.clone());
         }
         self.rules.insert(name.clone(), Rule { column: column.name.clone(), parent });
         Ok(())
@@ -120,23 +153,15 @@ fn find<'a>(name: &str, tables: &'a [Table]) -> Result<Vec<(&'a Table, &'a Colum
     Ok(found)
 }
 
-/// The one that `siding.set_scope_parent` will choose.
-fn foreign_key(source: &Source, table: &Table, column: &Column) -> Result<ForeignKey> {
-    let keys = source.rows(&format!(
-        "SELECT conname AS name, confrelid::regclass::text AS parent, n.nspname AS parent_schema,
-                p.relname AS parent_name, i.relname AS index
+/// An entry for each column of each foreign key. Of those for one column, `siding.set_scope_parent` chooses the first.
+fn foreign_keys(source: &Source) -> Result<Vec<ForeignKey>> {
+    source.rows(
+        "SELECT conname AS name, conrelid::regclass::text AS table, attname AS column, attnotnull AS is_required,
+                confrelid::regclass::text AS parent, n.nspname AS parent_schema, p.relname AS parent_name,
+                i.relname AS index
          FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
          JOIN pg_class p ON p.oid = confrelid JOIN pg_namespace n ON n.oid = p.relnamespace
          JOIN pg_class i ON i.oid = conindid
-         WHERE contype = 'f' AND conrelid = {}::regclass AND attname = {}
-         ORDER BY cardinality(conkey), conname",
-        literal(&table.sql_name),
-        literal(&column.name)
-    ))?;
-    keys.into_iter().next().with_context(|| {
-        format!(
-            "{}.{} is no foreign key, so it cannot be a --scope-parent; try --scope",
-            table.sql_name, column.sql_name
-        )
-    })
+         WHERE contype = 'f' ORDER BY 2, attnum, cardinality(conkey), conname",
+    )
 }

@@ -12,7 +12,7 @@ use crate::progress::Progress;
     after_help = "It needs PostgreSQL's psql and pg_dump. The source may be in use: the copy is of one moment, and \
                         nothing is written to it. What the node cannot take is listed before anything is changed.\n\n\
                         Example:\n  SIDING_PASSWORD=secret siding import --from postgresql://me@old-server/rail \\\n      \
-                        --scope region_id --scope-parent readings.inspection_id"
+                        --scope region_id --scope-children"
 )]
 pub struct Options {
     /// The PostgreSQL database, as psql takes it. PGPASSWORD and ~/.pgpass apply.
@@ -27,6 +27,9 @@ pub struct Options {
     /// A row takes the scope of the row that this foreign key points to.
     #[arg(long, value_name = "[TABLE.]COLUMN", value_delimiter = ',')]
     scope_parent: Vec<String>,
+    /// Give every other table with a NOT NULL foreign key to a scoped table that table's scope.
+    #[arg(long)]
+    scope_children: bool,
     /// Only say what would be copied, and what could not.
     #[arg(long)]
     dry_run: bool,
@@ -44,8 +47,8 @@ pub fn run(options: Options) -> Result<()> {
         to.password(password);
     }
     eprintln!("Reading the schema, and trying it on the node...");
-    let Options { from, scope: scope_columns, scope_parent: scope_parents, jobs, .. } = options;
-    let import = Import::prepare(siding_import::Options { from, to, scope_columns, scope_parents, jobs: jobs.into() })?;
+    let Options { from, scope: scope_columns, scope_parent: scope_parents, scope_children, jobs, .. } = options;
+    let import = Import::prepare(siding_import::Options { from, to, scope_columns, scope_parents, scope_children, jobs: jobs.into() })?;
     describe(&import);
     ensure!(
         import.findings.refused.is_empty() || options.skip_unsupported,
