@@ -53,6 +53,8 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
         let statements = siding_syntax::parse(body)
             .map_or_else(|_| vec![body], |parsed| parsed.into_iter().map(|statement| &body[statement.span]).collect());
         for sql in statements.into_iter().map(without_comments).filter(|sql| !sql.starts_with("SET ")) {
+            // A partitioned table becomes a plain one.
+            let sql = sql.rsplit_once("\nPARTITION BY ").filter(|_| kind == "TABLE").map_or(sql, |(plain, _)| plain);
             steps.push(Step { object: object.clone(), sql: sql.to_owned(), is_required: false });
         }
     }

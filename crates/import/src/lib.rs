@@ -68,12 +68,13 @@ impl Import {
         let mut target = Target::connect(&options.to)?;
         let (source, mut tables) = Source::open(&options.from)?;
         let rules = Rules::new(&options, &source, &tables)?;
-        let mut before = dump::steps(&source.dump(Section::BeforeRows)?);
-        let mut after = dump::steps(&source.dump(Section::AfterRows)?);
+        let mut before = dump::steps(&source.dump(Section::BeforeRows, &tables)?);
+        let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
         before.extend(after.extract_if(.., |step| rules.need(step)));
         before.extend(rules.steps());
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
         findings.add_what_no_dump_has(&source)?;
+        findings.add_partitioned(&tables);
         findings.different.extend(rules.strays());
         findings.scoped = rules.describe();
         Ok(Self { options, source, rules, before, after, tables, findings })

@@ -55,7 +55,8 @@ impl Copy<'_> {
         let columns = Vec::from_iter(stored.map(|column| column.sql_name.as_str())).join(", ");
         let relation =
             if columns.is_empty() { table.sql_name.clone() } else { format!("{} ({columns})", table.sql_name) };
-        let (mut source, mut lines) = (self.import.source.start(&format!("COPY {relation} TO STDOUT"))?, Vec::new());
+        let query = format!("COPY (SELECT {columns} FROM {}) TO STDOUT", table.own_rows());
+        let (mut source, mut lines) = (self.import.source.start(&query)?, Vec::new());
         while !self.has_failed.load(Ordering::Relaxed) {
             let (mut rows, mut is_over) = (0, false);
             lines.clear();

@@ -88,7 +88,7 @@ impl Rules {
     fn add(&mut self, source: &Source, table: &Table, column: &Column, is_parent: bool) -> Result<()> {
         let (name, column_name) = (&table.sql_name, &column.sql_name);
         let nulls =
-            source.rows::<IgnoredAny>(&format!("SELECT FROM ONLY {name} WHERE {column_name} IS NULL LIMIT 1"))?;
+            source.rows::<IgnoredAny>(&format!("SELECT FROM {} WHERE {column_name} IS NULL LIMIT 1", table.own_rows()))?;
         ensure!(
             nulls.is_empty(),
             "{name}.{column_name} is NULL in some rows, and every row needs a scope. Give them a value in PostgreSQL, or \
@@ -162,6 +162,6 @@ fn foreign_keys(source: &Source) -> Result<Vec<ForeignKey>> {
          FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
          JOIN pg_class p ON p.oid = confrelid JOIN pg_namespace n ON n.oid = p.relnamespace
          JOIN pg_class i ON i.oid = conindid
-         WHERE contype = 'f' ORDER BY 2, attnum, cardinality(conkey), conname",
+         WHERE contype = 'f' AND conparentid = 0 ORDER BY 2, attnum, cardinality(conkey), conname",
     )
 }

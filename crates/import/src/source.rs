@@ -33,6 +33,15 @@ pub(crate) struct Table {
     /// An estimate.
     pub rows: u64,
     pub columns: Vec<Column>,
+    /// The SQL names of its partitions, if it is partitioned. They are copied into it.
+    pub partitions: Option<Vec<String>>,
+}
+
+impl Table {
+    /// What follows FROM to read its rows, without those of tables that inherit from it.
+    pub fn own_rows(&self) -> String {
+        format!("{}{}", if self.partitions.is_some() { "" } else { "ONLY " }, self.sql_name)
+    }
 }
 
 #[derive(Deserialize)]
@@ -57,26 +66,30 @@ impl Source {
             "SELECT n.nspname AS schema, c.relname AS name, c.oid::regclass::text AS sql_name,
                     greatest(c.reltuples, 0)::int8 AS rows,
                     ARRAY(SELECT jsonb_build_object('name', attname, 'sql_name', quote_ident(attname),
-                                                    'is_generated', coalesce(to_jsonb(a) ->> 'attgenerated', '') <> '')
-                          FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-                          ORDER BY attnum) AS columns
-             FROM {USERS_RELATIONS} AND c.relkind = 'r' ORDER BY c.relpages DESC, 1, 2"
+                                                    'is_generated', attgenerated <> '')
+                          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+                          ORDER BY attnum) AS columns,
+                    CASE c.relkind WHEN 'p' THEN ARRAY(SELECT relid::text FROM pg_partition_tree(c.oid) WHERE level > 0)
+                    END AS partitions
+             FROM {USERS_RELATIONS} AND c.relkind IN ('r', 'p') AND NOT c.relispartition ORDER BY c.relpages DESC, 1, 2"
         )))?;
         let mut tables: Vec<Table> = serde_json::from_str(&listed)?;
         for table in &mut tables {
             // A snapshot does not protect a table from TRUNCATE, or from being rewritten.
-            let lock = format!("LOCK ONLY {} IN ACCESS SHARE MODE", table.sql_name);
+            let lock = format!("LOCK {} IN ACCESS SHARE MODE", table.own_rows());
             let count =
-                if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM ONLY {}", table.sql_name) };
+                if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM {}", table.own_rows()) };
             table.rows = holder.ask(&format!("{lock}; SELECT {count}"))?.parse()?;
         }
         Ok((Self { database: database.to_owned(), snapshot, _holder: holder }, tables))
     }
 
-    pub fn dump(&self, section: Section) -> Result<String> {
+    pub fn dump(&self, section: Section, tables: &[Table]) -> Result<String> {
         let mut command = program("pg_dump", &self.database);
         command.args(["--no-owner", "--no-privileges", "--no-tablespaces", "--no-blobs", "--encoding=UTF8"]);
         command.args(["--snapshot", &self.snapshot, "--section", section.name()]);
+        let partitions = tables.iter().flat_map(|table| table.partitions.iter().flatten());
+        command.args(partitions.map(|partition| format!("--exclude-table={partition}")));
         Process::start(&mut command)?.read_all()
     }
 

@@ -108,6 +108,24 @@ fn a_database_that_is_in_use_is_copied_as_of_one_moment() {
 }
 
 #[test]
+fn a_partitioned_table_becomes_a_plain_one() {
+    let site = Move::start(
+        "CREATE TABLE visits (id int, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
+         CREATE TABLE \"Old visits\" PARTITION OF visits FOR VALUES IN (1) PARTITION BY HASH (id);
+         CREATE TABLE all_old_visits PARTITION OF \"Old visits\" FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+         CREATE TABLE new_visits PARTITION OF visits DEFAULT;
+         CREATE TABLE notes (id int NOT NULL, year int, FOREIGN KEY (id, year) REFERENCES visits);
+         CREATE INDEX ON visits (year);
+         INSERT INTO visits SELECT n, n % 3 FROM generate_series(1, 100) n; INSERT INTO notes TABLE visits",
+    );
+    let printed = succeeds(&mut site.import(&["--scope", "visits.year", "--scope-children"]));
+    assert_says(&printed, "partitioned table public.visits: it becomes one plain table");
+    assert_says(&printed, "Imported 2 tables with 200 rows");
+    site.assert_same("SELECT * FROM visits JOIN notes USING (id, year) ORDER BY id");
+    site.depot.fails("INSERT INTO visits VALUES (1, 1)", "23505");
+}
+
+#[test]
 fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
     let site = Move::start(
         "CREATE TABLE plain (id int PRIMARY KEY, region int); INSERT INTO plain VALUES (1, NULL);
