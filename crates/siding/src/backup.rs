@@ -1,8 +1,9 @@
 //! `siding backup`, `siding seed` and `siding restore`.
 
 use std::cell::RefCell;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, IsTerminal, Read};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -129,6 +130,10 @@ impl Restore {
             progress.take();
             eprintln!("Building the tables and their indexes, which takes a few times as long...");
         })?;
+        let owner = self.data.metadata()?;
+        if rustix::process::geteuid().is_root() && owner.uid() != 0 {
+            hand_over(&self.data, &owner).context("could not give the files to the folder's owner")?;
+        }
         let (folder, node) = (self.data.display(), &header.node);
         match header.is_seed() {
             true => println!(
@@ -141,6 +146,18 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// A service could not read what root has restored into its folder.
+fn hand_over(folder: &Path, owner: &Metadata) -> io::Result<()> {
+    for entry in std::fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            hand_over(&entry.path(), owner)?;
+        }
+        lchown(entry.path(), Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
 }
 
 /// Shows how much of the input has been read.
