@@ -23,7 +23,7 @@ use crate::calls::say_last;
 use crate::error::Trouble;
 use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
 use crate::node::{Node, briefly};
-use crate::pace::{Pace, Transfer};
+use crate::pace::Paces;
 use crate::peers::Acquaintance;
 use crate::sightings::Gossip;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
@@ -89,8 +89,7 @@ pub(crate) struct Connection {
     ended: watch::Sender<Option<Trouble>>,
     /// The session's status when it last did something, and when it was last in sync before that.
     status: Mutex<(Status, Option<SystemTime>)>,
-    /// Of sending, and of receiving.
-    paces: Mutex<[Pace; 2]>,
+    pub paces: Paces,
     our_neighbours: watch::Sender<Vec<u64>>,
     their_neighbours: Mutex<BTreeSet<u64>>,
     is_resting: AtomicBool,
@@ -125,7 +124,7 @@ impl Connection {
             ending: watch::Sender::new(None),
             ended: watch::Sender::new(None),
             status: Mutex::default(),
-            paces: Mutex::default(),
+            paces: Paces::default(),
             our_neighbours: watch::Sender::default(),
             their_neighbours: Mutex::default(),
             is_resting: AtomicBool::new(false),
@@ -173,19 +172,13 @@ impl Connection {
 
     fn refresh_status(&self) -> Status {
         let status = self.session.status();
-        self.transfers(&status);
+        self.paces.observe(&status);
         let mut known = self.status.lock();
         if known.0.in_sync {
             known.1 = Some(self.last_heard());
         }
         known.0 = status.clone();
         status
-    }
-
-    /// What is being sent, and what is being received.
-    pub fn transfers(&self, status: &Status) -> [Option<Transfer>; 2] {
-        let ([sending, receiving], now) = (&mut *self.paces.lock(), Instant::now());
-        [sending.observe(status.sending, now), receiving.observe(status.receiving, now)]
     }
 
     pub fn last_synced_at(&self) -> Option<SystemTime> {
@@ -400,6 +393,7 @@ impl Driver<'_> {
                 Notice::Joined => self.connection.peer_has_joined.store(true, Ordering::Relaxed),
                 Notice::Sightings(sightings) if self.connection.gossips => self.node.hear_of(sightings),
                 Notice::Sightings(_) => {}
+                Notice::Arrived(progress) => self.connection.paces.hear(progress),
                 Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
                 Notice::Failure(text) => {
                     let printable = text.chars().filter(|character| !character.is_control());
@@ -414,10 +408,14 @@ impl Driver<'_> {
         let mut started_at = self.connection.started_at.subscribe();
         let mut told_start = *started_at.borrow();
         let (mut joined, mut has_told_joining) = (self.node.catch_up.joined.subscribe(), false);
-        let mut gossip = Gossip::new(self.node);
+        let (mut gossip, mut told_arrived) = (Gossip::new(self.node), None);
         loop {
             let notice = tokio::select! {
                 news = gossip.next(self.node, self.connection), if self.connection.gossips => Notice::Sightings(news),
+                arrived = self.connection.paces.news(told_arrived) => {
+                    told_arrived = arrived;
+                    Notice::Arrived(arrived)
+                }
                 Ok(_) = joined.wait_for(|joined| *joined), if !has_told_joining => {
                     has_told_joining = true;
                     Notice::Joined

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_members::{Credential, Refusal, Witness};
 use siding_store::NodeId;
+use siding_sync::Progress;
 
 use crate::Sighting;
 
@@ -79,6 +80,8 @@ pub enum Notice {
     Joined,
     /// Between nodes that hold everything: when other nodes were last heard from.
     Sightings(Vec<(NodeId, Sighting)>),
+    /// How much has arrived of the large batch that the receiver is sending, if there is one.
+    Arrived(Option<Progress>),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -1,8 +1,15 @@
-//! How long a running transfer has left, judged by its speed so far.
+//! How far a connection's transfers have come, and how long they have left at their speed so far.
+//!
+//! A sender knows only what it has queued, which on a poor link is far ahead of what has arrived. So while a large batch is
+//! coming in, the receiver tells it now and then.
 
 use std::time::{Duration, Instant};
 
-use siding_sync::Progress;
+use parking_lot::Mutex;
+use siding_sync::{Progress, Status};
+use tokio::sync::watch;
+
+const TELLING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A running transfer of rows.
 #[derive(Clone, Copy, Debug)]
@@ -13,16 +20,62 @@ pub struct Transfer {
     pub time_left: Option<Duration>,
 }
 
-/// When one direction's transfer was first seen, and how far it had come by then.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Pace(Option<(Instant, Progress)>);
+/// Both directions of one connection.
+#[derive(Default)]
+pub(crate) struct Paces {
+    sending: Mutex<Pace>,
+    receiving: Mutex<Pace>,
+    /// What the peer is to be told.
+    arrived: watch::Sender<Option<Progress>>,
+}
+
+impl Paces {
+    pub fn observe(&self, status: &Status) {
+        self.receiving.lock().observe(status.receiving, Instant::now());
+        self.arrived.send_if_modified(|told| std::mem::replace(told, status.receiving) != status.receiving);
+    }
+
+    pub fn hear(&self, arrived: Option<Progress>) {
+        let arrived = arrived.map(|Progress { done, total }| Progress { done: done.min(total), total });
+        self.sending.lock().observe(arrived, Instant::now());
+    }
+
+    /// What there is to tell the peer, once it differs from `told`.
+    pub async fn news(&self, told: Option<Progress>) -> Option<Progress> {
+        let mut arrived = self.arrived.subscribe();
+        loop {
+            _ = arrived.wait_for(|now| *now != told).await;
+            // The end is told at once, or a peer that is in sync would seem to be sending still.
+            _ = tokio::time::timeout(TELLING_INTERVAL, arrived.wait_for(Option::is_none)).await;
+            if let now = *arrived.borrow()
+                && now != told
+            {
+                return now;
+            }
+        }
+    }
+
+    /// What is being sent, and what is being received.
+    pub fn transfers(&self) -> [Option<Transfer>; 2] {
+        [&self.sending, &self.receiving].map(|pace| pace.lock().transfer(Instant::now()))
+    }
+}
+
+/// When one direction's transfer was first seen, how far it had come by then, and how far it has now.
+#[derive(Default)]
+struct Pace(Option<(Instant, u64, Progress)>);
 
 impl Pace {
-    pub fn observe(&mut self, progress: Option<Progress>, now: Instant) -> Option<Transfer> {
-        let same = self.0.zip(progress).filter(|((_, first), new)| first.total == new.total && first.done <= new.done);
-        self.0 = same.map(|(known, _)| known).or(progress.map(|progress| (now, progress)));
-        let ((since, first), Progress { done, total }) = self.0.zip(progress)?;
-        let share_left = total.saturating_sub(done) as f64 / (done - first.done) as f64;
+    fn observe(&mut self, progress: Option<Progress>, now: Instant) {
+        self.0 = progress.map(|new| match self.0 {
+            Some((since, first, old)) if old.total == new.total && old.done <= new.done => (since, first, new),
+            _ => (now, new.done, new),
+        });
+    }
+
+    fn transfer(&self, now: Instant) -> Option<Transfer> {
+        let (since, first, Progress { done, total }) = self.0?;
+        let share_left = total.saturating_sub(done) as f64 / (done - first) as f64;
         let time_left = Duration::try_from_secs_f64(now.duration_since(since).as_secs_f64() * share_left).ok();
         Some(Transfer { done, total, time_left })
     }
@@ -36,8 +89,9 @@ mod tests {
     fn the_time_left_follows_from_the_speed_of_this_transfer_alone() {
         let (mut pace, start) = (Pace::default(), Instant::now());
         let mut left = |second, done, total| {
-            let transfer = pace.observe(Some(Progress { done, total }), start + Duration::from_secs(second));
-            transfer.unwrap().time_left.map(|time| time.as_secs())
+            let now = start + Duration::from_secs(second);
+            pace.observe(Some(Progress { done, total }), now);
+            pace.transfer(now).unwrap().time_left.map(|time| time.as_secs())
         };
         assert_eq!([left(0, 100, 1000), left(1, 100, 1000), left(2, 400, 1000)], [None, None, Some(4)]);
         assert_eq!([left(3, 0, 50), left(4, 25, 50), left(5, 50, 50)], [None, Some(1), Some(0)]);

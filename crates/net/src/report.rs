@@ -88,7 +88,7 @@ impl Node {
         };
         let waiting = held_back.then_some(HOLDING).or(status.peer_holds_back.then_some(HELD));
         let waiting = waiting.or_else(|| self.has_stranded_scopes().then_some(STRANDED));
-        let [sending, receiving] = live.map(|connection| connection.transfers(&status)).unwrap_or_default();
+        let [sending, receiving] = live.map(|connection| connection.paces.transfers()).unwrap_or_default();
         PeerReport {
             node,
             name: node.and_then(|node| self.authority.member(node)).map(|member| member.name.clone()),

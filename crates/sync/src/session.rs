@@ -54,7 +54,7 @@ pub struct Status {
 }
 
 /// How far a running transfer has come, in positions: about one for each row.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Progress {
     pub done: u64,
     pub total: u64,

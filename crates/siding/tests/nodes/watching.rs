@@ -104,9 +104,11 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
         &get(address(&site.tablet), "/metrics"),
         "siding_transfer_rows{peer=\"depot\",direction=\"receiving\"}",
     );
+    site.depot.eventually("SELECT sending_done < sending_total, sending_time_left > '0' FROM siding.peers", &["t|t"]);
     site.link.set_profile(Profile::PERFECT);
     browser.sees("#node-rows", "in sync");
     browser.sees("#on-no-depot", "0");
+    site.depot.eventually("SELECT sending_total FROM siding.peers", &[""]);
     assert_eq!(browser.errors(), json!([]));
     site.tablet.kill();
     browser.sees("#stale", "does not answer");
