@@ -25,8 +25,6 @@ every tablet holds.
 
 The last was chosen. A depot is rarely restored, and then has peers, while tablets are seeded by the hundred.
 
-@FIGURES@
-
 A copy of a stopped folder ends a run, and a backup is taken in the middle of one. Two things had relied on the former, and were found by
 reading the code before the tests were written:
 

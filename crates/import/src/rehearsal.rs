@@ -124,9 +124,11 @@ impl Findings {
     }
 
     pub(crate) fn add_partitioned(&mut self, tables: &[Table]) {
-        let reason = "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
+        let reason =
+            "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
         let partitioned = tables.iter().filter(|table| table.partitions.is_some());
-        self.different.extend(partitioned.map(|table| Finding::new(format!("partitioned table {}", table.sql_name), reason)));
+        self.different
+            .extend(partitioned.map(|table| Finding::new(format!("partitioned table {}", table.sql_name), reason)));
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {

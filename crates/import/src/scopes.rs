@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use crate::{Finding, Options};
 use crate::dump::{Step, object};
 use crate::source::{Column, Source, Table, literal};
+use crate::{Finding, Options};
 
 pub(crate) struct Rules {
     /// By the SQL name of their tables.
@@ -87,8 +87,8 @@ impl Rules {
 
     fn add(&mut self, source: &Source, table: &Table, column: &Column, is_parent: bool) -> Result<()> {
         let (name, column_name) = (&table.sql_name, &column.sql_name);
-        let nulls =
-            source.rows::<IgnoredAny>(&format!("SELECT FROM {} WHERE {column_name} IS NULL LIMIT 1", table.own_rows()))?;
+        let nulls = source
+            .rows::<IgnoredAny>(&format!("SELECT FROM {} WHERE {column_name} IS NULL LIMIT 1", table.own_rows()))?;
         ensure!(
             nulls.is_empty(),
             "{name}.{column_name} is NULL in some rows, and every row needs a scope. Give them a value in PostgreSQL, or \
@@ -96,9 +96,10 @@ impl Rules {
         );
         let mut parent = None;
         if is_parent {
-            let key = self.keys.iter().find(|key| key.table == *name && key.column == column.name).with_context(|| {
-                format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
-            })?;
+            let key =
+                self.keys.iter().find(|key| key.table == *name && key.column == column.name).with_context(|| {
+                    format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
+                })?;
             self.needed.extend([
                 object("fk constraint", &table.schema, &format!("{} {}", table.name, key.name)),
                 object("constraint", &key.parent_schema, &format!("{} {}", key.parent_name, key.index)),

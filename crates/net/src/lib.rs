@@ -42,6 +42,6 @@ pub use error::{Error, Result};
 pub use network::Network;
 pub use pace::Transfer;
 pub use report::PeerReport;
-pub use sightings::Sighting;
 pub use siding_sync::strict::Strict;
+pub use sightings::Sighting;
 pub use strict::InDoubt;

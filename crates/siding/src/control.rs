@@ -112,7 +112,8 @@ pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl
     let place = folder.display();
     let address =
         address(folder).with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
-    let mut stream = UnixStream::connect_addr(&address).map_err(|_| anyhow!("no node is running in {place}; start it, or check --data"))?;
+    let mut stream = UnixStream::connect_addr(&address)
+        .map_err(|_| anyhow!("no node is running in {place}; start it, or check --data"))?;
     // Anybody can take an abstract name, and must not get to pass their own bytes off as a backup.
     let (node, own) = (socket_peercred(&stream)?.uid, rustix::process::geteuid());
     ensure!(

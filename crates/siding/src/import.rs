@@ -48,7 +48,14 @@ pub fn run(options: Options) -> Result<()> {
     }
     eprintln!("Reading the schema, and trying it on the node...");
     let Options { from, scope: scope_columns, scope_parent: scope_parents, scope_children, jobs, .. } = options;
-    let import = Import::prepare(siding_import::Options { from, to, scope_columns, scope_parents, scope_children, jobs: jobs.into() })?;
+    let import = Import::prepare(siding_import::Options {
+        from,
+        to,
+        scope_columns,
+        scope_parents,
+        scope_children,
+        jobs: jobs.into(),
+    })?;
     describe(&import);
     ensure!(
         import.findings.refused.is_empty() || options.skip_unsupported,

@@ -35,7 +35,9 @@ const PEER: &[Metric<Node>] = &[
     ("peer_held_back", "Whether a batch of the peer's waits for the rest of a transaction.", |peer| {
         flag(peer.traffic.as_ref()?.held_back)
     }),
-    ("peer_last_seen_timestamp_seconds", "When it was last heard from, here or by another depot.", |peer| count(peer.last_seen_at?)),
+    ("peer_last_seen_timestamp_seconds", "When it was last heard from, here or by another depot.", |peer| {
+        count(peer.last_seen_at?)
+    }),
     ("peer_last_synced_timestamp_seconds", "When the two were last in sync, or 0.", |peer| {
         peer.traffic.as_ref().and(count(peer.last_synced_at.unwrap_or(0)))
     }),

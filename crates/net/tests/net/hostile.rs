@@ -148,7 +148,11 @@ impl Call {
     async fn farewell(lane: &mut FrameReader) -> String {
         loop {
             match postcard::from_bytes(&lane.read(LARGEST_FRAME).await.unwrap()).unwrap() {
-                Notice::Neighbours(_) | Notice::ClockStep(_) | Notice::Joined | Notice::Sightings(_) | Notice::Arrived(_) => {}
+                Notice::Neighbours(_)
+                | Notice::ClockStep(_)
+                | Notice::Joined
+                | Notice::Sightings(_)
+                | Notice::Arrived(_) => {}
                 Notice::Rejection(rejection) => return rejection.to_string(),
                 Notice::Failure(text) => return text,
             }

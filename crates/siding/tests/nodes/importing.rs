@@ -66,7 +66,10 @@ impl Sql for Postgres {
 fn rows_sequences_and_scopes_arrive_and_no_trigger_fires_on_the_way() {
     let site = Move::start(RAIL);
     let scopes = ["--scope", "region", "--scope-parent", "readings.defect", "--scope-children"];
-    assert_says(&succeeds(site.import(&scopes[..4]).arg("--dry-run")), "\"The Yard\".photos: they refer to tables with a scope");
+    assert_says(
+        &succeeds(site.import(&scopes[..4]).arg("--dry-run")),
+        "\"The Yard\".photos: they refer to tables with a scope",
+    );
     assert_says(&succeeds(site.import(&scopes).arg("--dry-run")), "To copy: 4 tables with about 72001 rows");
     site.assert_untouched();
     let printed = succeeds(&mut site.import(&scopes));
