@@ -323,7 +323,7 @@ impl Driver<'_> {
         loop {
             let (demand, encoding) = encodings.recv().await.expect("the sender lives as long as this loop");
             let (mut frame, mut rest) = match encoding {
-                Encoding::Small(job) => briefly(|| job.run())?,
+                Encoding::Small(job) => encode_rows(self.node.clone(), job).await?,
                 Encoding::Running(task) => task.await??,
             };
             loop {
@@ -464,6 +464,9 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
 }
 
 async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {
+    if job.is_small() {
+        return briefly(|| job.run());
+    }
     let _turn = node.encoders.acquire().await;
     node.blocking(|_| job.run()).await
 }

@@ -10,6 +10,7 @@ use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
 use crate::piece::{Addition, Fate, Piece, Proof};
+use crate::relay::Relays;
 use crate::sets::{is_within, position};
 
 /// The rows of a piece that has waited this long are kept only in its file.
@@ -48,6 +49,7 @@ pub(crate) struct Entry {
     has_census: bool,
     pub positions_done: u64,
     pub positions: u64,
+    pub items: u64,
     bytes: u64,
     memory: usize,
     pub began: Instant,
@@ -77,6 +79,7 @@ impl Entry {
             is_claimed: false,
             has_census: false,
             positions_done: 0,
+            items: 0,
             bytes: 0,
             began: now,
             last_touched: now,
@@ -97,12 +100,22 @@ impl Entry {
         if self.piece.manifest.mends.is_some() {
             self.positions += addition.items;
         }
+        self.items += addition.items;
         self.bytes += addition.bytes;
         self.memory += addition.memory;
         self.pace = now.saturating_duration_since(std::mem::replace(&mut self.last_touched, now));
         if addition.is_last {
             self.stage = Stage::Complete;
         }
+    }
+
+    /// Whether it is a whole batch of nothing but ordinary rows.
+    pub fn is_plain(&self) -> bool {
+        self.stage == Stage::Complete
+            && self.catalog.is_empty()
+            && self.proofs.is_empty()
+            && !self.has_census
+            && self.piece.manifest.mends.is_none()
     }
 
     /// What has arrived of a lane.
@@ -126,6 +139,7 @@ pub(crate) struct Inbox {
     /// Counts the times that scopes were dropped. What peers were told of this node before that no longer holds.
     pub epoch: u64,
     pub is_dropping: bool,
+    pub relays: Relays,
 }
 
 impl Inbox {

@@ -15,6 +15,15 @@ use crate::replica::Replica;
 use crate::sets::{is_within, position};
 use crate::sharing::Offer;
 
+/// What the peer's batches have shown of it, so that none of them is echoed.
+#[derive(Default)]
+pub(crate) struct PeerHas {
+    /// Where it is ahead of this node.
+    pub positions: BTreeMap<Lane, Position>,
+    /// Whether it has relayed rows, which it has staged and may not have published.
+    pub relays: bool,
+}
+
 pub(crate) struct Inflow {
     replica: Arc<Replica>,
     peer: NodeId,
@@ -28,8 +37,7 @@ pub(crate) struct Inflow {
     pub repair: Option<Arc<Piece>>,
     /// The staged pieces that the first batch may leave out.
     pub counted_on: Vec<Arc<Piece>>,
-    /// The peer's positions where its batches showed it to be ahead.
-    pub offered: BTreeMap<Lane, Position>,
+    pub peer_has: PeerHas,
     /// The other peer's piece that the first batch is to race.
     pub challenges: Option<u64>,
     /// Whether `current` was offered. One that was not would only be sent whole again, so it never gives way.
@@ -40,7 +48,7 @@ pub(crate) struct Inflow {
 
 impl Inflow {
     pub fn new(replica: Arc<Replica>, peer: NodeId, scopes: Holdings, epoch: u64) -> Self {
-        let (current, unshown, repair, counted_on, offered, challenges) = Default::default();
+        let (current, unshown, repair, counted_on, peer_has, challenges) = Default::default();
         let (shown, is_offered, has_gap) = (0, false, false);
         Self {
             replica,
@@ -52,7 +60,7 @@ impl Inflow {
             shown,
             repair,
             counted_on,
-            offered,
+            peer_has,
             challenges,
             is_offered,
             has_gap,
@@ -79,9 +87,10 @@ impl Inflow {
             return Ok(());
         } else {
             let snapshot = self.replica.store.snapshot();
-            for span in &manifest.spans {
+            self.peer_has.relays |= manifest.is_relayed;
+            for span in manifest.spans.iter().filter(|_| !manifest.is_relayed) {
                 if position(&snapshot, span.lane)? < span.to {
-                    self.offered.insert(span.lane, span.to);
+                    self.peer_has.positions.insert(span.lane, span.to);
                 }
             }
             manifest.whole_in.take_if(|scopes| is_within(scopes, snapshot.holdings()));
@@ -136,6 +145,11 @@ impl Inflow {
         let mut held = self.unshown.iter().filter(|piece| piece.is_held.load(Ordering::Relaxed));
         let is_let_down = held.any(|piece| inbox.entries.get(&piece.number).is_some_and(|it| inbox.is_let_down(it)));
         Ok(inbox.is_dropping || (inbox.epoch == self.epoch && !has_lost && !is_let_down && !self.has_gap))
+    }
+
+    /// Whether the first batch has begun, which tells all that the peer was ahead in.
+    pub fn has_begun(&self) -> bool {
+        self.shown > 0 || !self.unshown.is_empty()
     }
 
     pub fn is_holding_back(&self) -> bool {

@@ -50,6 +50,8 @@ pub(crate) struct Manifest {
     /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
     /// was.
     pub returns_writes: bool,
+    /// Whether it is a tablet's batch, which the sender has not published itself (`relay.rs`).
+    pub is_relayed: bool,
     /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would have had.
     pub collected_in: Vec<ScopeId>,
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
@@ -113,7 +115,7 @@ impl Manifest {
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        let flags = [self.whole_in.is_some(), self.mends.is_some(), self.returns_writes];
+        let flags = [self.whole_in.is_some(), self.mends.is_some(), self.returns_writes, self.is_relayed];
         bytes.push(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
         for scopes in self.whole_in.iter().chain(&self.mends) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
@@ -146,10 +148,11 @@ impl Manifest {
             let to = from.checked_add(length >> 1).filter(|to| *to <= MAX_POSITION).ok_or(BAD)?;
             Ok(Span { lane: (scope, writer), from, to })
         })?;
-        let is_sound = flags < 8
+        let is_sound = flags < 16
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
-        let manifest = Self { spans, whole_in, mends, returns_writes: flags & 4 != 0, ..Self::default() };
+        let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
+        let manifest = Self { spans, whole_in, mends, returns_writes, is_relayed, ..Self::default() };
         if is_sound { Ok(manifest) } else { Err(BAD) }
     }
 }

@@ -16,12 +16,16 @@ use siding_store::{Head, Holdings, NodeId, Position, Snapshot};
 use crate::Progress;
 use crate::descent::Point;
 use crate::error::{Error, Result};
-use crate::manifest::{Lane, Manifest, Span};
+use crate::frame::Frame;
+use crate::inflow::PeerHas;
+use crate::job::{Demand, Job, Work};
+use crate::manifest::{Cursor, Lane, Manifest, Span};
 use crate::message::Staged;
+use crate::relay::{MAX_RELAYS, Relay, Replay};
 use crate::replica::Replica;
 use crate::round::Setting;
 use crate::sets::position;
-use crate::upload::{Demand, Job, Source, Upload};
+use crate::upload::{Source, Upload};
 
 /// With this many batches not yet shown, changes wait and go as one.
 const WINDOW: usize = 48;
@@ -45,7 +49,12 @@ pub(crate) struct Outflow {
     staged: Vec<Staged>,
     is_peer_alone: bool,
     /// The batch that waits for the peer to say what it takes.
-    offer: Option<(Snapshot, Manifest)>,
+    offer: Option<Batch>,
+    /// Other peers' batches to pass on, and the number of the last that was considered.
+    relays: VecDeque<Arc<Relay>>,
+    relays_seen: u64,
+    /// What is to be sent before anything else.
+    ready: Option<Work>,
     /// The number of the latest large batch that was offered.
     last_large: u64,
     upload: Option<Upload>,
@@ -60,6 +69,11 @@ pub(crate) struct Outflow {
     demand: Demand,
     /// The store has forgotten what changed since the basis, so it takes a new comparison.
     pub has_lost_track: bool,
+}
+
+enum Batch {
+    Own(Snapshot, Manifest),
+    Relayed(Arc<Relay>),
 }
 
 /// What the comparison and the peer's terms say of the first batch.
@@ -87,6 +101,9 @@ impl Outflow {
             staged,
             is_peer_alone,
             offer: None,
+            relays: VecDeque::new(),
+            relays_seen: 0,
+            ready: None,
             last_large: 0,
             upload: None,
             repair: None,
@@ -100,25 +117,37 @@ impl Outflow {
         }
     }
 
-    /// `offered` has the peer's positions where its own batches showed it to be ahead.
-    pub fn next_job(&mut self, offered: &mut BTreeMap<Lane, Position>, now: Instant) -> Result<Option<Job>> {
+    pub fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
         if self.is_between_batches() {
             self.upload = self.repair.take();
         }
-        let window = if self.is_behind_large() { NARROW_WINDOW } else { WINDOW };
-        if self.is_between_batches() && (self.unshown.len() < window || self.deadline().is_some_and(|due| due <= now)) {
-            self.start_batch(offered, now)?;
-            if let Some((snapshot, manifest)) = self.offer.clone() {
-                return Ok(Some(Job::offer(self.source(snapshot, manifest))));
-            }
+        while self.is_between_batches() && self.has_room(now) && self.has_more() {
+            self.start_next(peer_has, now)?;
         }
-        let job = self.upload.as_mut().map(Upload::next_job);
+        let work = self.ready.take().or_else(|| self.upload.as_mut().map(|upload| Work::Rows(upload.next_cut())));
         self.upload.take_if(|upload| upload.is_finished());
-        Ok(job)
+        Ok(work.map(|work| Job { demand: self.demand.clone(), work }))
+    }
+
+    /// Notes the batches that are to be passed on to this peer.
+    pub fn collect_relays(&mut self) {
+        let inbox = self.replica.inbox.lock();
+        let room = if self.is_live() { MAX_RELAYS - self.relays.len() } else { 0 };
+        self.relays.extend(inbox.relays.after(self.relays_seen, self.peer, &self.scopes).take(room).cloned());
+        self.relays_seen = self.relays.back().map_or(self.relays_seen, |relay| relay.number);
     }
 
     fn is_between_batches(&self) -> bool {
-        self.upload.is_none() && self.offer.is_none()
+        self.upload.is_none() && self.offer.is_none() && self.ready.is_none()
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        let window = if self.is_behind_large() { NARROW_WINDOW } else { WINDOW };
+        self.unshown.len() < window || self.deadline().is_some_and(|due| due <= now)
+    }
+
+    fn has_more(&self) -> bool {
+        self.basis.is_some() && (self.started == 0 || !self.relays.is_empty() || self.has_news())
     }
 
     fn is_behind_large(&self) -> bool {
@@ -128,7 +157,7 @@ impl Outflow {
     /// When a batch that the window keeps back may go all the same.
     pub fn deadline(&self) -> Option<Instant> {
         let is_waiting =
-            self.is_held_back && self.unshown.len() >= WINDOW && self.is_between_batches() && self.has_news();
+            self.is_held_back && self.unshown.len() >= WINDOW && self.is_between_batches() && self.has_more();
         self.last_start.filter(|_| is_waiting).map(|last| last + TRICKLE)
     }
 
@@ -136,48 +165,90 @@ impl Outflow {
         self.basis.as_ref().is_some_and(|basis| basis.sequence() < self.replica.store.snapshot().sequence())
     }
 
-    fn start_batch(&mut self, offered: &mut BTreeMap<Lane, Position>, now: Instant) -> Result<()> {
+    /// Starts a batch, unless it turns out that the peer has all of it.
+    fn start_next(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<()> {
+        let basis = self.basis.clone().expect("there is more to send");
+        let is_next = |relay: &mut Arc<Relay>| self.started > 0 && relay.snapshot.sequence() <= basis.sequence();
+        let batch = if let Some(relay) = self.relays.pop_front_if(is_next) {
+            relayed_batch(relay, &basis, &mut peer_has.positions)?
+        } else {
+            // A later snapshot than the relay's could have its rows, which would then have to be encoded.
+            let awaited =
+                self.relays.front().map(|relay| &relay.snapshot).filter(|it| it.sequence() > basis.sequence());
+            let snapshot = awaited.cloned().unwrap_or_else(|| self.replica.store.snapshot());
+            self.own_batch(&basis, snapshot, &mut peer_has.positions)?
+        };
+        let Some(batch) = batch else { return Ok(()) };
+        let (manifest, sequence) = match &batch {
+            Batch::Own(snapshot, manifest) => (manifest, snapshot.sequence()),
+            Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
+        };
+        let has_company = !self.is_peer_alone && !self.replica.is_alone();
+        let is_large = has_company && manifest.positions() > self.replica.config().first_chunk_positions();
+        let is_offered = is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
+        self.started += 1;
+        self.last_start = Some(now);
+        self.unshown.push_back(sequence);
+        if is_large {
+            self.last_large = self.started;
+        }
+        match batch {
+            _ if is_offered => {
+                self.ready = Some(Work::Heading(Frame::offer(self.round, manifest), None));
+                self.offer = Some(batch);
+            }
+            Batch::Own(snapshot, manifest) => {
+                self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()))
+            }
+            Batch::Relayed(relay) => {
+                let heading =
+                    Frame::encode(Some((self.round, &relay.manifest)), &[], Some(Cursor::default()), &[], &[]);
+                self.ready = Some(Work::Heading(heading, Some(Replay::new(relay, self.rows_sent.clone()))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `snapshot` the basis, and returns what the peer lacks of it.
+    fn own_batch(
+        &mut self,
+        basis: &Snapshot,
+        snapshot: Snapshot,
+        offered: &mut BTreeMap<Lane, Position>,
+    ) -> Result<Option<Batch>> {
         let is_first = self.started == 0;
-        let is_due = is_first || self.has_news();
-        let Some(basis) = self.basis.take_if(|_| is_due) else { return Ok(()) };
-        let snapshot = self.replica.store.snapshot();
-        let Some(mut manifest) = self.manifest(&basis, &snapshot, offered)? else {
-            self.has_lost_track = true;
-            return Ok(());
+        let Some(mut manifest) = self.manifest(basis, &snapshot, offered)? else {
+            (self.basis, self.has_lost_track) = (None, true);
+            return Ok(None);
         };
         self.basis = self.is_followed.then(|| snapshot.clone());
         let holds = |snapshot: &Snapshot| snapshot.holdings().intersection(&self.scopes);
-        manifest.whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(&basis));
+        manifest.whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
         if manifest.spans.is_empty() && manifest.whole_in.is_none() {
             match self.unshown.back_mut() {
                 Some(sequence) => *sequence = snapshot.sequence(),
                 None => self.shown_sequence = Some(snapshot.sequence()),
             }
-            return Ok(());
+            return Ok(None);
         }
-        let may_offer = !self.is_peer_alone && !self.replica.is_alone() && manifest.positions() > 0;
-        let is_large = may_offer && manifest.positions() > self.replica.config().first_chunk_positions();
-        let is_offered = is_large || (may_offer && self.is_behind_large());
-        self.started += 1;
-        self.last_start = Some(now);
-        self.unshown.push_back(snapshot.sequence());
-        if is_large {
-            self.last_large = self.started;
-        }
-        if is_offered {
-            self.offer = Some((snapshot, manifest));
-        } else {
-            self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()));
-        }
-        Ok(())
+        Ok(Some(Batch::Own(snapshot, manifest)))
     }
 
     /// Goes on with the batch that was offered.
     pub fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
-        let (snapshot, mut manifest) = self.offer.take().ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        const NOT_OFFERED: Error = Error::Malformed("it takes what was not offered");
+        let (snapshot, mut manifest) = match self.offer.take().filter(|_| self.ready.is_none()).ok_or(NOT_OFFERED)? {
+            Batch::Own(snapshot, manifest) => (snapshot, manifest),
+            Batch::Relayed(relay) if relay.manifest.spans.iter().map(Span::len).eq(lengths.iter().copied()) => {
+                self.ready = Some(Work::Replay(Replay::new(relay, self.rows_sent.clone())));
+                return Ok(());
+            }
+            Batch::Relayed(_) if lengths.iter().any(|length| *length > 0) => return Err(NOT_OFFERED),
+            Batch::Relayed(relay) => (relay.snapshot.clone(), relay.manifest.clone()),
+        };
         let fits = |(span, length): (&Span, &u64)| *length <= span.len();
         if lengths.len() != manifest.spans.len() || !manifest.spans.iter().zip(lengths).all(fits) {
-            return Err(Error::Malformed("it takes what was not offered"));
+            return Err(NOT_OFFERED);
         }
         manifest.spans.iter_mut().zip(lengths).for_each(|(span, length)| span.from = span.to - length);
         self.upload = Some(Upload::taken(self.source(snapshot, manifest)));
@@ -241,7 +312,7 @@ impl Outflow {
 
     fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
-        Source { replica, snapshot, round: self.round, manifest, rows_sent, demand: self.demand.clone() }
+        Source { replica, snapshot, round: self.round, manifest, rows_sent }
     }
 
     /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
@@ -295,7 +366,7 @@ impl Outflow {
 
     /// Whether the peer shows all that this round has to send.
     pub fn is_settled(&self) -> bool {
-        self.started > 0 && self.unshown.is_empty() && !self.has_news() && !self.has_lost_track
+        self.started > 0 && self.unshown.is_empty() && !self.has_more() && !self.has_lost_track
     }
 
     /// Whether a new round would lose nothing that is on its way.
@@ -306,6 +377,18 @@ impl Outflow {
     pub fn progress(&self) -> Option<Progress> {
         self.upload.as_ref().map(Upload::progress)
     }
+}
+
+/// A relay is sent only to a peer that has none of it. Later batches then leave it out.
+fn relayed_batch(relay: Arc<Relay>, basis: &Snapshot, offered: &mut BTreeMap<Lane, Position>) -> Result<Option<Batch>> {
+    let spans = || relay.manifest.spans.iter().filter(|span| span.len() > 0);
+    for span in spans() {
+        if position(basis, span.lane)?.max(offered.get(&span.lane).copied().unwrap_or(0)) > span.from {
+            return Ok(None);
+        }
+    }
+    offered.extend(spans().map(|span| (span.lane, span.to)));
+    Ok(Some(Batch::Relayed(relay)))
 }
 
 impl Drop for Outflow {

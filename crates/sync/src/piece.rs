@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use siding_store::{Batch, Census, Head, Heads, Item, Need, NodeId, Store};
 
+use crate::authority::{Authority, is_believed};
 use crate::chunk;
 use crate::error::{Error, Result};
 use crate::frame::Frame;
@@ -87,6 +88,11 @@ pub(crate) struct Addition {
 impl Piece {
     pub fn is_shown(&self) -> bool {
         matches!(self.fate.get(), Some(Fate::Shown))
+    }
+
+    /// Whether its word is taken for a row's move.
+    pub fn is_believed(&self, authority: &dyn Authority) -> bool {
+        !self.manifest.is_relayed && is_believed(authority, &self.peer)
     }
 
     /// The heads that must be covered for this piece to be shown, those that a broken transfer lacks coming first.

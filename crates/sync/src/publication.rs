@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use siding_store::{Heads, Holdings, Item};
 
-use crate::authority::is_believed;
 use crate::error::{Error, Result};
 use crate::hand_over::HandOver;
 use crate::inbox::Stage;
@@ -98,7 +97,7 @@ impl Publication {
         let mut repairs = Vec::new();
         for (piece, contents) in &mut *taken {
             let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
-            if !is_believed(&**authority, &piece.peer) && !merge.is_excused {
+            if !piece.is_believed(&**authority) && !merge.is_excused {
                 batch.doubt();
             }
             if piece.manifest.mends.is_some() {

@@ -97,9 +97,8 @@ impl<'a> Judge<'a> {
         if group.excused.is_empty() || group.holdings != *self.snapshot.holdings() {
             return Ok(group);
         }
-        let belongs = |entry: &&Entry| {
-            group.excused.contains(&entry.piece.peer) || is_believed(self.authority, &entry.piece.peer)
-        };
+        let belongs =
+            |entry: &&Entry| group.excused.contains(&entry.piece.peer) || entry.piece.is_believed(self.authority);
         let narrower = self.largest_group(group.entries.iter().copied().filter(belongs).collect())?;
         Ok(if narrower.excused.is_empty() { group } else { narrower })
     }
@@ -186,7 +185,7 @@ impl<'a> Judge<'a> {
     /// A depot is believed about moves without them, and so is a head that a depot among `entries` shows too. That one
     /// leaves out what `entry` has, so the two could otherwise wait together for ever.
     fn proofs(&self, entry: &Entry, entries: &[&Entry]) -> Vec<Proof> {
-        let is_depots = |entry: &&&Entry| is_believed(self.authority, &entry.piece.peer);
+        let is_depots = |entry: &&&Entry| entry.piece.is_believed(self.authority);
         if entry.proofs.is_empty() || is_depots(&&entry) {
             return Vec::new();
         }

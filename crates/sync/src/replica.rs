@@ -187,9 +187,10 @@ impl Replica {
             inbox.discard_unwanted(&rights.read.union(snapshot.holdings()));
         }
         self.clear_redundant(inbox, &snapshot)?;
+        let has_relays = inbox.review_relays(&snapshot, self)?;
         let mut judge = Judge::new(inbox, &snapshot, self);
         let hopeful = judge.largest_gaining_group()?;
-        if mark_held(inbox, &hopeful) || inbox.entries.len() < count {
+        if mark_held(inbox, &hopeful) || inbox.entries.len() < count || has_relays {
             (self.wake)();
         }
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };

@@ -11,6 +11,7 @@ use siding_store::{Holdings, NodeId};
 
 use crate::error::{Error, Result};
 use crate::frame::Frame;
+use crate::job::Job;
 use crate::manifest::Span;
 use crate::message::{Body, Message};
 use crate::outflow::Outflow;
@@ -19,7 +20,6 @@ use crate::questions::Ticket;
 use crate::replica::Replica;
 use crate::round::{Round, Setting, View};
 use crate::sets::is_within;
-use crate::upload::Job;
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
@@ -163,8 +163,11 @@ impl Session {
         let mut state = self.state.lock();
         state.check_view(now)?;
         let Some(Round { outflow: Some(outflow), inflow, .. }) = &mut state.round else { return Ok(None) };
+        if inflow.has_begun() {
+            outflow.collect_relays();
+        }
         let before = (outflow.shown_sequence, outflow.batches_started());
-        let job = outflow.next_job(&mut inflow.offered, now)?;
+        let job = outflow.next_job(&mut inflow.peer_has, now)?;
         // Questions wait for either to move.
         if outflow.has_lost_track || before != (outflow.shown_sequence, outflow.batches_started()) {
             state.advance(now)?;
@@ -305,6 +308,8 @@ impl State {
         self.check_view(now)?;
         self.renew_round(now)?;
         let Some(round) = &mut self.round else { return Ok(()) };
+        // Also here, since a relay is on offer only until its piece is published, and the link may be busy until then.
+        round.outflow.iter_mut().filter(|_| round.inflow.has_begun()).for_each(Outflow::collect_relays);
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_audit(now)?);
         bodies.extend(std::iter::from_fn(|| round.next_roll_calls()));

@@ -24,11 +24,12 @@ use crate::sets::position;
 
 /// A transfer that has brought no frame for this long counts as dead, unless its frames are always as slow.
 const STALL: Duration = Duration::from_secs(4);
-/// A transfer drags once it has taken this long, if it has as long to go. That doubles with each challenge.
+/// A transfer drags once it has taken this long, if it has a long way to go. The wait doubles with each challenge.
 const PATIENCE: Duration = Duration::from_secs(10);
+const LONG_WAY: Duration = Duration::from_secs(30);
 /// How long two transfers of the same rows run before their speeds are compared.
 const RACE: Duration = Duration::from_secs(3);
-/// How much quicker a challenger must be. Two that share one slow link would otherwise take turns for ever.
+/// How much sooner a challenger must be set to finish. Two that share one slow link would otherwise take turns for ever.
 const MARGIN: f64 = 1.5;
 
 /// How the batch that is beginning may be trimmed.
@@ -55,6 +56,7 @@ impl Inbox {
         };
         let sources = self.entries.values().filter(|it| is_sound(&it.piece) && it.leans_on.iter().all(is_sound));
         let (sources, mut used) = (Vec::from_iter(sources), BTreeMap::new());
+        let untrimmed = manifest.is_relayed.then(|| manifest.spans.clone());
         for span in &mut manifest.spans {
             span.from = position(snapshot, span.lane)?.clamp(span.from, span.to);
             let mut parts = Vec::from_iter(sources.iter().filter_map(|entry| Some((entry.promised(span)?, *entry))));
@@ -65,6 +67,10 @@ impl Inbox {
                     used.insert(entry.piece.number, entry);
                 }
             }
+        }
+        // The sender of a relay has only its frames, so it is all or nothing.
+        if let Some(spans) = untrimmed.filter(|_| manifest.positions() > 0) {
+            (manifest.spans, used) = (spans, BTreeMap::new());
         }
         Ok(used.values().flat_map(|entry| entry.leans_on.iter().chain([&entry.piece])).cloned().collect())
     }
@@ -109,7 +115,8 @@ impl Inbox {
         let is_quicker = |other: &Entry| {
             let margin = if other.piece.number > number { MARGIN } else { 1.0 / MARGIN };
             let is_running = other.stage == Stage::Arriving && now < stalls_at(other);
-            is_running && now >= ours.began.max(other.began) + RACE && speed(other, now) > margin * speed(ours, now)
+            let is_over = now >= ours.began.max(other.began) + RACE;
+            is_running && is_over && margin * seconds_left(other, now) < seconds_left(ours, now)
         };
         let is_done = |other: &Entry| other.stage == Stage::Complete && !self.has_failed(&other.piece);
         let brings_most = |other: &Entry| {
@@ -138,13 +145,13 @@ fn stalls_at(entry: &Entry) -> Instant {
 }
 
 fn may_be_challenged_at(entry: &Entry) -> Instant {
-    let left = (entry.positions - entry.positions_done) as f64;
-    let drags = entry.positions_done > 0 && left > speed(entry, entry.last_touched) * PATIENCE.as_secs_f64();
+    let drags = entry.positions_done > 0 && seconds_left(entry, entry.last_touched) > LONG_WAY.as_secs_f64();
     let due = if drags { stalls_at(entry).min(entry.began + PATIENCE) } else { stalls_at(entry) };
     due.max(entry.spared_until)
 }
 
-/// Positions a second.
-fn speed(entry: &Entry, now: Instant) -> f64 {
-    entry.positions_done as f64 / now.saturating_duration_since(entry.began).as_secs_f64()
+/// At its speed so far. It is infinite, or not a number, before the first rows.
+fn seconds_left(entry: &Entry, now: Instant) -> f64 {
+    let share_left = (entry.positions - entry.positions_done) as f64 / entry.positions_done as f64;
+    now.saturating_duration_since(entry.began).as_secs_f64() * share_left
 }

@@ -22,6 +22,8 @@ use crate::codec::{MAX_FRAME_BYTES, seal, unseal};
 use crate::error::Result;
 
 const EXTENSION: &str = "staged";
+/// A record's length and flag.
+const PREFIX_BYTES: usize = 5;
 
 /// Outlives the process, unless it is removed.
 pub(crate) struct StagingFile {
@@ -36,6 +38,24 @@ pub(crate) enum Finding {
     Plain = 0,
     HasCatalog = 1,
     Unchecked = 2,
+}
+
+/// A finished file that is open for reading at any place. It stays readable after it is removed.
+pub(crate) struct OpenFile {
+    file: File,
+    pub first_frame: u64,
+}
+
+impl OpenFile {
+    /// Reads the frame of the record at `offset`, and moves that past it.
+    pub fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
+        let mut length = [0; 4];
+        self.file.read_exact_at(&mut length, *offset)?;
+        let mut frame = vec![0; (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES)];
+        self.file.read_exact_at(&mut frame, *offset + PREFIX_BYTES as u64)?;
+        *offset += (PREFIX_BYTES + frame.len()) as u64;
+        Ok(frame)
+    }
 }
 
 pub(crate) struct Record {
@@ -84,6 +104,13 @@ impl StagingFile {
         self.appender = None;
     }
 
+    pub fn open(&self) -> Result<OpenFile> {
+        let (mut open, mut offset) = (OpenFile { file: File::open(&self.path)?, first_frame: 0 }, 0);
+        open.read_frame(&mut offset)?;
+        open.first_frame = offset;
+        Ok(open)
+    }
+
     /// The header, and the records for as far as they are whole. `None` if not even the header is.
     pub fn read(&self) -> Option<(NodeId, Vec<Need>, impl Iterator<Item = Record> + use<>)> {
         let mut file = BufReader::new(File::open(&self.path).ok()?);
@@ -107,7 +134,7 @@ impl StagingFile {
 }
 
 fn read_record(file: &mut impl Read) -> io::Result<Record> {
-    let mut prefix = [0; 5];
+    let mut prefix = [0; PREFIX_BYTES];
     file.read_exact(&mut prefix)?;
     let [length @ .., flag] = prefix;
     let (length, mut frame) = ((u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES), Vec::new());

@@ -1,8 +1,8 @@
-//! Cutting one batch into jobs, each of which reads and encodes a frame without regard to the others.
+//! Cutting one batch into frames, each of which is read and encoded without regard to the others.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use siding_store::{Error as StoreError, Head, Place, Snapshot};
@@ -31,21 +31,6 @@ pub(crate) struct Source {
     pub round: u64,
     pub manifest: Manifest,
     pub rows_sent: Arc<AtomicU64>,
-    pub demand: Demand,
-}
-
-/// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any later of its batch.
-#[derive(Clone, Default)]
-pub struct Demand(Arc<AtomicBool>);
-
-impl Demand {
-    pub fn has_ended(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn end(&self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
 }
 
 /// A batch whose jobs have not all been taken.
@@ -89,7 +74,7 @@ impl Upload {
         self.has_begun && self.points.is_empty() && self.cursor == self.source.manifest.end()
     }
 
-    pub fn next_job(&mut self) -> Job {
+    pub fn next_cut(&mut self) -> Cut {
         let config = self.source.replica.config();
         // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
         // that is on its way, so none is more than a quarter of the batch.
@@ -99,9 +84,8 @@ impl Upload {
         let start = self.cursor;
         self.progress.done += self.advance(size) + points.len() as u64;
         let begins = !std::mem::replace(&mut self.has_begun, true);
-        Job {
+        Cut {
             source: self.source.clone(),
-            is_offer: false,
             begins,
             is_first: !std::mem::replace(&mut self.has_jobs_out, true),
             ends: self.is_finished(),
@@ -132,10 +116,9 @@ impl Upload {
     }
 }
 
-/// A frame of the bulk stream that is yet to be read and encoded. Jobs may run in parallel.
-pub struct Job {
+/// The part of a batch that is to go in one frame.
+pub(crate) struct Cut {
     source: Arc<Source>,
-    is_offer: bool,
     begins: bool,
     /// Whether no frame but an offer comes before it.
     is_first: bool,
@@ -145,38 +128,16 @@ pub struct Job {
     points: Vec<Point>,
 }
 
-impl Job {
-    pub(crate) fn offer(source: Source) -> Self {
-        let (start, end, points) = Default::default();
-        Self {
-            source: Arc::new(source),
-            is_offer: true,
-            begins: true,
-            is_first: false,
-            ends: false,
-            start,
-            end,
-            points,
-        }
-    }
-
-    /// Whether it takes about as long as a commit, rather than tens of milliseconds.
+impl Cut {
     pub fn is_small(&self) -> bool {
         let manifest = &self.source.manifest;
-        self.is_offer || (manifest.mends.is_none() && manifest.positions() <= SMALL_JOB_POSITIONS)
+        manifest.mends.is_none() && manifest.collected_in.is_empty() && manifest.positions() <= SMALL_JOB_POSITIONS
     }
 
-    pub fn demand(&self) -> Demand {
-        self.source.demand.clone()
-    }
-
-    /// Returns the frame. Where rows are huge it also returns the rest of the job, whose frame is the next to send.
-    pub fn run(mut self) -> Result<(Bytes, Option<Job>)> {
+    /// Returns the frame. Where rows are huge it also returns the rest, whose frame is the next to send.
+    pub fn encode(mut self) -> Result<(Bytes, Option<Cut>)> {
         let source = self.source.clone();
         let Source { replica, snapshot, manifest, .. } = &*source;
-        if self.is_offer {
-            return Ok((Frame::offer(source.round, manifest), None));
-        }
         let parts = Vec::from_iter(manifest.between(self.start, self.end).map(|(_, part)| part).take(2));
         let encoded = match parts[..] {
             _ if manifest.mends.is_some() => self.encode_points()?,
@@ -195,7 +156,7 @@ impl Job {
         let censuses = collected_in.map(|scope| snapshot.census(*scope)).collect::<Result<Vec<_>, _>>()?;
         let frame =
             Frame::encode(beginning, &censuses, (!(is_done && self.ends)).then_some(reach), &heads, &encoded.chunk);
-        Ok((frame, (!is_done).then_some(Job { begins: false, is_first: false, start: reach, ..self })))
+        Ok((frame, (!is_done).then_some(Cut { begins: false, is_first: false, start: reach, ..self })))
     }
 
     fn head(&self, Span { lane: (scope, writer), .. }: Span) -> Result<Head> {

@@ -7,6 +7,7 @@ mod hostile;
 mod ledger;
 mod link;
 mod membership;
+mod relays;
 mod simulation;
 mod strictness;
 mod transfers;

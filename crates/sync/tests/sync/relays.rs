@@ -1,0 +1,109 @@
+//! A crew returns together, and its depot passes each tablet's batch on before merging it.
+
+use siding_sync::Publication;
+
+use crate::fleet::{Fleet, Tuning};
+use crate::link::Step;
+
+const ROWS: u64 = 600;
+
+/// Lets everything happen but the large publications of the `slow` nodes, which are returned.
+fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
+    let (now, mut waiting, mut idle_turns) = (fleet.now, Vec::new(), 0);
+    // Looking for a publication can give a session something to send, so one idle turn is not the end.
+    while idle_turns < 2 {
+        let mut has_moved = false;
+        for link in fleet.links.values_mut() {
+            has_moved |= link.exhaust(&Step::ALL, now).unwrap();
+        }
+        for (index, node) in &fleet.nodes {
+            let Some(publication) = node.replica.next_publication(now) else { continue };
+            has_moved = true;
+            match slow.contains(index) && !publication.is_small() {
+                true => waiting.push(publication),
+                false => publication.run().unwrap(),
+            }
+        }
+        idle_turns = if has_moved { 0 } else { idle_turns + 1 };
+    }
+    waiting
+}
+
+/// A depot (0) and three tablets with one peer each, which have work in scope a, are connected, and have sent it.
+fn crew_at_a_slow_depot(others: &[&str]) -> (Fleet, [usize; 3], Vec<Publication>) {
+    let mut fleet = Fleet::new(Tuning::SMALL, &[&["all", "a", "a", "a"], others].concat());
+    fleet.insert(0, "a", 1);
+    let links = [1, 2, 3].map(|tablet| {
+        fleet.nodes[&tablet].replica.set_alone(true);
+        fleet.insert(tablet, "a", ROWS as usize);
+        fleet.connect(tablet, 0)
+    });
+    let merging = settle_but_for(&mut fleet, &[0]);
+    (fleet, links, merging)
+}
+
+#[test]
+fn mates_have_each_others_work_before_their_depot_and_nothing_is_sent_twice() {
+    let (mut fleet, links, merging) = crew_at_a_slow_depot(&[]);
+    assert_eq!([0, 1, 2, 3].map(|node| fleet.rows(node)), [1, 3 * ROWS + 1, 3 * ROWS + 1, 3 * ROWS + 1]);
+    assert!(links.iter().all(|link| !fleet.status(*link, 0).in_sync && !fleet.status(*link, 0).peer_holds_back));
+    merging.into_iter().for_each(|publication| publication.run().unwrap());
+    fleet.settle();
+    for (link, tablet) in links.into_iter().zip(1..) {
+        assert!(fleet.agree(0, tablet, "a") && fleet.status(link, 0).in_sync);
+        assert_eq!([0, 1].map(|end| fleet.status(link, end).rows_sent), [ROWS, 2 * ROWS + 1]);
+    }
+}
+
+#[test]
+fn a_tablet_that_brought_little_is_not_relayed_to_and_so_its_commits_do_not_wait() {
+    let (mut fleet, _, _merging) = crew_at_a_slow_depot(&["a"]);
+    fleet.connect(4, 0);
+    for rows in [2, 3] {
+        fleet.insert(4, "a", 1);
+        settle_but_for(&mut fleet, &[0]);
+        assert_eq!((fleet.rows(0), fleet.rows(4)), (rows, rows));
+    }
+}
+
+#[test]
+fn a_depot_that_loses_what_it_relayed_gets_it_back_from_a_mate() {
+    let (mut fleet, _, merging) = crew_at_a_slow_depot(&[]);
+    drop(merging);
+    let files = fleet.staging_files(0);
+    fleet.stop(0);
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    fleet.start(0);
+    fleet.sync(1, 0);
+    assert_eq!(fleet.rows(0), 3 * ROWS + 1);
+}
+
+#[test]
+fn half_a_transaction_is_not_relayed() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a", "all"]);
+    fleet.insert(3, "ab", 1);
+    fleet.sync(1, 3);
+    for tablet in [1, 2] {
+        fleet.insert(tablet, "a", ROWS as usize);
+        fleet.connect(tablet, 0);
+    }
+    settle_but_for(&mut fleet, &[0]);
+    assert_eq!(fleet.rows(2), ROWS);
+}
+
+#[test]
+fn a_tablet_with_two_depots_takes_each_relay_once() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "all", "a", "a"]);
+    let links = [2, 3].map(|tablet| {
+        fleet.insert(tablet, "a", ROWS as usize);
+        [0, 1].map(|depot| fleet.connect(tablet, depot))
+    });
+    let merging = settle_but_for(&mut fleet, &[0, 1]);
+    assert_eq!([0, 1, 2, 3].map(|node| fleet.rows(node)), [0, 0, 2 * ROWS, 2 * ROWS]);
+    merging.into_iter().for_each(|publication| publication.run().unwrap());
+    fleet.settle();
+    for links in links {
+        assert_eq!(links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>(), ROWS);
+        assert_eq!(links.map(|link| fleet.status(link, 0).rows_sent), [ROWS; 2]);
+    }
+}
