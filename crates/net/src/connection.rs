@@ -281,6 +281,7 @@ impl Driver<'_> {
             reason = reason_in(&self.connection.ending) => Err(reason),
             ending = self.hear_notices(&mut theirs.greeting) => ending,
             silence = self.connection.line.watch() => Err(silence.into()),
+            ending = self.report_silence() => ending,
             ending = self.hear_control(&mut theirs.control) => ending,
             ending = self.speak(&mut ours.control, jobs) => ending,
             ending = strict::serve(self.node, self.connection, &mut ours.strict, &mut theirs.strict) => ending,
@@ -290,12 +291,26 @@ impl Driver<'_> {
         }
     }
 
+    /// Has other peers take this one's place while it is silent.
+    async fn report_silence(self) -> Ending {
+        let Connection { line, session, .. } = &**self.connection;
+        loop {
+            line.missed_heartbeat().await;
+            session.set_silent(true, Instant::now());
+            self.node.wakers.review.notify_one();
+            while line.is_silent() {
+                tokio::time::sleep(SILENT_INTERVAL).await;
+            }
+            session.set_silent(false, Instant::now());
+            self.connection.wake();
+        }
+    }
+
     /// Asks the session what it has to say whenever it may have something, and starts its jobs.
     async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<(Demand, Encoding)>) -> Ending {
         loop {
             // Commits made during an outage are better sent as one batch at its end than queued one by one.
-            let is_silent = self.connection.line.is_silent();
-            let room = if is_silent { 0 } else { jobs.capacity() };
+            let room = if self.connection.line.is_silent() { 0 } else { jobs.capacity() };
             let turn = briefly(|| take_turn(self.node, self.connection, room))?;
             if turn.has_new_stage {
                 // At once, so that a node is ready by the time that its peer hears that it is in sync.
@@ -310,7 +325,7 @@ impl Driver<'_> {
             for frame in turn.frames {
                 lane.write(frame).await?;
             }
-            match if is_silent { Some(Instant::now() + SILENT_INTERVAL) } else { turn.deadline } {
+            match turn.deadline {
                 Some(deadline) => _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified()).await,
                 None => self.connection.woken.notified().await,
             }

@@ -56,6 +56,8 @@ pub(crate) struct Entry {
     pub last_touched: Instant,
     /// The time between the last two frames.
     pub pace: Duration,
+    /// Whether its connection has fallen silent.
+    pub is_silent: bool,
     /// The pieces that bring what was trimmed from it, or from the batches before it, and those that they lean on.
     pub leans_on: Vec<Arc<Piece>>,
     /// How often it has been challenged, and when it may be again.
@@ -84,6 +86,7 @@ impl Entry {
             began: now,
             last_touched: now,
             pace: Duration::ZERO,
+            is_silent: false,
             leans_on: Vec::new(),
             challenges: 0,
             spared_until: now,

@@ -114,6 +114,14 @@ impl Inflow {
         }
     }
 
+    /// Lets the sessions that lean on the running transfer know at once that it has stopped, or goes on.
+    pub fn set_silent(&self, is_silent: bool) {
+        if let Some(piece) = &self.current {
+            self.replica.inbox.lock().entries.entry(piece.number).and_modify(|entry| entry.is_silent = is_silent);
+            (self.replica.wake)();
+        }
+    }
+
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
     pub fn challenge_due(&self) -> Option<Instant> {
         let number = self.unshown.front()?.number;

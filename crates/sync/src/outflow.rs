@@ -184,7 +184,9 @@ impl Outflow {
             Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
         };
         let has_company = !self.is_peer_alone && !self.replica.is_alone();
-        let is_large = has_company && manifest.positions() > self.replica.config().first_chunk_positions();
+        // When a partition heals, every link across it has the same first batch, so there much less counts as large.
+        let limit = self.replica.config().first_chunk_positions() / if self.started == 0 { 64 } else { 1 };
+        let is_large = has_company && manifest.positions() > limit;
         let is_offered = is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
         self.last_start = Some(now);

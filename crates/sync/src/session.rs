@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ use crate::sets::is_within;
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
+
+/// Links that share a radio come back together, give or take this much, and should not challenge each other meanwhile.
+const REGAINING: Duration = Duration::from_secs(1);
 
 /// Which end of its connection a session is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +77,8 @@ struct State {
     round: Option<Round>,
     unsent: VecDeque<Message>,
     follows: bool,
+    is_silent: bool,
+    heard_again_at: Option<Instant>,
     /// The newest question and the store's sequence at the time, and the newest that is answered.
     asked: (Ticket, u64),
     answered: Ticket,
@@ -93,6 +98,8 @@ impl Session {
             round,
             unsent,
             follows: true,
+            is_silent: false,
+            heard_again_at: None,
             asked,
             answered,
             rows_sent,
@@ -178,8 +185,7 @@ impl Session {
     /// When [`Session::next_control`] will have something to do although nothing has happened.
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let round = state.round.as_ref()?;
-        [round.audit.due, round.inflow.challenge_due()].into_iter().flatten().min()
+        [state.round.as_ref()?.audit.due, state.challenge_due()].into_iter().flatten().min()
     }
 
     /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
@@ -192,6 +198,13 @@ impl Session {
     /// what this node lacks once at the start, and again at each [`Session::ask`] of either side.
     pub fn follow(&self, follows: bool) {
         self.state.lock().follows = follows;
+    }
+
+    /// Whether the peer has missed a heartbeat. Another peer then takes over its transfer without waiting for a time-out.
+    pub fn set_silent(&self, is_silent: bool, now: Instant) {
+        let mut state = self.state.lock();
+        (state.is_silent, state.heard_again_at) = (is_silent, Some(now));
+        state.round.iter().for_each(|round| round.inflow.set_silent(is_silent));
     }
 
     /// Asks that both sides come to show all that either has now.
@@ -327,8 +340,14 @@ impl State {
         Ok(())
     }
 
+    fn challenge_due(&self) -> Option<Instant> {
+        let due = self.round.as_ref().filter(|_| !self.is_silent)?.inflow.challenge_due()?;
+        Some(self.heard_again_at.map_or(due, |heard| due.max(heard + REGAINING)))
+    }
+
     /// Opens a new round if the present one cannot do what is wanted.
     fn renew_round(&mut self, now: Instant) -> Result<()> {
+        let may_challenge = self.challenge_due().is_some_and(|due| due <= now);
         let Some(round) = &mut self.round else {
             return if self.role == Role::Dialler { self.reopen(now) } else { Ok(()) };
         };
@@ -339,7 +358,7 @@ impl State {
         let has_company = round.setting.is_alone && !self.replica.is_alone();
         let is_outdated =
             round.setting.follows != self.follows || has_company || (has_new_question && !round.is_live());
-        let challenge = round.inflow.take_challenge(now);
+        let challenge = may_challenge.then(|| round.inflow.take_challenge(now)).flatten();
         if is_broken || challenge.is_some() || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
             self.round.iter_mut().for_each(|round| round.inflow.challenges = challenge);

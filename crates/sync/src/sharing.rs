@@ -6,7 +6,7 @@
 //! `readiness.rs`'s alone. It is about getting on:
 //!
 //! - If a piece that is leant on breaks, is thrown away or is held back, the leaning session opens a new round.
-//! - If it stalls or drags, one leaning session *challenges* it: it opens a round in which that piece does not count. The
+//! - If its link falls silent, or it stalls or drags, one leaning session *challenges* it: it opens a round in which that piece does not count. The
 //!   two transfers race for a moment, and the loser opens a round in which it leans on the winner.
 
 use std::collections::BTreeMap;
@@ -141,7 +141,7 @@ impl Entry {
 }
 
 fn stalls_at(entry: &Entry) -> Instant {
-    entry.last_touched + STALL.max(5 * entry.pace)
+    entry.last_touched + if entry.is_silent { Duration::ZERO } else { STALL.max(5 * entry.pace) }
 }
 
 fn may_be_challenged_at(entry: &Entry) -> Instant {

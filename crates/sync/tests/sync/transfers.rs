@@ -139,6 +139,22 @@ fn one_peer_of_many_takes_over_from_one_whose_connection_ends_or_stalls() {
 }
 
 #[test]
+fn the_second_depot_takes_over_at_once_from_one_that_is_silent_unless_it_is_silent_too() {
+    let mut fleet = owed_tablet(Tuning::SMALL);
+    let (first, _) = fetch_half(&mut fleet, 1);
+    fleet.link(first).is_silent = true;
+    let (second, now) = (fleet.connect(0, 2), fleet.now);
+    fleet.settle();
+    [second, first].into_iter().for_each(|link| fleet.link(link).ends[0].session.set_silent(true, now));
+    fleet.settle();
+    assert_eq!(fleet.status(second, 1).rows_sent, 0);
+    fleet.link(second).ends[0].session.set_silent(false, now);
+    fleet.pass(Duration::from_secs(1));
+    fleet.settle();
+    assert_eq!(fleet.rows(0), ROWS);
+}
+
+#[test]
 fn a_transfer_that_was_trimmed_goes_on_after_a_crash() {
     let mut fleet = owed_tablet(Tuning::SMALL);
     fleet.insert(2, "a", ROWS as usize);
