@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use siding_store::{Holdings, Item, Need, NodeId, Position, Snapshot};
 
-use crate::authority::{Authority, Review, is_believed};
+use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
@@ -168,8 +168,7 @@ impl<'a> Judge<'a> {
                     if !is_ready {
                         break;
                     }
-                    if is_lost || review.is_released_for(&need, &piece.peer) || is_believed(self.authority, &piece.peer)
-                    {
+                    if is_lost || review.is_released_for(&need, &piece.peer) || piece.is_believed(self.authority) {
                         excused.push(piece.peer);
                     }
                 }
