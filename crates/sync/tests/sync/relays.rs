@@ -14,7 +14,7 @@ fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
     while idle_turns < 2 {
         let mut has_moved = false;
         for link in fleet.links.values_mut() {
-            has_moved |= link.exhaust(&Step::ALL, now).unwrap();
+            has_moved |= link.exhaust(&Step::SYNC, now).unwrap();
         }
         for (index, node) in &fleet.nodes {
             let Some(publication) = node.replica.next_publication(now) else { continue };
