@@ -27,13 +27,13 @@ pub(crate) use decode::decode;
 pub(crate) use encode::Builder;
 
 /// The limits of a chunk, which bound the memory that decoding takes. A builder is full before each.
-pub(crate) const MAX_ITEMS: usize = 1 << 15;
+pub(crate) const MAX_ITEMS: usize = 1 << 16;
 /// Items times columns, over all groups.
 const MAX_SLOTS: usize = 1 << 20;
 /// A column counts as at least this many slots, for the memory that it takes when nearly empty.
 const COLUMN_SLOTS: usize = 8;
 /// A builder takes no more items once it has this much, but the last can be as large as a row may be.
-const FULL_VALUE_BYTES: usize = 4 << 20;
+const FULL_VALUE_BYTES: usize = 6 << 20;
 const MAX_VALUE_BYTES: usize = 100 << 20;
 
 /// A column of integers may be sent as its difference from the row ids, or from one of this many columns before it.

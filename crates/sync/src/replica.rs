@@ -36,7 +36,7 @@ pub struct Config {
     pub daily_bytes_per_scope: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
-    /// The most rows in a chunk. More compress better; fewer lose less when a link breaks.
+    /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer lose less when a link breaks.
     pub chunk_positions: u64,
 }
 
@@ -49,6 +49,11 @@ impl Config {
             chunk_cache_bytes: 0,
             chunk_positions: 1 << 15,
         }
+    }
+
+    /// For transfers so long that losing one to a break is a small share of them.
+    pub(crate) fn longest_chunk_positions(&self) -> u64 {
+        self.chunk_positions * 2
     }
 
     /// The first chunk is small, so that the link does not wait for it. A batch that fits in it skips the disk.
@@ -107,7 +112,7 @@ impl Replica {
         wake: Box<dyn Fn() + Send + Sync>,
         now: Instant,
     ) -> Result<Arc<Replica>> {
-        assert!((1..=MAX_ITEMS as u64).contains(&config.chunk_positions));
+        assert!((1..=MAX_ITEMS as u64).contains(&config.longest_chunk_positions()));
         std::fs::create_dir_all(&config.staging_folder)?;
         let mut inbox = Inbox { has_changed: true, ..Inbox::default() };
         for (number, file) in StagingFile::list(&config.staging_folder)? {

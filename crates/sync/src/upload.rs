@@ -78,8 +78,9 @@ impl Upload {
         let config = self.source.replica.config();
         // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
         // that is on its way, so none is more than a quarter of the batch.
-        let size = self.progress.done.saturating_mul(3).min(1 << (self.progress.total / 4).max(1).ilog2());
-        let size = size.clamp(config.first_chunk_positions(), config.chunk_positions);
+        let first = config.first_chunk_positions();
+        let size = self.progress.done.saturating_mul(3).min(self.progress.total / 4 / first * first);
+        let size = size.clamp(first, config.longest_chunk_positions());
         let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
         let start = self.cursor;
         self.progress.done += self.advance(size) + points.len() as u64;
@@ -98,11 +99,12 @@ impl Upload {
     /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut
     /// at multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
     fn advance(&mut self, size: u64) -> u64 {
-        let (block, first, mut taken) = (self.source.replica.config().chunk_positions, self.cursor.span, 0);
+        let config = self.source.replica.config();
+        let (block, first, mut taken) = (config.longest_chunk_positions(), self.cursor.span, 0);
         while let Some(span) = self.source.manifest.spans.get(self.cursor.span) {
             let from = span.from + self.cursor.positions;
             let stretch = (span.to.min((from / block + 1) * block) - from).min(size);
-            let is_long = stretch > block / LONG_STRETCH_SHARE;
+            let is_long = stretch > config.chunk_positions / LONG_STRETCH_SHARE;
             if taken > 0 && (is_long || taken + stretch > size || self.cursor.span - first >= MAX_SPANS_IN_A_JOB) {
                 break;
             }
