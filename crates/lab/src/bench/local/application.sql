@@ -32,7 +32,7 @@ JOIN track_segments s ON s.id = i.segment_id
 JOIN routes r ON r.id = s.route_id
 WHERE w.id = :work_orders;
 
--- a route's repair costs (6 tables); 10000 keys
+-- a route's repair costs (6 tables); 30000 keys
 SELECT d.severity, count(*), sum(p.cost)
 FROM track_segments s
 JOIN inspections i ON i.segment_id = s.id
@@ -42,7 +42,7 @@ JOIN tasks t ON t.work_order_id = w.id
 JOIN parts_used p ON p.task_id = t.id
 WHERE s.route_id = :routes GROUP BY d.severity ORDER BY d.severity;
 
--- a route's segments with open defects; 4000 keys
+-- a route's segments with open defects; 20000 keys
 SELECT s.code FROM track_segments s
 WHERE s.route_id = :routes AND EXISTS (
     SELECT FROM inspections i JOIN defects d ON d.inspection_id = i.id WHERE i.segment_id = s.id AND d.status = 'open')
@@ -52,7 +52,7 @@ ORDER BY s.code;
 SELECT count(*) FROM defects d
 WHERE d.severity = 'critical' AND NOT EXISTS (SELECT FROM work_orders w WHERE w.defect_id = d.id);
 
--- each segment's last three inspections; 2000 keys
+-- each segment's last three inspections; 20000 keys
 SELECT s.code, i.started_at, i.status FROM track_segments s,
 LATERAL (SELECT * FROM inspections WHERE segment_id = s.id ORDER BY started_at DESC, id LIMIT 3) i
 WHERE s.route_id = :routes ORDER BY s.code, i.started_at, i.id;
