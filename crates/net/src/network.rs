@@ -91,6 +91,9 @@ impl Network {
 
     /// Fails, with a message for the client, while the node is catching up.
     pub fn readiness(&self) -> Result<(), String> {
+        if self.can_be_mended() {
+            return Err("the node is about to fetch a new copy of its damaged database".to_owned());
+        }
         self.node.catch_up.waiting().map_or(Ok(()), |reason| Err(format!("the node is catching up: {reason}")))
     }
 
@@ -110,6 +113,11 @@ impl Network {
     /// the call. It is false at the time-out, or soon after `cancelled` first returns true.
     pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
         self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
+    }
+
+    /// Whether the store is damaged, and a new copy could be had now.
+    pub fn can_be_mended(&self) -> bool {
+        self.node.store.is_damaged() && self.has_full_peer() && self.node.store.has_room_for_a_copy()
     }
 
     /// Whether a peer that could supply a new copy of all of this node's scopes is connected, or was a moment ago. A

@@ -64,7 +64,7 @@ fn wait_until_a_restart_helps(store: &Store, network: &Network) {
                  connected, if the disk has room for one. Otherwise stop it, and put a backup in its place or run `siding salvage`"
             );
         }
-        if store.is_damaged() && network.has_full_peer() && store.has_room_for_a_copy() && store.condemn().is_ok() {
+        if network.can_be_mended() && store.condemn().is_ok() {
             return;
         }
         match store.try_writing() {
