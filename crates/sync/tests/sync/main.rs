@@ -2,6 +2,7 @@
 
 mod costs;
 mod fleet;
+mod forwarding;
 mod hold_back;
 mod hostile;
 mod ledger;

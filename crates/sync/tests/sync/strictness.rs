@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use siding_store::{Holdings, Proposal, Version};
 use siding_sync::strict::{Commit, Count, Required, Strict};
 
-use crate::fleet::{Fleet, Positions};
+use crate::fleet::{Fleet, Positions, Tuning};
 use crate::ledger::{Ledger, Transaction};
 
 /// A tablet and a node with two scopes, each with its peers.
@@ -249,4 +249,26 @@ fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
     let (channel, peer_shows) =
         (end.map(|end| end.channel.clone()), end.and_then(|end| end.session.status().peer_shows));
     Required { node: Some(fleet.id(peer)), channel, peer_shows }
+}
+
+/// Chance seldom brings this about.
+#[test]
+fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
+    let (mut fleet, mut random) = (Fleet::new(Tuning::REAL, &["a", "all"]), StdRng::seed_from_u64(0));
+    let old = fleet.connect(0, 1);
+    fleet.settle();
+    let (proposal, _) = Ledger::default().propose(fleet.store(0), &Holdings::Everything, false, &mut random);
+    let mut commit = Commit::begin(&fleet.nodes[&0].clerk, Strict::default(), &proposal, Box::new(|| {}), fleet.now).unwrap();
+    commit.poll(&[required(&fleet, 0, 1)], fleet.now).unwrap();
+    fleet.link(old).is_silent = true;
+    fleet.connect(0, 1);
+    fleet.settle();
+    fleet.link(old).is_silent = false;
+    fleet.settle();
+    assert_eq!(fleet.nodes[&1].clerk.copies().unwrap().len(), 1);
+
+    fleet.links.remove(&old);
+    drop(commit);
+    fleet.settle();
+    assert_eq!(fleet.nodes[&1].clerk.copies().unwrap().len(), 0);
 }
