@@ -72,9 +72,9 @@ The review found two other ways through:
 **Problem.** Forwarding was placed like a transaction in two scopes, each half needing the other. If a depot gave a tablet one half and was
 then lost, that tablet was held back everywhere until `siding.release`, although no client had written across scopes. The fault run met this.
 
-- *No needs at all* tears the transaction that a cell was copied from. The simulation shows it.
+- *No needs at all* tears the transaction that a cell was copied from.
 - *Needing only the places that were copied from* is enough for late edits, since any depot can forward them again. A drag also writes
-  links, though, and a depot that gets the new fragment from a tablet without them takes it for smuggling. The simulation shows that too.
+  links, though, and a depot that gets the new fragment from a tablet without them takes it for smuggling. `forwarding.rs` shows both.
 - *Giving up on links after a while*, reasoned about only, would let a tablet choose a moment at which its moves are believed.
 - **The places that were copied from are needs, and the links are *proofs***. A proof is waited for like a need, except from a depot, or when
   the depot that wrote it is known to have lost it: it is this very node, this node has joined under its name, or it has been revoked.

@@ -34,7 +34,9 @@ fn a_forwarded_edit_waits_for_its_transaction_and_not_for_the_depot() {
     let (mut fleet, keys) = fleet_with_a_move();
     fleet.update(IN_A, &keys, b"late");
     fleet.back_up(IN_A);
-    [(MOVER, FIRST), (MOVER, SECOND), (IN_A, FIRST), (IN_B, FIRST)].into_iter().for_each(|(from, to)| _ = fleet.sync(from, to));
+    [(MOVER, FIRST), (MOVER, SECOND), (IN_A, FIRST), (IN_B, FIRST)]
+        .into_iter()
+        .for_each(|(from, to)| _ = fleet.sync(from, to));
     fleet.sync(IN_B, SECOND);
     assert!(shows(&fleet, IN_B, keys[0], b"late") && !shows(&fleet, SECOND, keys[0], b"late"));
 
@@ -51,7 +53,9 @@ fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
     let (child, mut draft) = (RowKey::new(TABLE, store.new_row_id(TABLE, scope('a'))), store.draft(&store.snapshot()));
     draft.insert(child, Location { scope: scope('a'), parent: Some(keys[0]) }, [(VALUE, b"new")]).unwrap();
     store.commit(draft).unwrap();
-    [(IN_A, SECOND), (MOVER, FIRST), (IN_A, FIRST), (IN_B, FIRST)].into_iter().for_each(|(from, to)| _ = fleet.sync(from, to));
+    [(IN_A, SECOND), (MOVER, FIRST), (IN_A, FIRST), (IN_B, FIRST)]
+        .into_iter()
+        .for_each(|(from, to)| _ = fleet.sync(from, to));
     fleet.update(IN_B, &[keys[0], child], b"both");
 
     for from in [IN_B, MOVER, IN_A] {

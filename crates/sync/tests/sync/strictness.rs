@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use rand::{Rng, SeedableRng};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
 use siding_store::{Holdings, Proposal, Version};
 use siding_sync::strict::{Commit, Count, Required, Strict};
 
@@ -258,7 +258,8 @@ fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
     let old = fleet.connect(0, 1);
     fleet.settle();
     let (proposal, _) = Ledger::default().propose(fleet.store(0), &Holdings::Everything, false, &mut random);
-    let mut commit = Commit::begin(&fleet.nodes[&0].clerk, Strict::default(), &proposal, Box::new(|| {}), fleet.now).unwrap();
+    let mut commit =
+        Commit::begin(&fleet.nodes[&0].clerk, Strict::default(), &proposal, Box::new(|| {}), fleet.now).unwrap();
     commit.poll(&[required(&fleet, 0, 1)], fleet.now).unwrap();
     fleet.link(old).is_silent = true;
     fleet.connect(0, 1);

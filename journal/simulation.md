@@ -1,0 +1,62 @@
+# The simulation
+
+**Problem.** The [fault runs](fault-runs.md) use real processes, so they try few orders of events and cannot replay one. Sync and strict mode are
+state machines, so one thread can drive seven nodes of them from a seed.
+
+## What is real
+
+The stores on RocksDB, merging, sync, collection and strict mode are the code that ships. The test plays the part of `net`: it owns the clock, takes
+each frame from one session and hands it to the other, and chooses what happens next. It has no QUIC, no SQL and no indexes, and membership is a
+table that each node is told of at a different time. A crash drops all that a node had in memory. Losing unsynced writes is left to the fault runs.
+
+A strict commit blocks its thread at the gate. Threads that hand a baton on would have kept that, and were only reasoned about. Splitting
+`Store::commit` into `propose` and `decide` was simpler, and leaves a transaction open across any other event, which found bugs in collection too.
+
+A run is 500 events, and has only some kinds of trouble, since a bug that needs two is easily drowned by a third.
+
+| checked | when |
+| --- | --- |
+| No node shows part of a transaction, or a write that was not committed | after every change on any node |
+| Enough peers have each committed strict transaction, as a copy or for good | after every event |
+| An acknowledged one is shown on enough peers; no client waits past its time-out | at each answer and each poll |
+| A settled copy is whole, and comes after all that it saw | at each settling |
+| Every link is in sync, and all nodes agree with the record of what was written | after the heal, over the links that were up, so a stuck one is found out |
+| The next strict commit succeeds with no time passing, and no copy is left | the same |
+
+## Can it fail?
+
+The node was broken on purpose, one way at a time, in a patch that was never committed. Each break was run with seeds 0 to 199.
+
+| broken | seeds that failed | as |
+| --- | --- | --- |
+| a transaction's scopes do not need each other | 200 | torn |
+| a peer says that it has stored a copy, and has not | 94 | would be lost with its writer |
+| a commit never times out | 94 | a client is kept waiting |
+| a peer says that it shows a transaction, and does not | 90 | acknowledged too soon |
+| a quorum is one short | 35 | would be lost with its writer |
+| a peer drops a copy without syncing first | 23 | the same |
+| a peer is not told what a transaction saw | 23 | shown without what it saw |
+| a refusal is not passed on | 21 | a copy is kept for ever |
+| a writer stops asking its peers after a while | 17 | strict commits fail after the heal |
+| forwarding needs the depot's own other half, as it used to | 3 | stuck after the heal |
+| `Prepare` is sent after its parts were dropped, as it used to be | 2 | a listed copy lacks rows |
+| a forwarded edit does not need its transaction | **0**, and 1 of the next 2,000 | |
+| the links of a drag are not waited for | **0** | |
+| a copy that an older connection left is not asked about | **0** | |
+
+The last three need four or five nodes to meet in one order, or two links to overlap at one moment. Each now has a test that plays that order, and
+fails with the break (`forwarding.rs`, `strictness.rs`). So a clean run says less about forwarding than its count of seeds suggests.
+
+## Speed
+
+A seed takes about 0.3 s of one core, and 8 cores ran 8,000 in 320 s. The profile is flat: opening RocksDB is 13%, checking signatures 8%, and the
+checks themselves 6%. Shorter runs or fewer nodes would make more seeds and test no more, so they were left as they are.
+
+## What it has found
+
+[strict-mode.md](strict-mode.md#without-sockets-or-clocks) and [moves.md](moves.md#forwarding-that-is-lost-with-its-depot) have the bugs in those parts.
+
+## Where the check was wrong
+
+- Its administrator settled copies in runs where nodes collect tombstones without waiting for each other. Settling is safe only because they do wait.
+- It demanded that a copy come after all that its writer saw, even in a scope that the writer was gaining or losing and the two did not yet sync.
