@@ -9,7 +9,7 @@ must beat the cell that it erases, yet yield to the same cell announced again, s
 touched it. We did not build it.
 
 **Choice: erase nothing.** A document has a fragment for each scope where it has lived, and each fragment merges by itself.
-A move writes one cell, the location. One pure function then copies the winning cells to wherever the winning location says, on
+A move writes one cell, the location (apart from the insert's, for the sake of [collection](collection.md)). One pure function then copies the winning cells to wherever the winning location says, on
 every node, for commits and merges alike. Returning, racing moves and a move against a delete need no code of their own.
 
 **What it costs.** The old scope keeps the values that the row had when it left, invisible to queries. They are values that the

@@ -47,4 +47,4 @@ The logic was first written among `net`'s tasks, where only real links could tes
 With the collection of tombstones in the same runs, it found a fourth. A transaction can reach a peer by sync while its copy stays, if the writer
 is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** A copy now records how far the
 node had its author. Settling does nothing if a cell of the transaction is there, and refuses if something past that point has been collected.
-What remains is a node that settles while it lacks what others have collected, which takes a restored folder or a roll call that went without it.
+A restored node can still settle while it lacks what others have collected; [they then drop its inserts](collection.md#bugs).

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! all of the row's cells are such     the row goes
-//! some are later writes               the row is deleted afresh, so that those are listed everywhere with its key
+//! some are later writes               those stay, and the row's key is announced again so that they are listed with it
 //! ```
 //!
 //! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which shows
@@ -19,10 +19,12 @@ use roaring::RoaringTreemap;
 
 use crate::bytes::{Reader, put_varint};
 use crate::changes::Changes;
+use crate::location::rootless;
 use crate::run::Run;
+use crate::smuggling::link;
 use crate::store::Shared;
-use crate::{Cell, ColumnId, Document, Place, Position, Result, RowKey, Schema, ScopeId, Snapshot};
-use crate::{TableId, WriterId};
+use crate::{Cell, ColumnId, Document, Horizon, Location, Place, Position, Result, RowKey, Schema, ScopeId, Snapshot};
+use crate::{TableId, WriterId, tombstone};
 
 /// Which items one snapshot has in one scope.
 #[derive(Debug, PartialEq)]
@@ -34,7 +36,7 @@ pub struct Census {
 #[derive(Debug, PartialEq)]
 struct Survivors {
     head: Position,
-    horizon: Position,
+    horizon: Horizon,
     positions: RoaringTreemap,
 }
 
@@ -65,14 +67,15 @@ impl Census {
     }
 
     /// ```text
-    /// | scope: 8 | (writer: 8 | head: varint | horizon: varint | positions: a Roaring bitmap)* |
+    /// | scope: 8 | (writer: 8 | head: varint | horizon: 2 varints | positions: a Roaring bitmap)* |
     /// ```
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.scope.0.to_be_bytes().to_vec();
         for (writer, survivors) in &self.writers {
             bytes.extend_from_slice(&writer.0.to_be_bytes());
             put_varint(&mut bytes, survivors.head);
-            put_varint(&mut bytes, survivors.horizon);
+            put_varint(&mut bytes, survivors.horizon.position);
+            put_varint(&mut bytes, survivors.horizon.inserted);
             survivors.positions.serialize_into(&mut bytes).expect("writing to memory cannot fail");
         }
         bytes
@@ -82,7 +85,8 @@ impl Census {
         let (mut reader, mut writers) = (Reader(bytes), BTreeMap::new());
         let scope = ScopeId(reader.u64()?);
         while !reader.is_empty() {
-            let (writer, head, horizon) = (WriterId(reader.u64()?), reader.varint()?, reader.varint()?);
+            let (writer, head) = (WriterId(reader.u64()?), reader.varint()?);
+            let horizon = Horizon { position: reader.varint()?, inserted: reader.varint()? };
             let positions = RoaringTreemap::deserialize_from(&mut reader.0).ok()?;
             writers.insert(writer, Survivors { head, horizon, positions });
         }
@@ -90,8 +94,8 @@ impl Census {
     }
 
     /// The receiver lacks the same tombstones as the sender, so it takes these on.
-    pub(crate) fn horizons(&self) -> impl Iterator<Item = Place> {
-        self.writers.iter().filter(|(_, it)| it.horizon > 0).map(|(writer, it)| Place::new(*writer, it.horizon))
+    pub(crate) fn horizons(&self) -> impl Iterator<Item = (WriterId, Horizon)> {
+        self.writers.iter().filter(|(_, it)| it.horizon.position > 0).map(|(writer, it)| (*writer, it.horizon))
     }
 
     /// An empty change for each row of `ours` that the sender may have collected, so that a publish looks at it.
@@ -99,7 +103,7 @@ impl Census {
         let mut changes = Changes::new(shared);
         for item in ours.item_keys(self.scope, Place::MIN..=Place::MAX) {
             let (place, key) = item?;
-            if self.lacks(place) {
+            if self.writers.get(&place.writer).is_none_or(|it| !it.positions.contains(place.position)) {
                 changes.add(key, Document::default())?;
             }
         }
@@ -115,34 +119,48 @@ impl Census {
 
     /// Takes from `document`, which has the whole batch merged in, what the sender has collected. Tells whether there was any.
     pub(crate) fn apply(&self, key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
-        let is_gone = |cell: &Cell| cell.scope == self.scope && self.lacks(cell.place);
         let root = document.cell_in(self.scope, ColumnId::LOCATION);
-        if key.table < TableId::FIRST_USER || root.is_some_and(|root| !is_gone(root) || !self.may_have_collected(root))
-        {
+        if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {
             return false;
         }
-        let (len, mut burial) = (document.cells().len(), Vec::new());
-        if let Some(root) = root.filter(|_| !document.cells().iter().all(is_gone)) {
-            let seen = Document::from_cells(document.cells().iter().filter(|cell| is_gone(cell)).cloned().collect());
-            let keep = schema.key_columns(key.table);
-            burial.extend(seen.columns().map(|cell| cell.erasure(self.scope, &keep)));
-            burial.push(Cell {
-                column: ColumnId::DELETED,
-                place: Place::PENDING,
-                value: seen.digests(),
-                ..root.clone()
-            });
+        let inserted_at = root.map(|root| root.place);
+        let is_gone =
+            |cell: &Cell| cell.scope == self.scope && (self.lacks(cell.place) || Some(cell.place) == inserted_at);
+        if !document.cells().iter().any(is_gone) {
+            return false;
         }
-        document.retain(|cell| !is_gone(cell));
-        let has_changed = document.cells().len() < len;
-        document.join(Document::from_cells(burial));
-        has_changed
+        let (gone, kept): (Vec<_>, _) = std::mem::take(document).into_cells().into_iter().partition(is_gone);
+        *document = Document::from_cells(kept);
+        document.join(epitaph(&Document::from_cells(gone), document, &schema.key_columns(key.table)));
+        true
     }
 
-    /// If not, the sender has lost the row, and repair will give it back.
-    fn may_have_collected(&self, root: &Cell) -> bool {
-        self.writers.get(&root.place.writer).is_some_and(|it| root.place.position <= it.horizon)
+    /// A root that the sender lacks beyond its horizon is one that it has lost, and repair will give that back.
+    fn has_collected(&self, root: &Cell) -> bool {
+        let Place { writer, position } = root.place;
+        let horizon = |writer| self.writers.get(&writer).map(|it| it.horizon).unwrap_or_default();
+        let is_there = self.writers.get(&writer).is_some_and(|it| it.positions.contains(position));
+        !is_there && (position <= horizon(writer).position || horizon(root.version.author).has_outlived(root))
     }
+}
+
+/// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
+/// It erases nothing: if the sender had only lost the row, repair brings it back whole.
+fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
+    let has_late_writes = late.has_fragments() || late.columns().any(|cell| !cell.erased);
+    let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else { return Document::default() };
+    let key = gone.columns().filter(|cell| key_columns.contains(&cell.column));
+    let key = key.map(|cell| Cell { place: Place::PENDING, ..cell.clone() });
+    Document::from_cells(key.chain([Cell { value: gone.digests(), ..rootless(root.scope) }]).collect())
+}
+
+/// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those. No item of the tombstone
+/// is at the places that differ, so repair would never send it. This announces the winners again.
+fn overrule(stored: &Document, change: &mut Document) {
+    let winners =
+        change.columns().filter_map(|late| stored.cell(late.column).filter(|ours| ours.version >= late.version));
+    let again = winners.map(|ours| Cell { version: ours.version.converted(), place: Place::PENDING, ..ours.clone() });
+    change.join(Document::from_cells(again.collect()));
 }
 
 /// Holds back the old cells of collected rows. A batch can have them if it was overtaken on its way.
@@ -150,7 +168,7 @@ pub(crate) struct Sieve<'a> {
     snapshot: &'a Snapshot,
     is_open: bool,
     /// The position and horizon of each head that was looked up.
-    heads: HashMap<(ScopeId, WriterId), (Position, Position)>,
+    heads: HashMap<(ScopeId, WriterId), (Position, Horizon)>,
 }
 
 impl<'a> Sieve<'a> {
@@ -162,20 +180,28 @@ impl<'a> Sieve<'a> {
     }
 
     pub(crate) fn sift(&mut self, key: RowKey, stored: &Document, change: &mut Document) -> Result<()> {
+        if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
+            overrule(stored, change);
+        }
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
+        }
+        let is_local = change.cells().first().is_some_and(|cell| cell.place == Place::PENDING);
+        if !is_local && let Some(inserted_at) = self.outlived_root(change)? {
+            change.retain(|cell| (cell.scope, cell.place) != inserted_at);
         }
         let (mut has_root, mut may_be_collected) = (false, false);
         for root in change.cells().iter().filter(|cell| cell.column == ColumnId::LOCATION) {
             has_root = true;
-            may_be_collected |= root.place != Place::PENDING && root.place.position <= self.head(root)?.1;
+            may_be_collected |= root.place != Place::PENDING
+                && root.place.position <= self.head(root.scope, root.place.writer)?.1.position;
         }
         if has_root && !may_be_collected {
-            return Ok(());
+            return self.expose_copy(change);
         }
         let mut news = Vec::new();
         for cell in std::mem::take(change).into_cells() {
-            if cell.place == Place::PENDING || cell.place.position > self.head(&cell)?.0 {
+            if cell.place == Place::PENDING || cell.place.position > self.head(cell.scope, cell.place.writer)?.0 {
                 news.push(cell);
             }
         }
@@ -183,12 +209,32 @@ impl<'a> Sieve<'a> {
         Ok(())
     }
 
-    fn head(&mut self, cell: &Cell) -> Result<(Position, Position)> {
-        Ok(*match self.heads.entry((cell.scope, cell.place.writer)) {
+    /// The scope and place of the insert in `change`, if it is [another node's announcement](Horizon::has_outlived).
+    fn outlived_root(&mut self, change: &Document) -> Result<Option<(ScopeId, Place)>> {
+        let Some(root) = change.cells().iter().find(|cell| cell.is_adopted_root()) else { return Ok(None) };
+        let (_, horizon) = self.head(root.scope, root.version.author)?;
+        Ok(horizon.has_outlived(root).then_some((root.scope, root.place)))
+    }
+
+    /// A move can come without its half in the scope of the insert, if that was lost for good and released. The copy of the
+    /// root must not then pass for the real one, which may have been collected here.
+    fn expose_copy(&mut self, change: &mut Document) -> Result<()> {
+        let Some(copy) = change.cell(ColumnId::LOCATION) else { return Ok(()) };
+        let birthplace = Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
+        if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
+            && self.head(birthplace, copy.version.author)?.1.position > 0
+        {
+            change.join_cell(link(birthplace, copy.scope));
+        }
+        Ok(())
+    }
+
+    fn head(&mut self, scope: ScopeId, writer: WriterId) -> Result<(Position, Horizon)> {
+        Ok(*match self.heads.entry((scope, writer)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let head = self.snapshot.head(cell.scope, cell.place.writer)?;
-                new.insert(head.map_or((0, 0), |head| (head.position, head.horizon)))
+                let head = self.snapshot.head(scope, writer)?;
+                new.insert(head.map_or(Default::default(), |head| (head.position, head.horizon)))
             }
         })
     }

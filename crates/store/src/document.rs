@@ -46,9 +46,18 @@ impl Cell {
         Self { scope, place: Place::PENDING, erased: true, value, seal: None, ..*self }
     }
 
-    /// Two nodes may announce the same write; the place settles whose announcement everybody keeps.
+    /// Whether this is an insert's location that was announced by another writer than its author, as when a strict copy
+    /// is settled.
+    pub(crate) fn is_adopted_root(&self) -> bool {
+        self.column == ColumnId::LOCATION
+            && self.version.author != self.place.writer
+            && Location::decode(&self.value).is_some_and(|location| location.scope == self.scope)
+    }
+
+    /// Two nodes may announce the same write. Everybody keeps the author's own root, and otherwise the place settles it.
     fn beats(&self, other: &Self) -> bool {
-        self.compare_writes(other).then(self.place.cmp(&other.place)).is_gt()
+        let standing = |cell: &Self| (!cell.is_adopted_root(), cell.place);
+        self.compare_writes(other).then_with(|| standing(self).cmp(&standing(other))).is_gt()
     }
 
     fn slot(&self) -> (ScopeId, ColumnId) {
@@ -166,7 +175,8 @@ impl Document {
         let birthplace = Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
         cell.scope == birthplace
             || self.cell_in(birthplace, ColumnId::LOCATION).is_some()
-            || self.cells.iter().all(|cell| cell.scope != birthplace)
+            || (self.cells.iter().all(|cell| cell.scope != birthplace)
+                && self.cell(ColumnId::ROOTLESS).is_none_or(|mark| mark.erased))
     }
 
     /// Whether the row lives, or was deleted, in a scope that this node holds.
@@ -189,8 +199,9 @@ impl Document {
 
     /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
     pub fn was_seen_by_delete(&self, cell: &Cell) -> bool {
-        let (seen, _) = self.value(ColumnId::DELETED).unwrap_or_default().as_chunks();
-        !seen.is_empty() && cell.version.sources().any(|source| seen.contains(&source.digest()))
+        let collected = self.value(ColumnId::ROOTLESS).filter(|_| !self.has_root());
+        let mut lists = self.value(ColumnId::DELETED).into_iter().chain(collected).map(|seen| seen.as_chunks().0);
+        lists.any(|seen| cell.version.sources().any(|source| seen.contains(&source.digest())))
     }
 
     /// Whether queries on this node return the row.

@@ -114,7 +114,8 @@ impl Draft {
             cells.push(self.cell(seen, location.scope, column, CellValue::from_slice(value.as_ref())));
         }
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
-            self.scopes.insert(previous.scope);
+            // Forwarding would copy it there, but not if the row is collected before this commits.
+            cells.push(self.cell(seen, previous.scope, ColumnId::RELOCATION, location.encode()));
             self.count_followers(&self.shared.snapshot(), key)?;
         }
         self.add(key, Document::from_cells(cells))

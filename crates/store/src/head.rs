@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::digest;
-use crate::{FleetId, NodeKey, Origin, Position, ScopeId, Signature, WriterId};
+use crate::{Cell, FleetId, NodeKey, Origin, Position, ScopeId, Signature, WriterId};
 
 /// Heads by scope and writer.
 pub type Heads = BTreeMap<(ScopeId, WriterId), Head>;
@@ -23,6 +23,26 @@ pub struct Need {
     pub position: Position,
 }
 
+/// How much of one writer's work in one scope may have been collected as tombstones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub position: Position,
+    /// The time of the latest insert that was, in microseconds.
+    pub inserted: u64,
+}
+
+impl Horizon {
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self { position: self.position.max(other.position), inserted: self.inserted.max(other.inserted) }
+    }
+
+    /// Whether `root`, which this writer inserted, is another node's announcement of a row that has been collected. The
+    /// writer went on to later inserts, so it had announced this one itself, or had never committed it.
+    pub(crate) fn has_outlived(self, root: &Cell) -> bool {
+        root.is_adopted_root() && root.version.time.micros <= self.inserted
+    }
+}
+
 /// The newest position of one writer in one scope that a state covers. It is always the end of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -32,8 +52,8 @@ pub struct Head {
     /// Where the links are that prove the moves which the writer made in merging (see `placer.rs`). They are waited for like
     /// needs, but nothing is torn without them.
     pub proofs: Vec<Need>,
-    /// Items up to here may have been collected as tombstones. It is each node's own, so it is neither signed nor compared.
-    pub horizon: Position,
+    /// It is each node's own, so it is neither signed nor compared.
+    pub horizon: Horizon,
     pub origin: Origin,
     /// By the origin's node. That node signs when it offers the head, so its own stored heads have none.
     pub signature: Option<Signature>,
@@ -41,14 +61,21 @@ pub struct Head {
 
 impl Head {
     pub(crate) fn new(origin: Origin) -> Self {
-        Self { position: 0, needs: Vec::new(), proofs: Vec::new(), horizon: 0, origin, signature: None }
+        Self {
+            position: 0,
+            needs: Vec::new(),
+            proofs: Vec::new(),
+            horizon: Horizon::default(),
+            origin,
+            signature: None,
+        }
     }
 
     /// Merges another head of the same scope and writer in, and tells whether that changed anything.
     pub fn join(&mut self, other: &Self) -> bool {
         let is_newer = other.position > self.position;
         if is_newer {
-            *self = Self { horizon: self.horizon.max(other.horizon), ..other.clone() };
+            *self = Self { horizon: self.horizon.join(other.horizon), ..other.clone() };
         }
         is_newer
     }

@@ -109,6 +109,9 @@ impl ColumnId {
     pub const DELETED: Self = Self(1);
     /// Where the row lives now, if that has ever changed.
     pub const RELOCATION: Self = Self(2);
+    /// Says that the insert's own location was collected, and is erased if that turns out to be wrong. Its value can be
+    /// digests, like that of [`ColumnId::DELETED`].
+    pub const ROOTLESS: Self = Self(3);
     pub const FIRST_USER: Self = Self(16);
     const FIRST_LINK: Self = Self(1 << 31);
 

@@ -67,7 +67,7 @@ pub use draft::{Draft, ROW_BYTES_MAX};
 pub use error::{Error, Result};
 pub use folder::FORMAT;
 pub use gate::{Admission, Gate, Proposal, Receipt};
-pub use head::{Head, Heads, Need};
+pub use head::{Head, Heads, Horizon, Need};
 pub use health::Writing;
 pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};
 pub use keys::prefix_end;

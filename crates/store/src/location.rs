@@ -1,7 +1,8 @@
 //! Where a row lives, and how its cells and its children follow it when that changes.
 //!
-//! The location is a last-writer-wins cell like any other. A move writes it in the new scope and nothing else. The rest
-//! is [`forward`], which every node runs on every document that changes, for its own commits and for merges alike:
+//! The location is a last-writer-wins cell like any other, and the insert's stands until there is one.
+//! A move writes it in the new scope and nothing else. The rest is [`forward`], which every node runs on every document
+//! that changes, for its own commits and for merges alike:
 //!
 //! - the winning location is copied into every fragment, so the old scope learns that the row has left;
 //! - every winning cell is copied into the fragment where the row lives, with its version and a new place.
@@ -78,6 +79,10 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
     if document.fragments().all(|fragment| fragment[0].scope == home) {
         return sources;
     }
+    if let Some(mark) = word_on_root(document) {
+        sources.push((mark.scope, Place::PENDING));
+        document.join_cell(mark);
+    }
     let mut copies = Vec::new();
     for cell in document.cells().iter().filter(|cell| !cell.column.is_link()) {
         if !document.cell(cell.column).is_some_and(|winner| std::ptr::eq(winner, cell)) {
@@ -106,6 +111,26 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         }
     }
     sources
+}
+
+/// The cell that says that the row's root is not in `scope`, where it was inserted.
+pub(crate) fn rootless(scope: ScopeId) -> Cell {
+    Cell { column: ColumnId::ROOTLESS, value: CellValue::new(), ..link(scope, scope) }
+}
+
+/// A node that missed a delete can move the row after it was collected. Nodes that hold only the new scope see a copy of
+/// the root, so whoever holds both tells them that the real one is gone. It may only have been lost here, though. Whoever
+/// has the row alive then takes that back for good, since a row that has moved is not collected. Only the mark in the old scope counts
+/// for that, because it comes with any census that would take the root away.
+fn word_on_root(document: &Document) -> Option<Cell> {
+    let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
+    match (document.cell_in(birthplace, ColumnId::LOCATION), document.cell_in(birthplace, ColumnId::ROOTLESS)) {
+        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(rootless(birthplace)),
+        (Some(_), Some(mark)) if !mark.erased && !document.is_deleted() => {
+            Some(Cell { erased: true, ..rootless(birthplace) })
+        }
+        _ => None,
+    }
 }
 
 /// Where its author put the write, if that is here. A copy may be lost with the node that made it. A drag has no place

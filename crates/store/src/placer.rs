@@ -16,7 +16,9 @@ use crate::head::require;
 use crate::keys::Sink;
 use crate::location::Sources;
 use crate::rewrite::Rewriter;
-use crate::{Document, Head, Heads, Holdings, Need, Origin, Place, Position, Result, ScopeId, Snapshot, WriterId};
+use crate::{
+    Document, Head, Heads, Holdings, Horizon, Need, Origin, Place, Position, Result, ScopeId, Snapshot, WriterId,
+};
 
 /// A head is sent with every batch of its lane. Once it names this many places that were copied from, the next merge is
 /// treated like a transaction, whose own places stand for them.
@@ -29,7 +31,7 @@ pub(crate) struct Placer {
     /// Only this placer moves its writer's heads, so any snapshot since the last change by that writer will do.
     snapshot: Snapshot,
     heads: Heads,
-    horizons: BTreeMap<(ScopeId, WriterId), Position>,
+    horizons: BTreeMap<(ScopeId, WriterId), Horizon>,
     open: Transaction,
 }
 
@@ -91,10 +93,9 @@ impl Placer {
         }
     }
 
-    /// Records that the item at `place` may have been collected.
-    pub(crate) fn raise_horizon(&mut self, scope: ScopeId, place: Place) {
-        let horizon = self.horizons.entry((scope, place.writer)).or_default();
-        *horizon = place.position.max(*horizon);
+    pub(crate) fn raise_horizon(&mut self, scope: ScopeId, writer: WriterId, to: Horizon) {
+        let horizon = self.horizons.entry((scope, writer)).or_default();
+        *horizon = horizon.join(to);
     }
 
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
@@ -153,8 +154,8 @@ impl Placer {
             if stored.is_none() || arriving.is_some_and(|arriving| head.join(&arriving)) {
                 changed.push(lane);
             }
-            head.horizon =
-                self.horizons.get(&lane).map_or(head.horizon, |new| head.position.min(*new).max(head.horizon));
+            head.horizon = head.horizon.join(self.horizons.get(&lane).copied().unwrap_or_default());
+            head.horizon.position = head.horizon.position.min(head.position);
             if stored.as_ref() != Some(&head) {
                 out.head(lane, stored.as_ref(), Some(&head), now.sequence() + 1);
             }

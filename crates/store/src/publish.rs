@@ -146,7 +146,7 @@ impl<'a> Publisher<'a> {
         terms.begin(&mut placer);
         let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
         for census in &self.staged.plan.censuses {
-            census.horizons().for_each(|place| placer.raise_horizon(census.scope(), place));
+            census.horizons().for_each(|(writer, horizon)| placer.raise_horizon(census.scope(), writer, horizon));
         }
         let heads = placer.write(&now, &mut out)?;
         terms.write_local(shared, &now, &mut out.sink);
@@ -288,8 +288,8 @@ fn merge_chunk(
     let mut merged: Vec<(RowKey, Document, Document, Sources)> = Vec::with_capacity(changes.len());
     let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
-        sieve.sift(key, &old, &mut change)?;
         confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
+        sieve.sift(key, &old, &mut change)?;
         let mut new = old.clone();
         if new.join(change) | plan.strip(key, &mut new) {
             let sources = forward(&mut new, &plan.holdings);

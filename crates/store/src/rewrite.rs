@@ -135,7 +135,7 @@ impl<'a, S: Sink> Rewriter<'a, S> {
     pub(crate) fn sums(&mut self, key: RowKey, old: &Document, new: &Document) {
         for (document, other, is_added) in [(old, new, false), (new, old, true)] {
             let signed = |summary: Summary| if is_added { summary } else { -summary };
-            if let Some(scope) = tombstone::scope_of(key, document) {
+            if let Some(scope) = tombstone::awaiting(key, document) {
                 self.totals.add(Set::Tombstones, scope, Place::MIN, signed(Summary::ONE_ROW));
             }
             for (scope, place) in document.places() {

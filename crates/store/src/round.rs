@@ -64,8 +64,8 @@ impl<'a> Round<'a> {
         placer: &mut Placer,
     ) -> Result<()> {
         let (holdings, stored) = (self.holdings(), &self.load(key)?.new);
-        sieve.sift(key, stored, &mut change)?;
         confiscate(key, stored, &mut change, doubted, holdings);
+        sieve.sift(key, stored, &mut change)?;
         self.merge(key, change, placer)
     }
 

@@ -116,6 +116,7 @@ impl Store {
             (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
             _ => Ok(()),
         })?;
+        rescue.leave_out_collected_heads()?;
         let outcome = rescue.add_rows(&wreck)?;
         rescue.forgive_lost_needs(self.node())?;
 
@@ -153,6 +154,18 @@ impl Rescue<'_> {
     fn add_head(&mut self, (scope, writer): (ScopeId, WriterId), head: Head) -> Result<()> {
         if self.is_news(scope, Place::new(writer, head.position))? {
             self.heads.entry((scope, writer)).or_insert_with(|| head.clone()).join(&head);
+        }
+        Ok(())
+    }
+
+    /// The copy may be from a peer that missed deletes which the damaged database had collected. Its heads would then vouch
+    /// that those rows are alive, and it cannot give a census. Without them, the next peer that knows better sends one.
+    fn leave_out_collected_heads(&mut self) -> Result<()> {
+        let copied = self.snapshot.scopes()?;
+        for ((scope, writer), head) in self.heads.clone() {
+            if copied.contains(&scope) && self.is_news(scope, Place::new(writer, head.horizon.position))? {
+                self.heads.retain(|(other, _), _| *other != scope);
+            }
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::placer::Placer;
 use crate::rewrite::Rewriter;
 use crate::snapshot::row_key;
 use crate::summary::Set;
-use crate::{Cell, ColumnId, Document, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, Summary};
+use crate::{Cell, ColumnId, Document, Horizon, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, Summary};
 use crate::{TableId, WriterId, keys};
 
 /// How many tombstones are collected in one turn at the commit lock.
@@ -43,6 +43,12 @@ pub(crate) fn scope_of(key: RowKey, document: &Document) -> Option<ScopeId> {
     (!document.has_fragments() && is_tombstone_in(key, document, scope)).then_some(scope)
 }
 
+/// The same, if it can be collected. One without its root stays: the root may have been lost here, and the horizon would then
+/// not cover it.
+pub(crate) fn awaiting(key: RowKey, document: &Document) -> Option<ScopeId> {
+    scope_of(key, document).filter(|_| document.has_root())
+}
+
 /// Whether the row's cells in `scope` are left out of its fingerprint, which must not depend on any other scope.
 pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) -> bool {
     let must_stay = |cell: &Cell| match cell.column {
@@ -54,7 +60,8 @@ pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) 
         column => column.is_user() && !cell.erased,
     };
     key.table >= TableId::FIRST_USER
-        && document.cell_in(scope, ColumnId::DELETED).is_some()
+        && (document.cell_in(scope, ColumnId::DELETED).is_some()
+            || document.cell_in(scope, ColumnId::LOCATION).is_none())
         && !document.cells().iter().any(|cell| cell.scope == scope && must_stay(cell))
 }
 
@@ -70,7 +77,7 @@ impl Snapshot {
         let mut cutoffs = BTreeMap::<_, Cutoff>::new();
         for grave in self.all_graves() {
             let (key, document) = grave?;
-            if let Some(scope) = scope_of(key, &document) {
+            if let Some(scope) = awaiting(key, &document) {
                 let cutoff = cutoffs.entry(scope).or_default();
                 document.cells().iter().for_each(|cell| cutoff.extend(cell.place));
             }
@@ -84,7 +91,7 @@ impl Snapshot {
 }
 
 fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document) -> bool {
-    let cutoff = scope_of(key, document).and_then(|scope| cutoffs.get(&scope));
+    let cutoff = awaiting(key, document).and_then(|scope| cutoffs.get(&scope));
     cutoff.is_some_and(|cutoff| document.cells().iter().all(|cell| cutoff.includes(cell.place)))
 }
 
@@ -115,7 +122,10 @@ impl Store {
         for (key, document) in rows.iter().zip(now.documents(rows)?) {
             if is_due(cutoffs, *key, &document) {
                 out.row(&**now.schema(), *key, &document, Document::EMPTY);
-                document.places().into_iter().for_each(|(scope, place)| placer.raise_horizon(scope, place));
+                for Cell { scope, column, version, place, .. } in document.cells() {
+                    let inserted = if *column == ColumnId::LOCATION { version.time.micros } else { 0 };
+                    placer.raise_horizon(*scope, place.writer, Horizon { position: place.position, inserted });
+                }
                 count += 1;
             }
         }

@@ -128,5 +128,5 @@ fn read_head(reader: &mut Reader) -> Result<Head> {
         Ok(Need { scope, writer, position: position >> 1 })
     };
     let (needs, proofs) = (reader.list(read_need)?, reader.list(read_need)?);
-    Ok(Head { position: 0, needs, proofs, horizon: 0, origin, signature })
+    Ok(Head { position: 0, needs, proofs, horizon: Default::default(), origin, signature })
 }

@@ -281,7 +281,7 @@ impl Outflow {
             if from.max(theirs) < to {
                 manifest.spans.push(Span { lane, from: from.max(theirs), to });
                 manifest.returns_writes |= origin.node == self.peer;
-                manifest.collected_in.extend((from.max(theirs) < horizon).then_some(lane.0));
+                manifest.collected_in.extend((from.max(theirs) < horizon.position).then_some(lane.0));
             }
         }
         manifest.collected_in.dedup();

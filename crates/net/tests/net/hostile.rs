@@ -266,7 +266,14 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
         let need = Need { scope: scope("5"), writer: WriterId(7), position: 1 };
         assert!(scene.depot.network.membership().release("honest", |_| vec![need]).unwrap());
         let origin = Origin { node: scene.stolen.node(), nonce: 1 };
-        let mut head = Head { position: 1, needs: vec![need], proofs: Vec::new(), horizon: 0, origin, signature: None };
+        let mut head = Head {
+            position: 1,
+            needs: vec![need],
+            proofs: Vec::new(),
+            horizon: Default::default(),
+            origin,
+            signature: None,
+        };
         head.sign(scene.stolen.fleet(), scope("3"), scene.stolen.key());
         let heads = Heads::from([((scope("3"), origin.writer()), head)]);
         scene.stolen.publish(Publication::new(Vec::new(), heads)).unwrap();

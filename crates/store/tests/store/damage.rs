@@ -101,6 +101,20 @@ fn salvaged_writes_keep_their_places() {
     assert_eq!(heads(&tablet), expected);
 }
 
+#[test]
+fn salvage_does_not_vouch_for_a_row_that_the_copy_has_and_the_damaged_database_had_collected() {
+    let (depot, tablet, keys) = pair();
+    let deleted_at = tablet.store.snapshot().document(keys[1]).unwrap().cell(ColumnId::DELETED).unwrap().place;
+    assert_eq!(tablet.store.collect(&tablet.store.snapshot().cutoffs().unwrap()).unwrap(), 1);
+    let mut expected = tablet.rows();
+    tablet.store.condemn().unwrap();
+    let tablet = tablet.restart();
+    recover(&tablet, &depot);
+    assert_eq!(tablet.store.snapshot().head(ScopeId::GLOBAL, deleted_at.writer).unwrap(), None);
+    expected.insert(keys[1], depot.rows()[&keys[1]]);
+    assert_eq!(tablet.rows(), expected);
+}
+
 /// Makes the second record of a log claim to be longer than the file.
 fn spoil_a_length(file: &Path) {
     spoil_a_header(file, 5, 0x7f);

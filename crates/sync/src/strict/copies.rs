@@ -185,7 +185,7 @@ impl Clerk {
         }
         let mut may_be_collected = false;
         for Need { scope, writer, position } in &copy.floors {
-            may_be_collected |= snapshot.head(*scope, *writer)?.is_some_and(|head| head.horizon > *position);
+            may_be_collected |= snapshot.head(*scope, *writer)?.is_some_and(|head| head.horizon.position > *position);
         }
         let (mut draft, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
         let mut parts = snapshot.locals(&CopyKey { writer: copy.writer, id: copy.id }.header());

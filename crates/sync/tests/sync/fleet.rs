@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, ScopeId, Store, TableId, Unindexed,
+    ColumnId, Derived, Document, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, Schema, ScopeId, Store,
+    TableId,
 };
 use siding_store::{Position, WriterId};
 use siding_sync::strict::{Channel, Clerk};
@@ -33,6 +34,25 @@ pub fn holdings(names: &str) -> Holdings {
 }
 
 pub type Positions = BTreeMap<(ScopeId, WriterId), Position>;
+
+/// A schema with no index, whose tables have [`VALUE`] as their key.
+struct Keyed;
+
+impl Schema for Keyed {
+    fn derive(&self, _: RowKey, _: &Document, _: &Document, _: &mut Derived<'_>) {}
+
+    fn evolve(&self, _: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
+        None
+    }
+
+    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
+        Vec::new()
+    }
+
+    fn key_columns(&self, _: TableId) -> Vec<ColumnId> {
+        vec![VALUE]
+    }
+}
 
 pub struct Node {
     /// Handed out and not yet run.
@@ -119,7 +139,7 @@ impl Fleet {
         let clock = Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
         let options =
             Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial), key: None };
-        let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Unindexed)).unwrap());
+        let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
         let membership = Arc::new(Membership { store: Arc::downgrade(&store), roll: Mutex::new(self.roll.clone()) });
         let staging_folder = self.folder(node).join("staging");
         let config = Config {
@@ -212,14 +232,20 @@ impl Fleet {
         })
     }
 
-    /// Half a round trip: what each node has to say at once arrives, and is acted on.
-    pub fn flight(&mut self) -> Result<bool> {
+    /// What each node has to say at once arrives.
+    pub fn exchange(&mut self) -> Result<bool> {
         let (now, mut has_moved) = (self.now, false);
         for steps in [&Step::SENDING[..], &Step::DELIVERING] {
             for link in self.links.values_mut() {
                 has_moved |= link.exhaust(steps, now)?;
             }
         }
+        Ok(has_moved)
+    }
+
+    /// Half a round trip: an exchange, and the publishing that follows from it.
+    pub fn flight(&mut self) -> Result<bool> {
+        let mut has_moved = self.exchange()?;
         while self.publish() {
             has_moved = true;
         }

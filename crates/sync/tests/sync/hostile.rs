@@ -123,7 +123,14 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
 fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "b"]);
     let origin = Origin { node: fleet.id(2), nonce: 1 };
-    let head = Head { position: 1 << 50, needs: Vec::new(), proofs: Vec::new(), horizon: 0, origin, signature: None };
+    let head = Head {
+        position: 1 << 50,
+        needs: Vec::new(),
+        proofs: Vec::new(),
+        horizon: Default::default(),
+        origin,
+        signature: None,
+    };
     for node in [0, 1] {
         let heads = Heads::from([((scope('b'), origin.writer()), head.clone())]);
         fleet.store(node).publish(Publication::new(Vec::new(), heads)).unwrap();

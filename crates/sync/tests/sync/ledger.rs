@@ -174,7 +174,15 @@ impl Ledger {
             }
         }
         let mut columns = rows.iter().flat_map(|(key, row)| row.columns().map(move |cell| (key, cell)));
-        if let Some(found) = columns.find(|(_, cell)| !self.transactions.contains_key(&cell.version)) {
+        // An erasure that is announced again has a version just above its write's.
+        let is_committed = |cell: &Cell| {
+            let mut earlier = self.transactions.range(..=cell.version).map(|(version, _)| *version);
+            let sources = |last| std::iter::successors(Some(last), |version: &Version| Some(version.converted()));
+            earlier
+                .next_back()
+                .is_some_and(|last| sources(last).take(if cell.erased { 8 } else { 1 }).any(|it| it == cell.version))
+        };
+        if let Some(found) = columns.find(|(_, cell)| !is_committed(cell)) {
             return Some(format!("{found:?} was never committed"));
         }
         let is_partial = |row: &Document| row.is_visible() && row.columns().count() < COLUMNS.len();

@@ -161,11 +161,11 @@ impl Simulation {
         }
         self.heal();
         self.assert_strict_mode_works();
-        self.assert_converged();
         if self.undertaker.is_some() {
-            self.collect_everything();
             self.assert_converged();
+            self.collect_everything();
         }
+        self.assert_converged();
     }
 
     fn undertake(&mut self) {
@@ -470,13 +470,10 @@ impl Simulation {
         let depot = self.fleet.store(0).snapshot();
         for node in 0..NODES.len() {
             let (store, scopes) = (self.fleet.store(node), &self.fleet.roll[&self.fleet.id(node)].read);
-            let names = String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
             assert_eq!(store.snapshot().holdings(), scopes, "node {node} has the wrong scopes");
-            assert!(
-                self.fleet.agree(0, node, &names),
-                "node {node} differs: {}",
-                differences(&depot, &store.snapshot())
-            );
+            let names = String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
+            let differences = || differences(&depot, &store.snapshot());
+            assert!(self.fleet.agree(0, node, &names), "node {node} differs: {}", differences());
             assert_eq!(query(&store.snapshot(), store.snapshot().holdings()), query(&depot, scopes), "on node {node}");
             store.check(&store.snapshot(), |found| panic!("node {node} disagrees with itself: {found:?}")).unwrap();
         }
@@ -492,7 +489,8 @@ impl Simulation {
 }
 
 /// Each of these once failed.
-const OLD_FAILURES: [u64; 9] = [345, 617, 644, 1326, 1755, 1901, 7741, 8150, 32561];
+const OLD_FAILURES: [u64; 18] =
+    [205, 345, 478, 529, 617, 644, 690, 727, 850, 944, 981, 1326, 1755, 1901, 2818, 7741, 8150, 32561];
 
 fn seeds() -> Vec<u64> {
     let Ok(range) = std::env::var("SIDING_SEEDS") else { return (0..48).chain(OLD_FAILURES).collect() };

@@ -41,16 +41,11 @@ impl Undertaker {
             return store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
         }
         let count = fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
-        if count > 0 && self.waits_for_all(is_orderly) {
+        if count > 0 && is_orderly && !self.is_hasty {
             let others = fleet.nodes.values().map(|other| other.store.snapshot());
             others.for_each(|other| assert_covers_horizons(&other, &store.snapshot()));
         }
         count
-    }
-
-    /// Settling a strict copy announces its inserts anew, which is safe only because collection waits for every node.
-    pub fn waits_for_all(&self, is_orderly: bool) -> bool {
-        is_orderly && !self.is_hasty
     }
 
     pub fn forget(&mut self, node: usize) {
@@ -81,7 +76,7 @@ fn assert_covers_horizons(other: &Snapshot, collector: &Snapshot) {
     for scope in collector.scopes().unwrap().into_iter().filter(|scope| other.holdings().contains(*scope)) {
         for (writer, head) in collector.heads(scope, WriterId::MIN..=WriterId::MAX).map(Result::unwrap) {
             let covered = other.head(scope, writer).unwrap().map_or(0, |head| head.position);
-            assert!(covered >= head.horizon, "a tombstone was collected before every node had it");
+            assert!(covered >= head.horizon.position, "a tombstone was collected before every node had it");
         }
     }
 }

@@ -13,11 +13,10 @@ impl Simulation {
     /// Has the links of a strict node and one of its peers do what chance alone would seldom get through in time.
     pub(super) fn be_strict(&mut self) {
         let (node, peer) = *self.strictness.pairs().choose(&mut self.random).unwrap();
-        let may_settle = self.undertaker.as_ref().is_none_or(|it| it.waits_for_all(self.is_orderly()));
         let links = self.fleet.links.iter().filter(|(_, link)| link.has(node) && link.has(peer));
         match (self.random.random_range(0..100), links.map(|(number, _)| *number).choose(&mut self.random)) {
             (0..3, _) => _ = self.commit(node),
-            (3..6, _) if self.has_clients(peer) && may_settle => {
+            (3..6, _) if self.has_clients(peer) => {
                 self.trace(|| format!("settling on {peer}"));
                 self.strictness.settle(&self.fleet, peer, &self.ledger, &mut self.random);
                 self.check_whole(peer);

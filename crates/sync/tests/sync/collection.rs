@@ -1,0 +1,182 @@
+//! Collecting tombstones: what it waits for, what it costs, and the cases that the simulation meets only by chance.
+
+use std::time::Duration;
+
+use siding_store::{ColumnId, Location, RowKey};
+
+use crate::fleet::{Fleet, Tuning, VALUE, scope};
+use crate::undertaker::{INTERVAL, tombstones};
+
+fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
+    fleet.pass(Duration::from_millis(1));
+    let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
+    let mut draft = store.draft(&snapshot);
+    keys.iter().for_each(|key| draft.delete(*key, &snapshot.document(*key).unwrap(), &[VALUE]).unwrap());
+    store.commit(draft).unwrap();
+}
+
+/// Gives every node ten turns at collecting, each after `pause`.
+fn collect(fleet: &mut Fleet, pause: Duration) {
+    for _ in 0..10 {
+        fleet.pass(pause);
+        fleet.settle();
+        fleet.nodes.values().for_each(|node| _ = node.replica.collect(INTERVAL).unwrap());
+    }
+    fleet.settle();
+}
+
+/// As a node would if every answer to its roll call were a lie.
+fn collect_hastily(fleet: &Fleet, node: usize) {
+    fleet.store(node).collect(&fleet.store(node).snapshot().cutoffs().unwrap()).unwrap();
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn no_age_is_enough_without_an_answer_and_the_silent_node_is_named() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "a", "b"]);
+    let keys = fleet.insert(0, "ab", 10);
+    fleet.sync(2, 0);
+    _ = [1, 3].map(|tablet| fleet.connect(tablet, 0));
+    delete(&mut fleet, 0, &keys);
+    collect(&mut fleet, 365 * 86_400 * SECOND);
+    let collections = fleet.nodes[&0].replica.collections().unwrap();
+    let collections = Vec::from_iter(collections.into_iter().map(|it| (it.scope, it.tombstones, it.waiting_for)));
+    assert_eq!(collections, [(scope('a'), 10, vec![fleet.id(2)])]);
+
+    // It answers through a mate.
+    fleet.connect(2, 1);
+    collect(&mut fleet, SECOND);
+    assert_eq!(tombstones(&fleet), 0);
+}
+
+#[test]
+fn tablets_that_come_one_at_a_time_to_depots_that_restart_are_enough() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "a"]);
+    let keys = fleet.insert(2, "*a", 10);
+    delete(&mut fleet, 2, &keys);
+    for _ in 0..12 {
+        for (dialler, listener) in [(2, 0), (3, 1), (0, 1)] {
+            fleet.connect(dialler, listener);
+            collect(&mut fleet, SECOND);
+            fleet.restart(listener);
+        }
+    }
+    assert_eq!(tombstones(&fleet), 0);
+}
+
+#[test]
+fn a_tablet_pays_the_same_few_bytes_however_many_others_there_are_and_nothing_afterwards() {
+    let mut fleet = Fleet::new(Tuning::REAL, &[&["all"], &["a"; 24][..]].concat());
+    let keys = fleet.insert(0, "*", 10);
+    let link = Vec::from_iter((1..25).map(|tablet| fleet.connect(tablet, 0)))[0];
+    delete(&mut fleet, 0, &keys);
+    fleet.settle();
+    let before = fleet.link(link).bytes();
+    collect(&mut fleet, SECOND);
+    let after = fleet.link(link).bytes();
+    assert_eq!(tombstones(&fleet), 0);
+    assert!(after - before < 400, "{}", after - before);
+
+    let sequence = fleet.store(1).snapshot().sequence();
+    collect(&mut fleet, Duration::from_millis(10));
+    assert_eq!((fleet.link(link).bytes(), fleet.store(1).snapshot().sequence()), (after, sequence));
+}
+
+#[test]
+fn nodes_that_collect_at_different_moments_have_nothing_to_repair() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    let keys = fleet.insert(0, "a", 5000);
+    delete(&mut fleet, 0, &keys[1000..]);
+    fleet.sync(1, 0);
+    collect_hastily(&fleet, 0);
+    assert_eq!(tombstones(&fleet), 4000);
+    assert!(fleet.agree(0, 1, "a") && fleet.sync(1, 0).bytes() < 400);
+}
+
+#[test]
+fn a_census_takes_about_a_bit_for_each_row_that_was_ever_written() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    let keys = fleet.insert(0, "a", 60_000);
+    fleet.sync(1, 0);
+    delete(&mut fleet, 0, &Vec::from_iter(keys.into_iter().step_by(3)));
+    collect_hastily(&fleet, 0);
+    let bytes = fleet.sync(1, 0).bytes();
+    assert_eq!(fleet.rows(1), 40_000);
+    assert!(fleet.agree(0, 1, "a") && bytes < 10_000, "{bytes}");
+}
+
+#[test]
+fn nodes_that_have_each_collected_what_the_other_missed_agree() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+    let keys = fleet.insert(0, "a", 5);
+    fleet.sync(1, 0);
+    for node in 0..2 {
+        delete(&mut fleet, node, &keys[node..=node]);
+        collect_hastily(&fleet, node);
+        fleet.update(node, &[keys[1 - node], keys[2 + node]], b"late");
+    }
+    fleet.sync(1, 0);
+    assert!(fleet.agree(0, 1, "a") && fleet.rows(0) == 3);
+    let late = |key: &RowKey| fleet.store(0).snapshot().document(*key).unwrap().value(VALUE) == Some(b"late");
+    assert!(keys[..4].iter().all(late));
+}
+
+#[test]
+fn a_repair_that_is_overtaken_by_a_collection_brings_no_row_back() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let keys = fleet.insert(0, "a", 3);
+    _ = [1, 2].map(|node| fleet.sync(node, 0));
+    fleet.store(1).lose_rows([keys[0]].into()).unwrap();
+    let link = fleet.connect(0, 1);
+    let repair = loop {
+        fleet.exchange().unwrap();
+        let publication = fleet.nodes[&1].replica.next_publication(fleet.now);
+        match publication {
+            Some(publication) if fleet.status(link, 1).rows_received > 0 => break publication,
+            other => other.into_iter().for_each(|publication| publication.run().unwrap()),
+        }
+    };
+    fleet.links.clear();
+    // It is large, and so does not wait for the small repair.
+    fleet.insert(2, "a", 1000);
+    delete(&mut fleet, 2, &keys[..1]);
+    collect_hastily(&fleet, 2);
+    fleet.sync(2, 1);
+    repair.run().unwrap();
+    assert_eq!(fleet.rows(1), 1002);
+}
+
+#[test]
+fn a_row_that_was_lost_and_then_deleted_does_not_come_back_from_an_old_disk() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let keys = fleet.insert(0, "a", 3);
+    _ = [1, 2].map(|node| fleet.sync(node, 0));
+    fleet.store(1).lose_rows([keys[0]].into()).unwrap();
+    fleet.restart(0);
+    delete(&mut fleet, 0, &keys[..1]);
+    fleet.sync(1, 0);
+    collect_hastily(&fleet, 1);
+    fleet.sync(2, 1);
+    assert_eq!((fleet.rows(1), fleet.rows(2)), (2, 2));
+}
+
+#[test]
+fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+    let keys = fleet.insert(0, "a", 3);
+    fleet.sync(1, 0);
+    let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
+    let (mut draft, nothing) = (store.draft(&snapshot), [(ColumnId::FIRST_USER, b""); 0]);
+    draft.update(keys[0], &snapshot.document(keys[0]).unwrap(), Location::of(scope('b')), nothing).unwrap();
+    store.commit(draft).unwrap();
+    fleet.set_scopes(1, "b");
+    (0..2).for_each(|node| fleet.inform(node));
+    delete(&mut fleet, 0, &keys[..2]);
+    collect(&mut fleet, SECOND);
+    assert_eq!(tombstones(&fleet), 0);
+
+    fleet.connect(1, 0);
+    fleet.settle();
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
+}

@@ -1,0 +1,68 @@
+# Collecting tombstones
+
+**Problem.** A deleted row left about as many keys as a live one, for ever. They can go only if no node can bring the row back, and nodes
+come back from old backups, from revocation and as clones, so no acknowledgement is ever final. Of the designs below only the last was built.
+
+| | what goes wrong |
+| --- | --- |
+| A replicated horizon, with fingerprints that leave out what is below it | Moving it must be atomic with dropping the graves on every node. If it is a row, idle nodes' heads keep moving; if it is in the heads, the descent must compare it. |
+| Refuse batches from a node that is behind the horizon, until it has caught up | Two nodes can each be behind the other. A folder from before the first peer does that, since it collects alone. |
+| Keep the ids of collected rows, as ranges | Needs no acknowledgement at all, but each rolled-back insert leaves a gap for ever, and ids cannot tell a late write from one that the delete saw. |
+| **Collecting is local and safe at any time. Acknowledgements only make it cheap.** | Chosen. |
+
+## Why it is safe
+
+1. **A tombstone is in no fingerprint.** So nodes that collect at different moments have nothing to repair.
+2. **A node that covers a delete does not show the row.** Whoever collects raises the *horizon* in the heads concerned. A batch that
+   starts below a horizon would have had those tombstones, so it brings a *census* instead, and the receiver drops the rows in the same
+   publish and takes the horizons on. By induction that holds along any chain of peers, and no transaction is torn.
+3. **Nothing brings the row's root back.** The root is the location cell of the insert, which nothing overwrites. It is behind the heads of
+   anyone who collected it, and such cells are taken only from a repair. A repair needs equal heads, so by 2 its sender has no such row.
+4. **A document without its root is deleted.** So a late write needs no check of where it came from: it is listed as `update_delete`.
+
+For 4, a move had to stop overwriting the insert's location, and now has a cell of its own. We first meant to add a birth cell to every row,
+which would have cost each insert a cell.
+
+Safety does not rest on acknowledgements, so they need no signatures, and a lie costs a census. That is what lets them be cheap.
+
+## Acknowledgements
+
+As rows, they would put 3,040 writes into the global scope for each round, and each would go to 3,040 nodes. As positions for each writer,
+they would be thousands of numbers for each node. Instead a scope has numbered roll calls (`roll_call.rs`), which are epochs as in epoch-based
+reclamation of memory. An answer is 8 bytes, travels behind the rows and only towards the depots, and is not in any fingerprint. A tablet pays
+under 400 bytes for a whole collection however many others there are, and nothing when nothing was deleted.
+
+## What is not collected
+
+- **Graves of rows that have moved.** A stale node can move such a row again, into a scope whose nodes have no root to miss. They also keep
+  the values that the row had when it left a scope.
+- **What is left of late writes** to collected rows once they are dismissed, and of inserts that `siding.settle` or a salvage announced for
+  their author. These are rare.
+- **A retired writer's head**, of about 130 bytes. Its items, tombstones and summaries all go. We could not remove the head without losing
+  writes. Two old folders can each have a writer that the fleet has no head for: one whose rows were all deleted and whose head was removed,
+  and one that was started from a copy and has never synced. Nothing in the folders tells them apart, so the fleet must remember each writer
+  and its last position, or go by age. Ten bytes would do for that, but only if relays were believed without the writer's signature.
+
+## Bugs
+
+The simulation found these, in this order. Each number is a seed of the version at the time.
+
+- **A tablet could put a depot's collection off for ever** (478), by telling it of each call before the other depot did.
+- **Repair never ended** (727). One node had collected a row and then got a late write that another's tombstone beats. No item of the
+  tombstone was at the place that differed. Its holder now announces the winning cells again.
+- **Nor did it when two deletes raced** (944), and only the erased cells of the later one arrived.
+- **A tablet showed a row that its depot did not** (529). A late move came from a node that gave the scope up, and so never got a census.
+- **Live rows were deleted** (850, 981), twice. At first a node deleted a collected row afresh, in order to list its late writes or to hide a
+  late move, and then did so only after a roll call. Both mistook a row that one node had lost for a collected one. Now nothing is ever erased
+  on the strength of an absence. The key is announced again, with a mark that the root is gone, and whoever has the root takes the mark back.
+- **A released half of a move brought a row back** (2818), because the copy of the root passed for the real one.
+- **A move that was being committed while its row was collected left no link** (205), and depots took it for smuggling.
+- **Settling a strict copy brought its row back** (1755), after the writer's own insert had been deleted and collected. A horizon now has the
+  time of the latest insert that was collected, and another node's announcement of an earlier one is dropped.
+
+A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
+not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.
+
+**What remains.** A census cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
+receiver drops such a row, and repair brings it back from any node that was not behind. It is lost if there is no such node.
+
