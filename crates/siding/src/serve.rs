@@ -29,6 +29,7 @@ use crate::{backup, damage, logging};
 
 pub fn run(settings: &Settings) -> Result<()> {
     logging::start(settings);
+    crate::allocator::keep_freed_memory(megabytes(settings.cache_mb));
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     // One that comes while the node is stopping in order to restart must still end it.
     let is_signalled = Arc::<AtomicBool>::default();

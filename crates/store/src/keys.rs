@@ -62,6 +62,11 @@ pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
     }
 }
 
+/// Items and children are only ever scanned, so filters would be wasted on them.
+pub(crate) fn is_filtered(key: &[u8]) -> bool {
+    !matches!(key.first(), Some(&(ITEM | CHILD)))
+}
+
 /// A key of `N` bytes: `space`, then `parts`.
 #[inline]
 pub(crate) fn join<const N: usize>(space: u8, parts: &[&[u8]]) -> [u8; N] {

@@ -18,8 +18,8 @@ use std::path::{Path, PathBuf};
 use crate::watermark::{Level, current_list};
 use crate::{Error, Result};
 
-const BLOCK_BYTES: usize = 32 << 10;
-const HEADER_BYTES: usize = 7;
+pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+pub(crate) const HEADER_BYTES: usize = 7;
 const KIND_AT: usize = 6;
 /// With our options there are only these four kinds of record.
 const WHOLE: u8 = 1;
@@ -146,7 +146,10 @@ fn has_strange_kind(file: &[u8], at: usize) -> bool {
 fn next_flaw(file: &[u8], from: usize) -> Option<usize> {
     let mut at = past_padding(from);
     while at < file.len() {
-        let Some((_, payload)) = sound_record(file, at) else { return Some(at) };
+        let Some((_, payload)) = sound_record(file, at) else {
+            // The zeros that `runway.rs` lays are no flaw.
+            return file[at..].iter().any(|byte| *byte != 0).then_some(at);
+        };
         at = past_padding(at + HEADER_BYTES + payload.len());
     }
     None

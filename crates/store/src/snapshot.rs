@@ -119,25 +119,6 @@ impl Snapshot {
         Ok(Document::default())
     }
 
-    /// [`Snapshot::document`] for many rows at once, which is quicker.
-    pub fn documents(&self, rows: &[RowKey]) -> Result<Vec<Document>> {
-        let db = &self.engine().db;
-        let family = db.cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME).expect("the engine opens the default family");
-        let mut documents = vec![Document::default(); rows.len()];
-        let mut missing: Vec<usize> = (0..rows.len()).collect();
-        for space in [keys::DOCUMENT, keys::GRAVE] {
-            let wanted: Vec<_> = missing.iter().map(|index| keys::row(space, rows[*index])).collect();
-            let found = db.batched_multi_get_cf_opt(&family, &wanted, false, &self.read_options());
-            for (index, bytes) in std::mem::take(&mut missing).into_iter().zip(found) {
-                match bytes.map_err(|error| self.engine().failure(error))? {
-                    Some(bytes) => documents[index] = Document::decode(&bytes)?,
-                    None => missing.push(index),
-                }
-            }
-        }
-        Ok(documents)
-    }
-
     /// The visible rows of `table`, in the order of their ids.
     pub fn rows(&self, table: TableId) -> Rows {
         Rows(self.scan_prefix(&keys::table(keys::DOCUMENT, table), 0))
@@ -205,6 +186,22 @@ impl Snapshot {
     pub(crate) fn read<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         let found = self.engine().db.get_pinned_opt(key, &self.read_options());
         Ok(found.map_err(|error| self.engine().failure(error))?.map(|bytes| read(&bytes)))
+    }
+
+    /// Calls `read` with the number and the value of each of the ascending `keys` that is there.
+    pub(crate) fn read_sorted(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        mut read: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let db = &self.engine().db;
+        let family = db.cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME).expect("the engine opens the default family");
+        for (number, found) in
+            db.batched_multi_get_cf_opt(&family, keys, true, &self.read_options()).into_iter().enumerate()
+        {
+            found.map_err(|error| self.engine().failure(error))?.map_or(Ok(()), |bytes| read(number, &bytes))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn scan_prefix(&self, prefix: &[u8], hidden: usize) -> Cursor {

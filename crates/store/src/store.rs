@@ -24,6 +24,7 @@ use crate::placer::Placer;
 use crate::publish::Publisher;
 use crate::recent::Recent;
 use crate::row_ids::RowIds;
+use crate::rush::Rush;
 use crate::salvage;
 use crate::snapshot::Facts;
 use crate::stamp::Clock;
@@ -31,6 +32,9 @@ use crate::start::{self, Loaded};
 use crate::tally::Tally;
 use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
 use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
+
+/// A merge of this many rows puts compaction off.
+const RUSH_ROWS: usize = 20_000;
 
 type Sequel = Box<dyn Fn(Instant, u64) + Send + Sync>;
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
@@ -130,6 +134,7 @@ pub(crate) struct Shared {
     pub(crate) publish_turn: Mutex<()>,
     pub(crate) note_numbers: AtomicU64,
     pub(crate) tally: Mutex<Tally>,
+    rush: Rush,
     current: RwLock<Snapshot>,
     recent: Mutex<Recent>,
     listeners: RwLock<Vec<Listener>>,
@@ -192,6 +197,7 @@ impl Store {
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
             tally: Mutex::new(Tally::load(&snapshot)?),
+            rush: Rush::default(),
             current: RwLock::new(snapshot),
             engine,
             options,
@@ -407,6 +413,8 @@ impl Store {
         for changes in changes {
             runs.extend(changes.into_runs()?);
         }
+        let _rushing = (size >= RUSH_ROWS)
+            .then(|| self.shared.rush.join(&self.shared.engine, self.shared.options.threads.min(8) + 2));
         let mut publisher = Publisher::begin(&self.shared);
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);

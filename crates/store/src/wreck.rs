@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use rocksdb::{DB, DBRawIterator};
 use tempfile::TempDir;
 
-use crate::engine::reading_options;
 use crate::log_files::{is_list_damaged, is_log, mended};
+use crate::tuning::reading_options;
 use crate::{Error, Result, keys};
 
 /// No key that is salvaged needs more bytes than this to tell it from its neighbours.
