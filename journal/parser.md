@@ -23,8 +23,9 @@ them; the conversion counts them. All of these are tested at 100,000.
   recover the second from the message.
 - `GrantStmt::objects` panics on anything but a table, so `GRANT ... ON SCHEMA` would have been a way for a client to
   cause a panic. That is the second `unsafe` line. The version is pinned for both.
-- The C library takes a new thread-local key for each thread that parses, and never returns it. After 1,024 connections
-  the process has none left, and the library goes on with its last one. A test parses on 3,000 threads. A library that
-  first wanted a key of its own after that would not get one.
-- The grammar is PostgreSQL 18's. What it adds is refused with 0A000 where 15 says 42601, and a few things are accepted
-  that 15 refuses (`1_000`, a subquery with no alias).
+- The C library takes a new thread-specific key for each thread that parses, and never returns it, so after 1,024 connections no other
+  library could have got one. We make and delete a key to learn which number comes next, let the library take it, delete it again, and
+  free the library's memory from a Rust thread-local. Wrapping `pthread_key_create` in the linker and pooling the sessions' threads were
+  only reasoned about: the first cannot tell whose call it is, and the second still leaks up to the peak of connections.
+- The grammar is PostgreSQL 18's. What it adds is refused with 0A000 where 15 says 42601. Its tree does not say that a number was
+  written `1_000` or `0x10`, so `numbers.rs` reads the text a second time.

@@ -5,8 +5,8 @@ sync, fingerprint and merge reckon with rows that may never exist (only reasoned
 memory, and scans merge it with the store's snapshot. A statement and a savepoint are each a position in that log.
 
 The price is memory, since the log does not spill. One INSERT of 2M rows (four columns, two indexes) peaked at 1.0 GB and
-one UPDATE of them at 1.6 GB, each with a cache of 256 MB. All transactions together stop with 53200 at half of the
-machine's memory. `TRUNCATE` and `DROP` need none, because they are written straight into the store's draft.
+one UPDATE of them at 1.6 GB, each with a cache of 256 MB. All transactions together stop with 53200 at a limit that
+follows the node's size ([memory-limits.md](memory-limits.md)). `TRUNCATE` and `DROP` need none, because they are written straight into the store's draft.
 
 **Unique keys are locks.** Another transaction's uncommitted row cannot be seen, so a writer claims the key in the one
 lock table, where deadlocks are found across keys, rows, tables and advisory locks. The claim is given up while waiting for

@@ -51,6 +51,7 @@ impl Binder<'_> {
     }
 
     /// Zero for a row that was inserted, and one for a row that ON CONFLICT updated, whose id it left in `excluded`.
+    /// That is how applications tell the two apart.
     pub(super) fn xmax(&self, target: &Target, clause: Option<&OnConflict>) -> Result<Expr> {
         let [zero, one] = [0u32, 1].map(|number| Expr::constant(number, Type::XID));
         let Some(clause) = clause else { return Ok(zero) };

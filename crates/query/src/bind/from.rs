@@ -57,9 +57,9 @@ impl Binder<'_> {
     fn named(&mut self, name: &ast::Name, alias: Option<&str>) -> Result<(Node, Item)> {
         let known_as = alias.unwrap_or(&name.name);
         if name.schema.is_none()
-            && let Some(Output { node, columns }) = self.named_query(&name.name, known_as)?
+            && let Some(found) = self.named_query(&name.name, known_as)?
         {
-            return Ok((node, Item::new(known_as, columns)));
+            return Ok(found);
         }
         let relation = self.relation(name)?;
         self.read_relation(&relation, alias)

@@ -81,8 +81,8 @@ pub struct Item {
     pub whole_row: WholeRow,
     /// On the nullable side of an outer join: a column that is NULL exactly where the join made the row up.
     pub presence: Option<Expr>,
-    /// For the RETURNING of an INSERT: `xmax`, which applications test for zero to tell an inserted row from an updated one.
-    pub xmax: Option<Expr>,
+    /// Columns that `*` leaves out: `xmax` in the RETURNING of an INSERT, and a recursive query's trail within itself.
+    pub hidden: Vec<Column>,
     /// The slots that were handed out while it was bound.
     pub slots: Range<Slot>,
 }
@@ -126,9 +126,12 @@ impl Item {
             (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
                 Ok(Some(Column::new(name, self.where_present(Expr::constant(*oid, Type::OID)))))
             }
-            (None, ..) if name == "xmax" => Ok(self.xmax.clone().map(|xmax| Column::new(name, xmax))),
-            (found, ..) => Ok(found.cloned()),
+            (found, ..) => Ok(found.or_else(|| self.hidden_column(name)).cloned()),
         }
+    }
+
+    fn hidden_column(&self, name: &str) -> Option<&Column> {
+        self.hidden.iter().find(|column| column.name == name)
     }
 
     /// `value`, or NULL where an outer join made this item's row up.
@@ -150,7 +153,7 @@ impl Level {
         let mut found = None;
         for item in self.visible() {
             // A join lists its sides' columns, but not their hidden ones.
-            if (!item.qualified_only || name == ROW_ID || name == TABLE_OID)
+            if (!item.qualified_only || name == ROW_ID || name == TABLE_OID || item.hidden_column(name).is_some())
                 && let Some(column) = item.column(name)?
                 && found.replace(column).is_some()
             {

@@ -86,7 +86,8 @@ fn key_of(columns: &[Column], names: &[String], clause: &str) -> Result<Vec<Expr
 pub fn check_term(term: &ast::Query, name: &str) -> Result<()> {
     match &term.body {
         QueryBody::Select(select)
-            if select.from.iter().any(|source| reads(source, name))
+            if term.with.is_none()
+                && select.from.iter().any(|source| reads(source, name))
                 && select.group_by.is_empty()
                 && select.distinct == ast::Distinct::No =>
         {

@@ -8,7 +8,7 @@ use siding_values::{Result, Text, Type, bail};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
-use super::scope::Column;
+use super::scope::{Column, Item};
 use super::{Binder, Output, at};
 use crate::plan::{CommonScan, CommonTable, JoinKind, Node, Slot, Step};
 
@@ -149,7 +149,7 @@ impl Binder<'_> {
     }
 
     /// Reads the query that a WITH clause in sight calls `name`, if there is one.
-    pub(super) fn named_query(&mut self, name: &str, alias: &str) -> Result<Option<Output>> {
+    pub(super) fn named_query(&mut self, name: &str, alias: &str) -> Result<Option<(Node, Item)>> {
         let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
         let Some(named) = in_sight.find(|named| named.name == name) else { return Ok(None) };
         named.references += 1;
@@ -162,7 +162,7 @@ impl Binder<'_> {
         }
         let (slots, trail) = (slots_of(&columns), columns.split_off(columns.len() - added));
         let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
-        in_sight.find(|named| named.name == name).expect("it was just found").trail = trail;
+        in_sight.find(|named| named.name == name).expect("it was just found").trail.clone_from(&trail);
         let node = match meaning {
             Meaning::Bound { id, outer } => {
                 let table = self.common_tables[id].as_mut().expect("nothing is dropped before planning");
@@ -182,7 +182,7 @@ impl Binder<'_> {
                 "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
             ),
         };
-        Ok(Some(Output { node, columns }))
+        Ok(Some((node, Item { hidden: trail, ..Item::new(alias, columns) })))
     }
 }
 

@@ -164,7 +164,8 @@ impl Binder<'_> {
         let Parts { command, input, clauses, on_conflict, recheck } = parts;
         if command == Command::Insert && !returning.is_empty() {
             let xmax = self.xmax(&target, on_conflict.as_ref())?;
-            self.level().items.iter_mut().for_each(|item| item.xmax = item.table.as_ref().map(|_| xmax.clone()));
+            let tables = self.level().items.iter_mut().filter(|item| item.table.is_some());
+            tables.for_each(|item| item.hidden.push(super::scope::Column::new("xmax", xmax.clone())));
         }
         let mut columns = self.targets(Place::plain("RETURNING"), returning)?;
         if columns.is_empty() && !returning.is_empty() {

@@ -27,6 +27,7 @@ mod protocol;
 mod publishing;
 mod random_sql;
 mod raw_client;
+mod runaways;
 mod same_answers;
 mod scopes;
 mod serial_keys;

@@ -15,7 +15,7 @@ SEARCH BREADTH FIRST BY n SET o SELECT * FROM r ORDER BY o;
 > 2 | (1,2)
 > 3 | (1,3)
 > 3 | (2,3)
-WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT t FROM r, edges WHERE f = n) CYCLE n SET looped USING path
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT t FROM r JOIN edges ON f = n WHERE NOT looped) CYCLE n SET looped USING path
 SELECT * FROM r ORDER BY path;
 > n int4 | looped bool | path _record
 > 1 | f | {(1)}
