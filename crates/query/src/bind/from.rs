@@ -1,6 +1,7 @@
 //! Binding FROM: its list, its subqueries and its functions.
 
 use siding_syntax::ast::{self, FromItem};
+use siding_tables::catalog::{Column as TableColumn, row_type_oid};
 use siding_values::{Expr, ExprKind, Field, Result, Text, Type, bail};
 
 use super::expression::is_set_call;
@@ -49,6 +50,11 @@ impl Binder<'_> {
         };
         if let Some(alias) = alias {
             rename(&mut item.columns, &alias.columns, "table", &alias.name)?;
+            if let WholeRow::Fields(all) = &mut item.whole_row {
+                rename(all, &alias.columns, "table", &alias.name)?;
+            }
+            // These names go by position, so none of their columns may be dropped under a view.
+            item.columns[..alias.columns.len()].iter().for_each(|column| self.depend_on_column(column));
         }
         self.add_item(Item { slots: first_slot..self.slots.len(), ..item })?;
         Ok(node)
@@ -99,9 +105,24 @@ impl Binder<'_> {
         let is_scalar = is_alone && !ordinality && !calls[0].spread;
         let ordinality = ordinality.then(|| self.new_slot(&name, "ordinality", Type::INT8));
         columns.extend(ordinality.map(|slot| Column::new("ordinality", self.read(slot))));
-        let whole_row = if is_scalar { WholeRow::Scalar } else { WholeRow::Record };
+        let whole_row = if is_scalar { WholeRow::Scalar } else { WholeRow::Fields(columns.clone()) };
+        if let [only] = &calls[..] {
+            self.keep_to_stored_columns(&only.call.ty, &mut columns);
+        }
         let item = Item { name: Text::new(name), columns, whole_row, ..Item::default() };
         Ok((Node::leaf(Step::Unit).then(Step::Expand(Expand { calls, ordinality })), item))
+    }
+
+    /// Where a function gives the rows of a table, a view depends on the columns that it had, and does not see later ones.
+    fn keep_to_stored_columns(&mut self, ty: &Type, columns: &mut Vec<Column>) {
+        let catalog = self.catalog.clone();
+        let Some(table) = ty.oid().checked_sub(row_type_oid(0)).and_then(|oid| catalog.table(oid)) else { return };
+        let is_seen = |column: &&TableColumn| self.used_when_stored().is_none_or(|used| used.contains(&column.oid));
+        let seen = table.columns.iter().take_while(is_seen).count();
+        if ty.fields().is_some_and(|fields| fields.len() == table.columns.len()) {
+            columns.drain(seen..table.columns.len());
+            table.columns[..seen].iter().for_each(|column| self.depend_on(column.oid));
+        }
     }
 
     /// One call, except that `unnest(a, b)` means `unnest(a)` beside `unnest(b)`.

@@ -94,6 +94,8 @@ pub enum WholeRow {
     Record,
     /// A row of this table or view.
     Relation(Oid),
+    /// These columns, of which a view may see only some by name.
+    Fields(Vec<Column>),
     /// The only column, as for a function that returns a scalar.
     Scalar,
 }
@@ -322,6 +324,10 @@ impl Binder<'_> {
             WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
             WholeRow::Relation(oid) => super::row_type(&self.catalog, oid).inspect(|ty| self.depend_on(ty.oid())),
             WholeRow::Record => None,
+            WholeRow::Fields(ref all) => {
+                item.columns.clone_from(all);
+                None
+            }
         };
         let field = |column: &Column| Field::new(column.name.as_str(), column.expr.ty.clone());
         let ty = named

@@ -6,7 +6,7 @@
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement, FunctionBody};
 use siding_tables::Oid;
-use siding_tables::catalog::{BoundBody, Function, Routine};
+use siding_tables::catalog::{BoundBody, Routine, ViewQuery};
 use siding_values::{Error, Result, bail};
 
 use crate::runner::Runner;
@@ -16,13 +16,13 @@ fn selection(expr: &ast::Expr) -> DataStatement {
     DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()))
 }
 
-/// The statements of a bound body.
-pub fn statements(routine: &Routine) -> Result<Vec<DataStatement>> {
+/// The statements of a bound body, or the one of a view.
+pub fn statements(sql: &str) -> Result<Vec<DataStatement>> {
     let data = |parsed: siding_syntax::Parsed| match parsed.statement? {
         ast::Statement::Data(statement) => Ok(statement),
         _ => Err(Error::corrupt("a function's body is not made of queries and writes")),
     };
-    siding_syntax::parse(&routine.body)?.into_iter().map(data).collect()
+    siding_syntax::parse(sql)?.into_iter().map(data).collect()
 }
 
 impl Runner {
@@ -66,23 +66,30 @@ impl Runner {
         Ok(all)
     }
 
-    /// Gives something a new name, unless a bound body would then mean something else. Unlike views, they are not
-    /// rewritten.
+    /// Gives something a new name, unless stored SQL would then mean something else. Bound bodies are not rewritten, and neither
+    /// is a view where it reads a table's columns through a function.
     pub(super) fn keeping_bound_bodies(&self, rename: impl FnOnce() -> Result<()>) -> Result<()> {
-        let meaning = |function: &Function| {
-            let parameters = self.body_parameters(&function.name, &function.routine);
-            self.dependencies_of(&statements(&function.routine).ok()?, &parameters).ok()
-        };
         let catalog = self.catalog();
         let functions = catalog.functions().filter(|function| !function.routine.depends_on().is_empty());
-        let before: Vec<_> = functions.map(|function| (function, meaning(function))).collect();
+        let calls = |query: &ViewQuery| query.depends_on.iter().any(|oid| catalog.function(*oid).is_some());
+        let views = catalog.queries().filter(|(_, query)| calls(query)).filter_map(|(oid, _)| catalog.relation(oid));
+        let users = functions.map(|it| (it.oid, it.name.as_str())).chain(views.map(|it| (it.oid(), it.name())));
+        let before: Vec<_> = users.filter_map(|(oid, name)| Some((oid, name, self.meaning(oid)?))).collect();
         rename()?;
-        match before.into_iter().find(|(function, before)| before.is_some() && meaning(function) != *before) {
-            Some((function, _)) => {
-                let feature = format!("renaming what the unquoted body of function {} uses", function.name);
-                Err(Error::unsupported(feature).with_hint("Drop the function first, and create it again afterwards."))
-            }
+        match before.into_iter().find(|(oid, _, before)| self.meaning(*oid).as_ref() != Some(before)) {
+            Some((_, name, _)) => Err(Error::unsupported(format_args!("renaming what \"{name}\" uses"))
+                .with_hint("Drop that first, and create it again afterwards.")),
             None => Ok(()),
         }
+    }
+
+    /// What a function's body or a view depends on if it is bound now.
+    fn meaning(&self, oid: Oid) -> Option<Vec<Oid>> {
+        let catalog = self.catalog();
+        let (sql, parameters) = match (catalog.function(oid), catalog.query(oid)) {
+            (Some(function), _) => (&function.routine.body, self.body_parameters(&function.name, &function.routine)),
+            (_, query) => (&query?.sql, Parameters { used: Some(query?.depends_on.clone()), ..Parameters::default() }),
+        };
+        self.dependencies_of(&statements(sql).ok()?, &parameters).ok()
     }
 }

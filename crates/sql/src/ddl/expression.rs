@@ -4,24 +4,45 @@
 //! users' types and functions get their schemas, and a sequence that is named in a string is named by its OID.
 
 use siding_syntax::ast::{self, Literal, Name, TypeName};
-use siding_syntax::visit::{Visitor, walk_expression};
-use siding_tables::catalog::{Column, Expression};
+use siding_syntax::visit::{Visitor, walk_expression, walk_query, walk_source, walk_statement};
+use siding_tables::catalog::{Column, Expression, TEMPORARY_SCHEMA};
 use siding_tables::{Oid, Table};
 use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail};
 
 use super::literals::Tree;
 use crate::extensions::is_extension_type;
-use crate::names::parse_name;
+use crate::names::{Found, parse_name};
 use crate::runner::Runner;
 
 /// Pins the names that it visits. One that means nothing is left for the binder to report.
-struct Pin<'a>(pub &'a Runner);
+struct Pin<'a> {
+    runner: &'a Runner,
+    /// The names that WITH clauses have defined so far, in or out of sight.
+    common_tables: Vec<String>,
+}
 
 impl Pin<'_> {
+    fn note(&mut self, with: &Option<ast::With>) {
+        self.common_tables.extend(with.iter().flat_map(|with| &with.tables).map(|table| table.name.clone()));
+    }
+
+    /// A bare name is looked for among the relations that were used, which is not enough if two schemas have it.
+    fn table(&self, name: &mut Name) {
+        let catalog = self.runner.catalog();
+        let homes = catalog.schemas().map(|schema| schema.oid).chain([TEMPORARY_SCHEMA]);
+        if name.schema.is_none()
+            && !self.common_tables.contains(&name.name)
+            && homes.filter(|&schema| catalog.relation_named(schema, &name.name).is_some()).count() > 1
+            && let Ok(Some(Found::Stored(relation))) = self.runner.find_relation(name)
+        {
+            name.schema = self.runner.schema_name(catalog.schema_of(&relation));
+        }
+    }
+
     fn relation(&self, expr: &mut ast::Expr) {
         match expr {
             ast::Expr::Literal(Literal::String(text), _) => {
-                if let Ok(Some(found)) = parse_name(text).and_then(|name| self.0.find_relation(&name)) {
+                if let Ok(Some(found)) = parse_name(text).and_then(|name| self.runner.find_relation(&name)) {
                     *text = found.oid().to_string();
                 }
             }
@@ -32,6 +53,24 @@ impl Pin<'_> {
 }
 
 impl Visitor for Pin<'_> {
+    fn statement(&mut self, statement: &mut ast::DataStatement) {
+        self.note(statement.with_mut());
+        walk_statement(self, statement);
+    }
+
+    fn query(&mut self, query: &mut ast::Query) {
+        self.note(&query.with);
+        walk_query(self, query);
+    }
+
+    fn source(&mut self, source: &mut ast::FromItem) {
+        if let ast::FromItem::Table { name, .. } = source { self.table(name) } else { walk_source(self, source) }
+    }
+
+    fn written_table(&mut self, name: &mut Name) {
+        self.table(name);
+    }
+
     fn expression(&mut self, expr: &mut ast::Expr) {
         if let ast::Expr::Call(call) = expr {
             if let ("nextval" | "currval" | "setval", [sequence, ..]) =
@@ -39,7 +78,7 @@ impl Visitor for Pin<'_> {
             {
                 self.relation(sequence);
             }
-            let candidates = self.0.functions_named(&call.name).unwrap_or_default();
+            let candidates = self.runner.functions_named(&call.name).unwrap_or_default();
             if let [first, rest @ ..] = &candidates[..]
                 && first.schema != "pg_catalog"
                 && rest.iter().all(|other| other.schema == first.schema)
@@ -53,7 +92,7 @@ impl Visitor for Pin<'_> {
     }
 
     fn type_name(&mut self, written: &mut TypeName) {
-        match &self.0.find_type(&written.name) {
+        match &self.runner.find_type(&written.name) {
             Ok(Some(ty)) if is_extension_type(ty) => written.name.schema = Some("pg_catalog".into()),
             Ok(Some(ty)) if let Some(name) = ty.user_name() => written.name.schema = Some(name.schema.clone()),
             _ => {}
@@ -112,7 +151,7 @@ impl Runner {
     pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
         let mut tree = tree.clone();
         self.pin_literals(&mut tree, bind);
-        tree.accept(&mut Pin(self));
+        tree.accept(&mut Pin { runner: self, common_tables: Vec::new() });
         tree
     }
 

@@ -115,7 +115,9 @@ impl Runner {
         if ty.as_enum().is_some() && !place.is_cast {
             return Some(string(place.text).cast(type_name(ty)));
         }
-        let ty = Some(ty.without_typmod()).filter(holds_times)?;
+        // IntervalStyle decides how far a leading minus reaches.
+        let is_signed = *ty == Type::INTERVAL && place.text.trim_start().starts_with('-');
+        let ty = Some(ty.without_typmod()).filter(|ty| is_signed || holds_times(ty))?;
         let text = Value::from_text(place.text, &ty, self).ok()?.to_text(&ty, &NoSession);
         (text != place.text).then(|| string(text))
     }

@@ -32,7 +32,7 @@ impl Reader<'_> {
 
     /// A `RETURN` or `BEGIN ATOMIC` body.
     pub(super) fn bound_body(&self, routine: &Routine) -> Option<String> {
-        let (body, mut statements) = (routine.bound_body.as_ref()?, crate::ddl::statements(routine).ok()?);
+        let (body, mut statements) = (routine.bound_body.as_ref()?, crate::ddl::statements(&routine.body).ok()?);
         statements.iter_mut().for_each(|statement| Qualifier::new(self, &body.depends_on).statement(statement));
         Some(match &mut statements[..] {
             [DataStatement::Query(query)] if body.is_return => {

@@ -57,3 +57,38 @@ SELECT * FROM glad;
 > 1 | glad
 INSERT INTO events VALUES (NULL, 'happy');
 > INSERT 0 1
+CREATE VIEW signed AS SELECT '-1 2:03:04'::interval AS length;
+> CREATE VIEW
+SET intervalstyle = sql_standard;
+> SET
+SELECT extract(epoch FROM length) FROM signed;
+> extract numeric
+> -79016.000000
+
+-- A function that gives a table's rows gives more columns when the table gains some, and a view of it does not.
+CREATE FUNCTION all_of_u() RETURNS SETOF u LANGUAGE sql AS 'SELECT * FROM u';
+> CREATE FUNCTION
+CREATE VIEW through AS SELECT *, to_jsonb(x) FROM all_of_u() x;
+> CREATE VIEW
+CREATE VIEW numbered AS SELECT * FROM all_of_u() WITH ORDINALITY;
+> CREATE VIEW
+ALTER TABLE u ADD f int DEFAULT 6;
+> ALTER TABLE
+SELECT * FROM through, numbered;
+> a int4 | e text | d int4 | to_jsonb jsonb | a int4 | e text | d int4 | ordinality int8
+> 1 | x | 4 | {"a": 1, "d": 4, "e": "x", "f": 6} | 1 | x | 4 | 1
+ALTER TABLE u DROP d;
+> ERROR 2BP01
+
+-- Two tables of one name.
+CREATE SCHEMA other;
+> CREATE SCHEMA
+CREATE TABLE other.u AS SELECT 2 AS a;
+> SELECT 1
+CREATE VIEW both_of AS SELECT x.a AS own, y.a AS other FROM u x, other.u y;
+> CREATE VIEW
+SET search_path = other, public;
+> SET
+SELECT * FROM both_of;
+> own int4 | other int4
+> 1 | 2
