@@ -58,5 +58,7 @@ checks themselves 6%. Shorter runs or fewer nodes would make more seeds and test
 
 ## Where the check was wrong
 
-- Its administrator settled copies in runs where nodes collect tombstones without waiting for each other. Settling is safe only because they do wait.
-- It demanded that a copy come after all that its writer saw, even in a scope that the writer was gaining or losing and the two did not yet sync.
+- It demanded that a copy come after all that its writer saw, even in a scope that the writer had given up. The first mend excused that writer in
+  every scope, which a second reader pointed out.
+- When settling a copy revived collected rows, we first stopped settling in the runs where roll calls can be wrong. That hid a real case, which has
+  since been mended, and settling is on in every run again.

@@ -139,7 +139,9 @@ fn harm_a_tablet(seed: usize) {
     (0..20).for_each(|n| tablet.run(&format!("UPDATE readings SET value = upper(value) WHERE id % 500 = {n}")));
     tablet.wait_for_sync().unwrap();
     link.cut();
-    let synced_log_bytes = files_of_kind(&tablet, ".log").pop().unwrap().metadata().unwrap().len();
+    // The zeros at its end are room for what comes next.
+    let log = fs::read(files_of_kind(&tablet, ".log").pop().unwrap()).unwrap();
+    let synced_log_bytes = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
     (0..5).for_each(|batch| tablet.run(&format!("INSERT INTO notes SELECT {batch}, generate_series(1, 50)")));
     let expected = [SYNCED, UNSYNCED].map(|query| (query, tablet.rows(query)));
 

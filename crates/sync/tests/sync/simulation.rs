@@ -332,10 +332,11 @@ impl Simulation {
             }
             1 | 2 if self.troubles.restores && node != 0 => self.back_up_or_restore(node),
             3 if self.troubles.scope_changes && node != 0 => {
+                let old = self.fleet.roll[&self.fleet.id(node)].read.clone();
                 self.fleet.set_scopes(node, ["a", "b", "ab", "bc", "abc", "all"].choose(&mut self.random).unwrap());
                 self.trace(|| format!("{:?}", self.fleet.roll[&self.fleet.id(node)]));
                 self.questions.clear();
-                self.strictness.rescope(node);
+                self.strictness.rescope(node, &old, &self.fleet.roll[&self.fleet.id(node)].read);
             }
             4 if self.troubles.lost_rows && node != 0 => {
                 let (safe, rows) = (self.fleet.store(0).snapshot(), visible_rows(&self.fleet.store(node).snapshot()));

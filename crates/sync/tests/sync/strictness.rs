@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{Holdings, Proposal, Version};
+use siding_store::{Holdings, Proposal, ScopeId, Version};
 use siding_sync::strict::{Commit, Count, Required, Strict};
 
-use crate::fleet::{Fleet, Positions, Tuning};
-use crate::ledger::{Ledger, Transaction};
+use crate::fleet::{Fleet, Positions, Tuning, scope};
+use crate::ledger::{Ledger, SCOPES, Transaction};
 
 /// A tablet and a node with two scopes, each with its peers.
 const WRITERS: [(usize, &[usize]); 2] = [(2, &[0, 1, 5]), (5, &[0, 1])];
@@ -66,8 +66,10 @@ pub struct Strictness {
     writers: BTreeMap<usize, Writer>,
     clients: Vec<Client>,
     promises: BTreeMap<Version, Promise>,
-    /// A node that gives a scope up is no longer bound to show it, or to pass on what it saw there.
+    /// A node that gives a scope up is no longer bound to show it.
     rescoped: BTreeSet<usize>,
+    /// Nor to pass on what it saw there.
+    given_up: BTreeSet<(usize, ScopeId)>,
     pub outcomes: Outcomes,
 }
 
@@ -199,12 +201,11 @@ impl Strictness {
             );
         }
         clerk.discard_copy(&copy).unwrap();
-        let mut seen = self.promises[&copy.id].seen.iter().filter(|((scope, _), _)| holdings.contains(*scope));
+        let Promise { node: writer, seen, .. } = &self.promises[&copy.id];
+        let mut seen = seen.iter().filter(|((scope, _), _)| holdings.contains(*scope) && !self.given_up.contains(&(*writer, *scope)));
         let lacking = seen.find(|(lane, position)| heads.get(lane) < Some(position));
         assert!(
-            lacking.is_none()
-                || self.is_excused(copy.id, node)
-                || self.rescoped.contains(&self.promises[&copy.id].node),
+            lacking.is_none() || self.is_excused(copy.id, node),
             "a copy is shown without {lacking:?}, which it saw"
         );
         assert!(ledger.shows(copy.id, &fleet.store(node).snapshot()), "a settled copy is not shown");
@@ -221,8 +222,10 @@ impl Strictness {
         self.promises.values_mut().for_each(|promise| _ = promise.excused.insert(node));
     }
 
-    pub fn rescope(&mut self, node: usize) {
+    pub fn rescope(&mut self, node: usize, old: &Holdings, new: &Holdings) {
         self.rescoped.insert(node);
+        let lost = SCOPES.chars().map(scope).filter(|scope| old.contains(*scope) && !new.contains(*scope));
+        self.given_up.extend(lost.map(|scope| (node, scope)));
     }
 
     pub fn assert_nothing_is_in_doubt(&self, fleet: &Fleet) {
