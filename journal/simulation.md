@@ -41,8 +41,8 @@ The node was broken on purpose, one way at a time, in a patch that was never com
 | forwarding needs the depot's own other half, as it used to | 3 | stuck after the heal |
 | `Prepare` is sent after its parts were dropped, as it used to be | 2 | a listed copy lacks rows |
 | a forwarded edit does not need its transaction | **0**, and 1 of the next 2,000 | |
-| the links of a drag are not waited for | **0** | |
-| a copy that an older connection left is not asked about | **0** | |
+| the links of a drag are not waited for | **0**, nor any of the next 2,000 | |
+| a copy that an older connection left is not asked about | **0**, nor any of the next 2,000 | |
 
 The last three need four or five nodes to meet in one order, or two links to overlap at one moment. Each now has a test that plays that order, and
 fails with the break (`forwarding.rs`, `strictness.rs`). So a clean run says less about forwarding than its count of seeds suggests.

@@ -202,7 +202,9 @@ impl Strictness {
         }
         clerk.discard_copy(&copy).unwrap();
         let Promise { node: writer, seen, .. } = &self.promises[&copy.id];
-        let mut seen = seen.iter().filter(|((scope, _), _)| holdings.contains(*scope) && !self.given_up.contains(&(*writer, *scope)));
+        let mut seen = seen
+            .iter()
+            .filter(|((scope, _), _)| holdings.contains(*scope) && !self.given_up.contains(&(*writer, *scope)));
         let lacking = seen.find(|(lane, position)| heads.get(lane) < Some(position));
         assert!(
             lacking.is_none() || self.is_excused(copy.id, node),
