@@ -19,11 +19,12 @@ transaction.
 
 | option | against it |
 | --- | --- |
-| The sender offers and the receiver asks | Half a round trip to a whole one on every transfer, for the sake of the rare case of two senders. |
+| The sender always offers and the receiver asks | Half a round trip to a whole one on every transfer, for the sake of the rare case of two senders. |
 | A comparison for each direction | The second direction ends at 3.5 round trips with the handshake, and the target is 3. |
-| **One comparison; both send at once; a receiver may say stop** | Chosen. A stopped sender wastes what it had on its way. |
+| One comparison; both send at once; a receiver may say stop (built first, last at `c5b1723`) | A stop is all or nothing, and comes several chunks late. |
+| **One comparison; both send at once, but a large batch is offered first if both nodes have other peers** | Chosen. [mesh.md](mesh.md) has the figures. |
 
-Stopping, changed rights, lost pieces and lazy partners could each have had messages to rewind the sender. Instead each opens a new round,
+A lost race, changed rights, lost pieces and lazy partners could each have had messages to rewind the sender. Instead each opens a new round,
 which is the code that every connection runs anyway. It costs a comparison, and the frames of the other direction that were on their way.
 
 ## Guesses
@@ -102,7 +103,7 @@ starts only after the last. Decoding frames side by side would be the next step.
 
 ## A stopped sender started again
 
-A tablet with two depots sometimes downloaded nearly everything twice, but only on a starved machine. We first blamed frames waiting in QUIC's
+This was before offers replaced the stop. A tablet with two depots sometimes downloaded nearly everything twice, but only on a starved machine. We first blamed frames waiting in QUIC's
 buffer, and then a stop that came too late; the first was real and not the whole of it. Logging each batch as it began showed the rest: the stop
 worked, and then the same depot began the same batch again, up to three times, at about 600 kB each. A sender that had been stopped counted as
 idle, so it opened a new round for reasons of its own. It now leaves that to the receiver. Under the same load the test went from 13 failures in

@@ -45,6 +45,17 @@ Large chunks compress better, but one that is cut off is lost, and on a link tha
 So a transfer's chunks grow: 2,048, 6,144, 24,576, then 32,768. At first that was all, and an end-to-end test that breaks a transfer of 60,000
 rows failed now and then under load, probably because one chunk was two fifths of it. No chunk is now more than a quarter of its batch.
 
+Later we encoded another week's 336,000 items again, to see what was left to gain:
+
+| items in a chunk | 27,000 | 55,000 | 110,000 | all |
+| --- | --- | --- | --- | --- |
+| bytes an item | 12.67 | 12.10 | 11.76 | 11.51 |
+| the same with zstd at level 9 | 12.64 | 12.08 | 11.75 | 11.51 |
+
+A chunk of 32,768 positions held about 27,000 items, since some were overwritten. The limit is now 65,536, which takes 4.5% off the bytes and
+so 0.3 s off `return`. The next doubling would gain 0.2 s, and a break could then lose a third of the transfer. What remains is mostly the
+data's own noise: free text, times and random keys.
+
 ## Wrong guesses
 
 Coding a column as its difference from another was expected to remove the foreign key of each child, which repeats its parent's row id. It
