@@ -13,7 +13,7 @@ use crate::manifest::{Lane, Manifest};
 use crate::piece::{Fate, Piece};
 use crate::replica::Replica;
 use crate::sets::{is_within, position};
-use crate::sharing::Offer;
+use crate::sharing::Setbacks;
 
 /// What the peer's batches have shown of it, so that none of them is echoed.
 #[derive(Default)]
@@ -38,8 +38,7 @@ pub(crate) struct Inflow {
     /// The staged pieces that the first batch may leave out.
     pub counted_on: Vec<Arc<Piece>>,
     pub peer_has: PeerHas,
-    /// The other peer's piece that the first batch is to race.
-    pub challenges: Option<u64>,
+    pub setbacks: Setbacks,
     /// Whether `current` was offered. One that was not would only be sent whole again, so it never gives way.
     is_offered: bool,
     /// A batch was not taken in, so it takes a new round.
@@ -48,7 +47,7 @@ pub(crate) struct Inflow {
 
 impl Inflow {
     pub fn new(replica: Arc<Replica>, peer: NodeId, scopes: Holdings, epoch: u64) -> Self {
-        let (current, unshown, repair, counted_on, peer_has, challenges) = Default::default();
+        let (current, unshown, repair, counted_on, peer_has, setbacks) = Default::default();
         let (shown, is_offered, has_gap) = (0, false, false);
         Self {
             replica,
@@ -61,7 +60,7 @@ impl Inflow {
             repair,
             counted_on,
             peer_has,
-            challenges,
+            setbacks,
             is_offered,
             has_gap,
         }
@@ -94,8 +93,7 @@ impl Inflow {
                 }
             }
             manifest.whole_in.take_if(|scopes| is_within(scopes, snapshot.holdings()));
-            let challenges = self.challenges.take();
-            let offer = is_offer.then_some(Offer { challenges });
+            let offer = is_offer.then_some(&self.setbacks);
             self.current = self.replica.admit((self.peer, self.epoch), (manifest, offer), self.unshown.iter(), now)?;
             self.unshown.extend(self.current.clone());
         }
@@ -108,8 +106,10 @@ impl Inflow {
     pub fn give_way(&mut self, now: Instant) {
         let Some(piece) = self.current.as_ref().filter(|piece| piece.is_on_disk && self.is_offered) else { return };
         let mut inbox = self.replica.inbox.lock();
-        if inbox.has_lost_race(piece.number, self.replica.config().chunk_positions, now) {
+        if self.setbacks.may_give_way() && inbox.has_lost_race(piece.number, self.replica.config().chunk_positions, now)
+        {
             inbox.close(piece.number);
+            self.setbacks.note_lost_race();
             (self.current, self.has_gap) = (None, true);
         }
     }
@@ -128,12 +128,13 @@ impl Inflow {
         self.replica.inbox.lock().next_challenge(number).map(|(due, _)| due)
     }
 
-    /// The piece to race in a new round, if that time has come.
-    pub fn take_challenge(&self, now: Instant) -> Option<u64> {
-        let (number, mut inbox) = (self.unshown.front()?.number, self.replica.inbox.lock());
-        let (_, rival) = inbox.next_challenge(number).filter(|(due, _)| *due <= now)?;
-        inbox.note_challenge(rival, now);
-        Some(rival)
+    /// Has the next round race that transfer, if the time has come, and says whether it has.
+    pub fn challenge(&mut self, now: Instant) -> bool {
+        let mut inbox = self.replica.inbox.lock();
+        let next = self.unshown.front().and_then(|piece| inbox.next_challenge(piece.number));
+        let rival = next.filter(|(due, _)| *due <= now).and_then(|(_, number)| inbox.note_challenge(number, now));
+        self.setbacks.doubted.extend(rival);
+        rival.is_some()
     }
 
     /// Counts the batches that have been shown since the last call. False if one was lost, which takes a new round.
@@ -141,6 +142,7 @@ impl Inflow {
         while self.unshown.pop_front_if(|piece| piece.is_shown()).is_some() {
             self.shown += 1;
             self.counted_on.clear();
+            self.setbacks = Setbacks::default();
         }
         let is_lost = |piece: &Arc<Piece>| matches!(piece.fate.get(), Some(Fate::Discarded | Fate::Failed(_)));
         for piece in self.unshown.iter().chain(&self.repair) {
@@ -150,8 +152,11 @@ impl Inflow {
         }
         let has_lost = self.unshown.iter().chain(&self.repair).chain(&self.counted_on).any(is_lost);
         let inbox = self.replica.inbox.lock();
-        let mut held = self.unshown.iter().filter(|piece| piece.is_held.load(Ordering::Relaxed));
-        let is_let_down = held.any(|piece| inbox.entries.get(&piece.number).is_some_and(|it| inbox.is_let_down(it)));
+        let held = self.unshown.iter().filter(|piece| piece.is_held.load(Ordering::Relaxed));
+        let held = held.filter_map(|piece| inbox.entries.get(&piece.number));
+        let defaulters = Vec::from_iter(held.flat_map(|entry| inbox.let_down_by(entry)));
+        let is_let_down = !defaulters.is_empty();
+        self.setbacks.doubted.extend(defaulters);
         Ok(inbox.is_dropping || (inbox.epoch == self.epoch && !has_lost && !is_let_down && !self.has_gap))
     }
 

@@ -23,7 +23,7 @@ use crate::piece::{Contents, Fate, Piece};
 use crate::publication::{Merge, Publication, Task};
 use crate::quota::Quotas;
 use crate::readiness::{Group, Judge};
-use crate::sharing::Offer;
+use crate::sharing::Setbacks;
 use crate::staging::StagingFile;
 
 #[derive(Clone, Debug)]
@@ -254,12 +254,12 @@ impl Replica {
         Ok((!group.entries.is_empty()).then_some((group, false)))
     }
 
-    /// Starts a piece. `unshown` are the pieces of the batches before it that may not be published yet. `None` if
+    /// Starts a piece, trimmed if it is an `offer`. `unshown` are the pieces of the batches before it that may not be published yet. `None` if
     /// scopes were dropped since `epoch`, so that the batch leaves out what this node no longer has.
     pub(crate) fn admit<'a>(
         &self,
         (peer, epoch): (NodeId, u64),
-        (mut manifest, offer): (Manifest, Option<Offer>),
+        (mut manifest, offer): (Manifest, Option<&Setbacks>),
         unshown: impl DoubleEndedIterator<Item = &'a Arc<Piece>>,
         now: Instant,
     ) -> Result<Option<Arc<Piece>>> {
@@ -270,7 +270,7 @@ impl Replica {
             return Ok(None);
         }
         // Under the lock, so that of two offers of the same rows one sees the other.
-        let trimmed = offer.map(|offer| inbox.trim(&mut manifest, (peer, offer), &self.store.snapshot(), now));
+        let trimmed = offer.map(|setbacks| inbox.trim(&mut manifest, (peer, setbacks), &self.store.snapshot(), now));
         let mut leans_on = trimmed.transpose()?.unwrap_or_default();
         let earlier = unshown.last().and_then(|piece| inbox.entries.get(&piece.number));
         leans_on.extend(earlier.iter().flat_map(|entry| &entry.leans_on).cloned());
@@ -294,7 +294,7 @@ impl Replica {
 /// Says whether that changed anything.
 fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
     inbox.entries.values().fold(false, |changed, entry| {
-        let is_waiting = || inbox.awaited_by(entry).next().is_some() && !inbox.is_let_down(entry);
+        let is_waiting = || inbox.awaited_by(entry).next().is_some() && inbox.let_down_by(entry).next().is_none();
         let is_held = entry.stage == Stage::Complete && !hopeful.contains(entry) && !entry.is_claimed && !is_waiting();
         changed | (entry.piece.is_held.swap(is_held, Ordering::Relaxed) != is_held)
     })

@@ -255,13 +255,14 @@ impl State {
 
     fn enter_round(&mut self, number: u64, view: View, scopes: Holdings, now: Instant) -> Result<&mut Round> {
         // First, so that what was arriving counts as staged.
-        self.round = None;
+        let setbacks = self.round.take().map(|mut round| std::mem::take(&mut round.inflow.setbacks));
         self.unsent.clear();
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
         let setting = Setting { replica, peer, view, follows, is_alone, ticket: self.asked.0, rows_sent };
         let round = self.round.insert(Round::new(number, setting, scopes)?);
+        round.inflow.setbacks = setbacks.unwrap_or_default();
         round.audit.due = (self.role == Role::Dialler).then_some(now);
         Ok(round)
     }
@@ -358,10 +359,9 @@ impl State {
         let has_company = round.setting.is_alone && !self.replica.is_alone();
         let is_outdated =
             round.setting.follows != self.follows || has_company || (has_new_question && !round.is_live());
-        let challenge = may_challenge.then(|| round.inflow.take_challenge(now)).flatten();
-        if is_broken || challenge.is_some() || (is_outdated && round.is_idle()) {
+        let challenges = may_challenge && round.inflow.challenge(now);
+        if is_broken || challenges || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
-            self.round.iter_mut().for_each(|round| round.inflow.challenges = challenge);
         }
         Ok(())
     }

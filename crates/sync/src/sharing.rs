@@ -6,10 +6,10 @@
 //! `readiness.rs`'s alone. It is about getting on:
 //!
 //! - If a piece that is leant on breaks, is thrown away or is held back, the leaning session opens a new round.
-//! - If its link falls silent, or it stalls or drags, one leaning session *challenges* it: it opens a round in which that piece does not count. The
+//! - If its link falls silent, or it stalls or drags, one leaning session *challenges* it: it opens a round in which that transfer does not count. The
 //!   two transfers race for a moment, and the loser opens a round in which it leans on the winner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -24,7 +24,8 @@ use crate::sets::position;
 
 /// A transfer that has brought no frame for this long counts as dead, unless its frames are always as slow.
 const STALL: Duration = Duration::from_secs(4);
-/// A transfer drags once it has taken this long, if it has a long way to go. The wait doubles with each challenge.
+/// A transfer drags once it has taken this long, and a long way more if it seems to have less than that to go.
+/// The wait doubles with each challenge.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LONG_WAY: Duration = Duration::from_secs(30);
 /// How long two transfers of the same rows run before their speeds are compared.
@@ -32,11 +33,28 @@ const RACE: Duration = Duration::from_secs(3);
 /// How much sooner a challenger must be set to finish. Two that share one slow link would otherwise take turns for ever.
 const MARGIN: f64 = 1.5;
 
-/// How the batch that is beginning may be trimmed.
-#[derive(Clone, Copy)]
-pub(crate) struct Offer {
-    /// The piece that does not count.
-    pub challenges: Option<u64>,
+/// A session gives way this often at most before it has a batch shown.
+const MOST_RACES_LOST: u32 = 2;
+
+/// What has kept a session from getting on since it last had a batch shown. It lasts from round to round, so that a peer
+/// which promises rows and never sends them can hold the others up only once.
+#[derive(Default)]
+pub(crate) struct Setbacks {
+    /// The peers whose running transfers do not count.
+    pub doubted: BTreeSet<NodeId>,
+    races_lost: u32,
+}
+
+impl Setbacks {
+    pub fn may_give_way(&self) -> bool {
+        self.races_lost < MOST_RACES_LOST
+    }
+
+    /// The winner is to be leant on again.
+    pub fn note_lost_race(&mut self) {
+        self.races_lost += 1;
+        self.doubted.clear();
+    }
 }
 
 impl Inbox {
@@ -44,14 +62,16 @@ impl Inbox {
     pub fn trim(
         &self,
         manifest: &mut Manifest,
-        (peer, offer): (NodeId, Offer),
+        (peer, setbacks): (NodeId, &Setbacks),
         snapshot: &Snapshot,
         now: Instant,
     ) -> Result<Vec<Arc<Piece>>> {
         // A peer sends one batch at a time, so another of its own is from a connection that has yet to time out.
         let is_coming = |entry: &Entry| entry.piece.peer != peer && now < stalls_at(entry);
         let is_sound = |piece: &Arc<Piece>| match self.entries.get(&piece.number) {
-            Some(entry) if entry.stage == Stage::Arriving => is_coming(entry) && offer.challenges != Some(piece.number),
+            Some(entry) if entry.stage == Stage::Arriving => {
+                is_coming(entry) && !setbacks.doubted.contains(&piece.peer)
+            }
             _ => !self.has_failed(piece),
         };
         let sources = self.entries.values().filter(|it| is_sound(&it.piece) && it.leans_on.iter().all(is_sound));
@@ -83,9 +103,9 @@ impl Inbox {
         }
     }
 
-    /// Whether something that was left out of this piece must be asked for again.
-    pub fn is_let_down(&self, entry: &Entry) -> bool {
-        entry.leans_on.iter().any(|piece| self.has_failed(piece))
+    /// The peers that will not bring what was left out of this piece, which must therefore be asked for again.
+    pub fn let_down_by<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = NodeId> {
+        entry.leans_on.iter().filter(|piece| self.has_failed(piece)).map(|piece| piece.peer)
     }
 
     /// The running transfers that a piece leans on.
@@ -100,12 +120,12 @@ impl Inbox {
         self.awaited_by(entry).map(|other| (may_be_challenged_at(other), other.piece.number)).min()
     }
 
-    /// Keeps other sessions from challenging the piece for a while.
-    pub fn note_challenge(&mut self, number: u64, now: Instant) {
-        if let Some(entry) = self.entries.get_mut(&number) {
-            entry.spared_until = now + PATIENCE * (1 << entry.challenges.min(5));
-            entry.challenges += 1;
-        }
+    /// Keeps other sessions from challenging the piece for a while, and returns its sender.
+    pub fn note_challenge(&mut self, number: u64, now: Instant) -> Option<NodeId> {
+        let entry = self.entries.get_mut(&number)?;
+        entry.spared_until = now + PATIENCE * (1 << entry.challenges.min(5));
+        entry.challenges += 1;
+        Some(entry.piece.peer)
     }
 
     /// Whether another peer's transfer brings most of what this piece lacks, and at least `least`, and brings it sooner.
@@ -145,8 +165,8 @@ fn stalls_at(entry: &Entry) -> Instant {
 }
 
 fn may_be_challenged_at(entry: &Entry) -> Instant {
-    let drags = entry.positions_done > 0 && seconds_left(entry, entry.last_touched) > LONG_WAY.as_secs_f64();
-    let due = if drags { stalls_at(entry).min(entry.began + PATIENCE) } else { stalls_at(entry) };
+    let is_nearly_done = seconds_left(entry, entry.last_touched) <= LONG_WAY.as_secs_f64();
+    let due = stalls_at(entry).min(entry.began + PATIENCE + if is_nearly_done { LONG_WAY } else { Duration::ZERO });
     due.max(entry.spared_until)
 }
 

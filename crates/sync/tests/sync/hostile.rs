@@ -142,6 +142,32 @@ fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
     assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
 }
 
+/// The tablet begins the same batch again whenever the depot gives up on the last, and never gets past its manifest.
+#[test]
+fn a_peer_that_promises_rows_and_never_sends_them_holds_the_others_up_only_once() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "all"]);
+    fleet.insert(2, "a", 500);
+    fleet.sync(1, 2);
+    let promise = |fleet: &mut Fleet| {
+        let (link, now) = (fleet.connect(1, 0), fleet.now);
+        while fleet.link(link).exhaust(&[Step::SendControl, Step::DeliverControl], now).unwrap() {}
+        for step in [Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+            assert!(fleet.link(link).step(0, step, now).unwrap());
+        }
+        fleet.link(link).is_silent = true;
+        link
+    };
+    let first = promise(&mut fleet);
+    fleet.connect(0, 2);
+    fleet.settle();
+    assert_eq!(fleet.rows(0), 0);
+    fleet.links.remove(&first);
+    promise(&mut fleet);
+    fleet.publish();
+    fleet.settle();
+    assert_eq!(fleet.rows(0), 500);
+}
+
 #[test]
 fn a_revoked_peer_is_sent_nothing_more() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
