@@ -53,3 +53,13 @@ issuer's range (96, or half of what is left) from its own. When a range runs out
 No roster is cached: a member is two point look-ups. With 3,041 members in an unoptimised build, a look-up took 75 µs, making 3,040
 invites in one call 0.9 s and one more 22 ms, and a first copy of the membership was 2.6 MB and 2.5 s. Most of those bytes are
 signatures, five for each member. That is what would hurt first at 30,000 tablets.
+
+## Hearing that a scope has gone
+
+A tablet that had been away was told that it had lost a scope by a batch that it could never publish: the batch also had half of a transaction
+whose other half was in that scope, which the depot no longer sent. The fault run found it. The simulation could not, since it tells nodes of
+their rights out of band.
+
+Ignoring the need would show a torn transaction beside the old scope's rows. Telling the rights in the greeting, reasoned about only, would
+need the chain of signers too. **The held batch already has all that, signed**, so the node reads its own scopes from there, hands the lost one
+over and drops it. The batch then comes again and has nothing to wait for.

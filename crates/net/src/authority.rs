@@ -15,6 +15,8 @@ pub(crate) struct Authority {
     credentials: Mutex<HashMap<NodeId, Credential>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
+    /// The scopes that this node is to hold, according to a batch that is held back.
+    foreseen: Mutex<Option<Holdings>>,
     cache: Mutex<Cache>,
 }
 
@@ -27,7 +29,13 @@ struct Cache {
 
 impl Authority {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, credentials: Mutex::default(), dialled: Mutex::default(), cache: Mutex::default() }
+        Self {
+            store,
+            credentials: Mutex::default(),
+            dialled: Mutex::default(),
+            foreseen: Mutex::default(),
+            cache: Mutex::default(),
+        }
     }
 
     pub fn introduce(&self, node: NodeId, credential: Credential) {
@@ -67,7 +75,7 @@ impl Authority {
         }
         let roster = Roster::new(&snapshot);
         let found = match self.credentials.lock().get(&node) {
-            _ if node == self.store.node() => roster.local(),
+            _ if node == self.store.node() => roster.local().map(|own| own.map(|own| self.narrowed(own))),
             Some(credential) => roster.bearer(credential).map(Some),
             None => roster.member(node),
         };
@@ -78,6 +86,12 @@ impl Authority {
         );
         cache.members.insert(node, member.clone());
         Some(member)
+    }
+
+    fn narrowed(&self, own: Member) -> Member {
+        let holdings =
+            self.foreseen.lock().iter().fold(own.holdings.clone(), |held, foreseen| held.intersection(foreseen));
+        Member { holdings, ..own }
     }
 }
 
@@ -113,6 +127,16 @@ impl siding_sync::Authority for Authority {
         let members =
             members.inspect_err(|error| tracing::error!(%error, "cannot read the members")).unwrap_or_default();
         members.into_iter().filter(|it| it.shut_out.is_none()).map(|it| (it.node, it.holdings)).collect()
+    }
+
+    fn foresee(&self, held_back: &[&Item]) -> bool {
+        let own = || Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), held_back)?.roster().local();
+        let foreseen = if held_back.is_empty() { None } else { own().ok().flatten().map(|own| own.holdings) };
+        let is_news = std::mem::replace(&mut *self.foreseen.lock(), foreseen.clone()) != foreseen;
+        if is_news {
+            self.forget(self.store.node());
+        }
+        is_news
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {

@@ -29,7 +29,7 @@ use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
 pub(crate) const LIMPING: &str = "LIMPING";
 pub(crate) const CONDEMNED: &str = "CONDEMNED";
-const DAMAGED: &str = "damaged";
+pub(crate) const DAMAGED: &str = "damaged";
 
 /// What [`Store::salvage`] came to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -121,9 +121,12 @@ impl Store {
         rescue.forgive_lost_needs(self.node())?;
 
         let Rescue { heads, batch, mut draft, .. } = rescue;
+        let has_own_writes = !draft.scopes.is_empty() || heads.values().any(|head| head.origin.node == self.node());
         self.publish(Publication::new(vec![batch], heads))?;
         draft.skip_gate();
         self.commit(draft)?;
+        self.shared.tally.lock().note_salvage(&self.snapshot(), has_own_writes.then(|| (self.options().clock)()));
+        self.save_tally()?;
         drop(wreck);
         let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
         fs::rename(damaged, kept.expect("some number is free"))?;

@@ -196,7 +196,7 @@ impl Store {
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
-            tally: Mutex::new(Tally::load(&snapshot)?),
+            tally: Mutex::new(Tally::load(&snapshot, engine.folder.has(salvage::DAMAGED))?),
             rush: Rush::default(),
             current: RwLock::new(snapshot),
             engine,

@@ -91,7 +91,9 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn load(snapshot: &Snapshot) -> Result<Self> {
+    /// If the commits `await_salvage`, no snapshot shows them yet.
+    pub(crate) fn load(snapshot: &Snapshot, await_salvage: bool) -> Result<Self> {
+        let sequence = if await_salvage { u64::MAX } else { snapshot.sequence() };
         let (mut tally, mut records) = (Self::default(), snapshot.locals(PREFIX));
         while let Some((key, value)) = records.advance()? {
             let decoded = postcard::from_bytes(&key[PREFIX.len()..]).ok().zip(postcard::from_bytes(value).ok());
@@ -99,10 +101,26 @@ impl Tally {
                 decoded.ok_or_else(|| Error::damaged("the count of unsynced commits"))?;
             tally.last_number = tally.last_number.max(number);
             for (backlog, total) in tally.sets.entry(scopes).or_default().iter_mut().zip(totals) {
-                total.into_iter().for_each(|total| backlog.push(snapshot.sequence(), total));
+                total.into_iter().for_each(|total| backlog.push(sequence, total));
             }
         }
         Ok(tally)
+    }
+
+    /// Takes in that `now` shows all that was salvaged. If that includes writes of this node's own at this `time`, they
+    /// count as a commit at least, since the counts may have been lost with the damage.
+    pub(crate) fn note_salvage(&mut self, now: &Snapshot, time: Option<u64>) {
+        let backlogs = self.sets.values_mut().flatten();
+        backlogs.flat_map(|backlog| &mut backlog.stretches).for_each(|(end, _)| *end = now.sequence());
+        let Some(oldest_time) = time else { return };
+        let is_depot = *now.holdings() == Holdings::Everything;
+        for reached in 0..=usize::from(!is_depot) {
+            if self.sets.values().all(|backlogs| backlogs[reached].commits == 0) {
+                (self.last_number, self.is_unsaved) = (self.last_number.max(1), true);
+                let commit = Unsynced { commits: 1, oldest_number: 1, oldest_time };
+                self.sets.entry(ANY_SCOPES).or_default()[reached].push(now.sequence(), commit);
+            }
+        }
     }
 
     /// Counts a commit that will follow the snapshot `now`. The commit lock keeps these writes in order.

@@ -195,7 +195,7 @@ impl Replica {
         let has_relays = inbox.review_relays(&snapshot, self)?;
         let mut judge = Judge::new(inbox, &snapshot, self);
         let hopeful = judge.largest_gaining_group()?;
-        if mark_held(inbox, &hopeful) || inbox.entries.len() < count || has_relays {
+        if mark_held(inbox, &hopeful) | self.foresee(inbox) || inbox.entries.len() < count || has_relays {
             (self.wake)();
         }
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
@@ -207,6 +207,15 @@ impl Replica {
             inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
         }
         Ok(Some(Task::Merge(Merge { pieces, gained, is_small, is_excused })))
+    }
+
+    /// Dropping a scope empties the inbox, and the node must not take its rights back meanwhile.
+    fn foresee(&self, inbox: &Inbox) -> bool {
+        let held = inbox.entries.values().filter(|entry| entry.piece.is_held.load(Ordering::Relaxed));
+        let items = held.flat_map(|entry| entry.catalog.iter().map(|item| (entry.piece.peer, &**item)));
+        let items =
+            items.filter(|(peer, item)| !item.key.table.is_schema() && self.authority.check_sender(peer, item).is_ok());
+        !inbox.is_dropping && self.authority.foresee(&Vec::from_iter(items.map(|(_, item)| item)))
     }
 
     fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use siding_fleet::Node;
 
-use crate::support::{SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to};
+use crate::support::{SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to, wait_until};
 
 const ROWS: &str = "
     INSERT INTO parts (name) VALUES ('clip');
@@ -212,4 +212,28 @@ fn a_tablet_is_sent_no_values_of_other_scopes_although_the_rows_were_loaded_befo
             assert_identical(&[early, &tablet], &["TABLE defects", "TABLE readings"]);
         }
     }
+}
+
+/// The batch that tells the tablet so has half of a transaction whose other half it will never be sent.
+#[test]
+fn a_tablet_that_lost_a_scope_while_it_was_away_gives_it_up_and_syncs_on() {
+    const ROWS: &str = "SELECT region, note FROM defects ORDER BY region, note";
+    let fleet = fleet();
+    let depot =
+        found(&fleet, &format!("{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'old'), (2, 'old')"));
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1", "2"]);
+    link.cut();
+    depot.eventually("SELECT connected FROM siding.peers", &["f"]);
+    tablet.run("INSERT INTO defects (region, note) VALUES (1, 'offline'), (2, 'offline')");
+    depot.run("INSERT INTO defects (region, note) VALUES (1, 'wide'), (2, 'wide'), (3, 'wide')");
+    depot.run("SELECT siding.set_scopes('tablet', ARRAY['1', '3'])");
+    link.heal();
+    let mut rows = Vec::new();
+    wait_until(|| {
+        rows = tablet.rows(ROWS);
+        assert!(!rows.contains(&"1|wide".into()) || !rows.contains(&"2|old".into()), "torn: {rows:?}");
+        rows.contains(&"3|wide".into())
+    });
+    assert_eq!(rows, ["1|offline", "1|old", "1|wide", "3|wide"]);
+    depot.expect("SELECT count(*) FROM defects WHERE note = 'offline'", &["2"]);
 }

@@ -115,6 +115,23 @@ fn salvage_does_not_vouch_for_a_row_that_the_copy_has_and_the_damaged_database_h
     assert_eq!(tablet.rows(), expected);
 }
 
+#[test]
+fn salvaged_commits_are_unsynced_until_a_peer_shows_them() {
+    let (depot, tablet, _) = pair();
+    let unsynced = tablet.store.unsynced(Reached::Peer).unwrap();
+    tablet.store.condemn().unwrap();
+    let tablet = tablet.restart();
+    tablet.pull(&depot);
+    let copied = tablet.store.snapshot().sequence();
+    let confirm = |sequence| tablet.store.note_synced(sequence, &Holdings::Everything, Reached::Depot);
+    confirm(copied);
+    tablet.store.salvage().unwrap();
+    confirm(copied);
+    assert_eq!(tablet.store.unsynced(Reached::Peer), Some(unsynced));
+    confirm(tablet.store.snapshot().sequence());
+    assert_eq!(tablet.store.unsynced(Reached::Peer), None);
+}
+
 /// Makes the second record of a log claim to be longer than the file.
 fn spoil_a_length(file: &Path) {
     spoil_a_header(file, 5, 0x7f);
