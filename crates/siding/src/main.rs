@@ -9,6 +9,7 @@ mod import;
 mod logging;
 mod lose_rows;
 mod memory;
+mod page_cache;
 mod past_writers;
 mod progress;
 mod serve;

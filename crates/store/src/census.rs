@@ -13,7 +13,7 @@
 //! them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use roaring::RoaringTreemap;
 
@@ -168,7 +168,7 @@ pub(crate) struct Sieve<'a> {
     snapshot: &'a Snapshot,
     is_open: bool,
     /// The position and horizon of each head that was looked up.
-    heads: HashMap<(ScopeId, WriterId), (Position, Horizon)>,
+    heads: foldhash::HashMap<(ScopeId, WriterId), (Position, Horizon)>,
 }
 
 impl<'a> Sieve<'a> {
@@ -176,7 +176,7 @@ impl<'a> Sieve<'a> {
     /// one, so it knew of every delete.
     pub(crate) fn new(snapshot: &'a Snapshot, mends: Option<u64>) -> Self {
         let is_open = mends.is_some_and(|sequence| snapshot.facts().last_collection <= sequence);
-        Self { snapshot, is_open, heads: HashMap::new() }
+        Self { snapshot, is_open, heads: Default::default() }
     }
 
     pub(crate) fn sift(&mut self, key: RowKey, stored: &Document, change: &mut Document) -> Result<()> {

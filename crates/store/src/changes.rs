@@ -12,7 +12,7 @@ use crate::{Document, Result, RowKey, Version};
 
 /// Changes that are applied under the commit lock must be small in bytes as well as in rows.
 const LISTED_BYTES_MAX: usize = 1 << 20;
-const CHUNK_BYTES: usize = 128 << 10;
+const CHUNK_BYTES: usize = 64 << 10;
 
 /// Each row with the cells to be merged into it.
 pub(crate) type ChangeList = Vec<(RowKey, Document)>;

@@ -132,10 +132,13 @@ impl Document {
     }
 
     /// The cell that queries see for `column`.
+    #[inline]
     pub fn cell(&self, column: ColumnId) -> Option<&Cell> {
-        if !self.has_fragments() {
-            return find(&self.cells, column);
-        }
+        if self.has_fragments() { self.greatest_cell(column) } else { find(&self.cells, column) }
+    }
+
+    #[cold]
+    fn greatest_cell(&self, column: ColumnId) -> Option<&Cell> {
         let candidates = self.fragments().filter_map(|fragment| find(fragment, column));
         candidates.reduce(|best, cell| if cell.beats(best) { cell } else { best })
     }
@@ -210,6 +213,7 @@ impl Document {
     }
 
     /// Whether the row has cells in more than one scope.
+    #[inline]
     pub(crate) fn has_fragments(&self) -> bool {
         self.cells.first().map(|cell| cell.scope) != self.cells.last().map(|cell| cell.scope)
     }
@@ -220,6 +224,9 @@ impl Document {
     }
 
     pub(crate) fn cell_in(&self, scope: ScopeId, column: ColumnId) -> Option<&Cell> {
+        if !self.has_fragments() {
+            return find(&self.cells, column).filter(|cell| cell.scope == scope);
+        }
         self.cells.binary_search_by_key(&(scope, column), Cell::slot).ok().map(|index| &self.cells[index])
     }
 
@@ -248,7 +255,12 @@ impl Document {
     }
 }
 
+#[inline]
 fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
+    // The store's own cells come first, and are asked for many times in each merge.
+    if column < ColumnId::FIRST_USER {
+        return fragment.iter().find(|cell| cell.column >= column).filter(|cell| cell.column == column);
+    }
     fragment.binary_search_by_key(&column, |cell| cell.column).ok().map(|index| &fragment[index])
 }
 

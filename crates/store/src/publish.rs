@@ -31,7 +31,7 @@ use crate::run::{Merge, Run};
 use crate::smuggling::confiscate;
 use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
 use crate::store::{CommitLock, Shared, Terms};
-use crate::{Document, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
+use crate::{Document, Place, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
 
 /// The last round, under the commit lock, waits until no more rows than this were written during the one before.
 const LAST_ROUND_ROWS: usize = 64;
@@ -285,7 +285,19 @@ fn merge_chunk(
     to_follow: &mut Vec<Follow>,
 ) -> Result<()> {
     let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
-    let mut merged: Vec<(RowKey, Document, Document, Sources)> = Vec::with_capacity(changes.len());
+    let mut write = |key: RowKey, old: &Document, new: &Document| -> Result<()> {
+        out.row(&*plan.schema, key, old, new);
+        if old.location_cell() != new.location_cell() {
+            for follow in Follow::after_move(key, new) {
+                // A parent that moves in this very publish looks for its children itself.
+                if matches!(follow, Follow::ChildrenOf(_)) || parent_has_wandered(basis, new)? {
+                    to_follow.push(follow);
+                }
+            }
+        }
+        Ok(())
+    };
+    let mut unplaced: Vec<(RowKey, Document, Document, Sources)> = Vec::new();
     let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
         confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
@@ -293,26 +305,19 @@ fn merge_chunk(
         let mut new = old.clone();
         if new.join(change) | plan.strip(key, &mut new) {
             let sources = forward(&mut new, &plan.holdings);
-            merged.push((key, old, new, sources));
+            if sources.is_empty() && new.cells().iter().all(|cell| cell.place != Place::PENDING) {
+                // At once, while the row is in the processor's cache.
+                write(key, &old, &new)?;
+            } else {
+                unplaced.push((key, old, new, sources));
+            }
         }
     }
     // One turn at the placer for the whole chunk gives neighbouring rows neighbouring positions, which are cheap to send.
     let mut placer = placer.lock();
-    merged.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
+    unplaced.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
     drop(placer);
-
-    for (key, old, new, _) in &merged {
-        out.row(&*plan.schema, *key, old, new);
-        if old.location_cell() != new.location_cell() {
-            for follow in Follow::after_move(*key, new) {
-                // A parent that moves in this very publish looks for its children itself.
-                if matches!(follow, Follow::ChildrenOf(_)) || parent_has_wandered(basis, new)? {
-                    to_follow.push(follow);
-                }
-            }
-        }
-    }
-    Ok(())
+    unplaced.iter().try_for_each(|(key, old, new, _)| write(*key, old, new))
 }
 
 fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {

@@ -3,9 +3,11 @@
 //! Commits, merges, index builds and the check all come through here, so a row, its items, its summaries and its index
 //! entries cannot be kept by two pieces of code that disagree.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
 
 use crate::keys::{self, Sink};
 use crate::location::has_wandered;
@@ -54,7 +56,7 @@ impl Totals {
 
     /// Writes each sum once, at every level.
     pub(crate) fn write(&self, sink: &mut dyn Sink) {
-        let mut sums: BTreeMap<_, _> = self.corrections.iter().copied().collect();
+        let mut sums: HashMap<_, _> = self.corrections.iter().copied().collect();
         for (&(set, scope, point), &difference) in &self.buckets {
             set.levels().iter().for_each(|level| *sums.entry(set.key(scope, *level, point)).or_default() += difference);
         }

@@ -20,6 +20,7 @@ use crate::engine::{Engine, Writes};
 use crate::folder::Folder;
 use crate::group::Queue;
 use crate::keys::{self, Sink};
+use crate::parallel::share_out;
 use crate::placer::Placer;
 use crate::publish::Publisher;
 use crate::recent::Recent;
@@ -409,10 +410,11 @@ impl Store {
             let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
             return self.queue.submit(&self.shared, listed, terms).map(drop);
         }
-        let mut runs = Vec::new();
-        for changes in changes {
-            runs.extend(changes.into_runs()?);
-        }
+        let threads = changes.len().clamp(1, self.shared.options.threads_for(size * 128));
+        let sorted = share_out(threads, changes.into_iter().map(Ok), |changes| {
+            changes.map(Changes::into_runs).collect::<Result<Vec<_>>>()
+        })?;
+        let mut runs = Vec::from_iter(sorted.into_iter().flatten().flatten());
         let _rushing = (size >= RUSH_ROWS)
             .then(|| self.shared.rush.join(&self.shared.engine, self.shared.options.threads.min(8) + 2));
         let mut publisher = Publisher::begin(&self.shared);
