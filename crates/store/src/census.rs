@@ -12,8 +12,8 @@
 //! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which shows
 //! them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
 
-use std::collections::hash_map::Entry;
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use roaring::RoaringTreemap;
 

@@ -206,6 +206,28 @@ fn a_half_written_last_commit_is_not_damage() {
     assert_eq!(tablet.rows(), expected);
 }
 
+/// A crash leaves the zeros that were laid ahead of the log, and may leave some of a last commit unwritten among them.
+#[test]
+fn zeros_after_the_log_are_not_damage() {
+    for unwritten in [0, 1, 30] {
+        let (_, tablet, keys) = pair();
+        let rows = tablet.folder.path().join("rows");
+        let (before, watermark) = (tablet.rows(), fs::read(rows.join("WATERMARK")).unwrap());
+        tablet.set(&keys[2..3], LEFT, 1);
+        let (after, path) = (tablet.rows(), largest(&rows, |name| name.ends_with(".log")));
+        let mut log = fs::read(&path).unwrap();
+        let end = log.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        assert!(log.len() > end + 100);
+        log[end - unwritten..].fill(0);
+        let tablet = tablet.restart_after(|rows| {
+            fs::write(path, log).unwrap();
+            fs::write(rows.join("WATERMARK"), watermark).unwrap();
+        });
+        assert!(!tablet.store.needs_salvage());
+        assert_eq!(tablet.rows(), if unwritten == 0 { after } else { before });
+    }
+}
+
 #[test]
 fn a_spoilt_last_commit_is_damage() {
     let (_, tablet, _) = pair();

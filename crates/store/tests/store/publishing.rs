@@ -114,3 +114,18 @@ fn lost_rows_change_the_fingerprint_and_not_the_heads() {
     assert_eq!((heads(&before), after.fingerprint().unwrap().count), (heads(&after), 98));
     node.assert_sound();
 }
+
+#[test]
+fn rows_read_together_are_those_read_one_by_one() {
+    let (node, mut random) = (Node::depot(), StdRng::seed_from_u64(5));
+    let keys = node.insert(Location::GLOBAL, 2000);
+    keys[300..500].iter().chain(keys.iter().step_by(7).skip(100)).for_each(|key| node.delete(*key));
+    let unknown = (1..200).map(|step| RowKey::new(keys[0].table, RowId(keys[1999].row.0 + step)));
+    let (keys, snapshot) = (Vec::from_iter(keys.iter().copied().chain(unknown)), node.store.snapshot());
+    // From far apart, which are looked up, to neighbours and repeats, which are scanned.
+    for count in [20, 400, 5000] {
+        let wanted = Vec::from_iter((0..count).map(|_| *keys.choose(&mut random).unwrap()));
+        let one_by_one = Vec::from_iter(wanted.iter().map(|key| snapshot.document(*key).unwrap()));
+        assert_eq!(snapshot.documents(&wanted).unwrap(), one_by_one);
+    }
+}
