@@ -12,6 +12,10 @@ The schema comes from `pg_dump`, since reading the catalogs ourselves would be r
 requirement, so the rows come from `psql` too, and every way of connecting that libpq knows works without any code of ours. The dump is not
 fed to `psql`, though: a hostile server can put backslash commands in one.
 
+The first trial on Harrowgate's schema showed that naming the scope column is not enough: some 30 child tables would have gone to every tablet,
+without a word. So the import names such tables, and `--scope-children` finds their parents. The first trial with partitioned tables left the
+application without the table that it queries, so those become plain tables.
+
 Scopes are set before the rows are copied. Setting them afterwards would write every row twice, and leave its old values in the scope that
 every tablet holds.
 
@@ -24,6 +28,17 @@ every tablet holds.
 | A snapshot's documents and heads | One format for backups and seeds. Small. A restore derives the indexes anew, so it does not inherit damage in them. | A restore costs as much as a first sync. |
 
 The last was chosen. A depot is rarely restored, and then has peers, while tablets are seeded by the hundred.
+
+One run each, with Harrowgate's 60 tables and 1,990,798 rows, on a shared 32-core machine that was overloaded, so take the times as rough:
+
+| | time | size |
+| --- | --- | --- |
+| import | 48 s, half of it for indexes and constraints | a folder of 331 MB |
+| backup | 3.9 s | 80 MB |
+| restore | 13.6 s | a folder of 283 MB |
+| a seed of one region in ten | 2.3 s | 8.7 MB |
+
+A seed reads all of the depot's rows, whatever its scopes. That is one code path and a sequential scan, and a seed serves a whole region.
 
 A copy of a stopped folder ends a run, and a backup is taken in the middle of one. Two things had relied on the former, and were found by
 reading the code before the tests were written:
@@ -54,6 +69,9 @@ cost of one small key in each commit's write.
 It is rendered on the node, one page of nodes at a time, and a short script swaps the parts that change. Sending all 3,000 tablets as JSON
 every two seconds would have been simpler, and useless over a poor link. Counting conflicts can take seconds after a large merge and anybody may
 ask, so it runs at most a tenth of the time and a report makes do with the last count.
+
+A sender first showed its own count of what it had queued. On a 1 Mbit/s link it showed no transfer at all while the receiver was at 43%,
+which no test had noticed and the first look at the page did. So the receiver now tells it, once a second.
 
 "Last seen" was at first each depot's own, which left 2,925 of 3,000 tablets "not seen" on any one page. As replicated rows, 3,000 tablets'
 comings and goings would go to 3,000 tablets. So depots pass the times on among themselves, outside sync, over the links that do not rest.

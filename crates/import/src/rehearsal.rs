@@ -154,7 +154,7 @@ impl Findings {
             note(!is_utc, format!("time zone {time_zone}"), "sessions start in UTC unless the client sets another");
             let reason = "logins and privileges are not copied; make logins on each node with CREATE USER";
             note(!logins.is_empty(), format!("logins {}", logins.join(", ")), reason);
-            let reason = "a database's settings are not copied; have the client set them";
+            let reason = "a database's settings are not copied; set them again with ALTER DATABASE";
             note(!settings.is_empty(), format!("settings {}", settings.join(", ")), reason);
         }
         Ok(())

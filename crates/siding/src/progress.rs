@@ -29,6 +29,9 @@ impl Progress {
         if self.shown.elapsed() >= Duration::from_millis(if self.is_terminal { 100 } else { 2000 }) {
             self.shown = Instant::now();
             self.print(if self.is_terminal { "" } else { "\n" });
+            if !self.is_terminal {
+                self.line.clear();
+            }
         }
     }
 

@@ -12,6 +12,8 @@ use siding_net::{PeerReport, Sighting, Transfer};
 use siding_store::NodeId;
 
 const PAGE_NODES: usize = 50;
+/// A little more than the time between two reports of a tablet that stays connected to another depot.
+const LATELY_SECONDS: u64 = 330;
 
 /// Which nodes a report lists.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,7 +32,9 @@ pub enum Show {
     #[default]
     All,
     Connected,
-    /// From this node. Those that have been away longest come first.
+    /// Those that another depot has just seen.
+    Elsewhere,
+    /// Those that have been away longest come first.
     Offline,
     NotSeen,
     ShutOut,
@@ -131,13 +135,14 @@ fn describe(
     last_seen_at: Option<u64>,
     last_seen_by: Option<String>,
 ) -> Node {
+    let is_lately = last_seen_at.is_some_and(|at| at.saturating_add(LATELY_SECONDS) > seconds(SystemTime::now()));
     let (state, group) = match peer {
         _ if member.is_some_and(|member| member.shut_out.is_some()) => ("shut out", Show::ShutOut),
         Some(PeerReport { connected: true, held_back: true, .. }) => ("held back", Show::Connected),
         Some(PeerReport { connected: true, in_sync: true, .. }) => ("in sync", Show::Connected),
         Some(PeerReport { connected: true, .. }) => ("syncing", Show::Connected),
         None if last_seen_at.is_none() => ("not seen", Show::NotSeen),
-        _ if last_seen_by.is_some() => ("elsewhere", Show::Offline),
+        _ if last_seen_by.is_some() && is_lately => ("elsewhere", Show::Elsewhere),
         _ => ("offline", Show::Offline),
     };
     Node {

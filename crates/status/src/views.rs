@@ -20,6 +20,7 @@ static TEMPLATES: LazyLock<Environment> = LazyLock::new(|| {
     templates.add_filter("number", number);
     templates.add_filter("bytes", bytes);
     templates.add_filter("duration", duration);
+    templates.add_filter("scopes", scopes);
     templates.add_filter("column", column);
     templates.add_filter("printable", printable);
     templates.add_filter("percent", |done: u64, total: u64| (u128::from(done) * 100 / u128::from(total.max(1))) as u64);
@@ -32,7 +33,7 @@ static TEMPLATES: LazyLock<Environment> = LazyLock::new(|| {
 });
 
 pub(crate) fn text(report: &Report) -> String {
-    render("text", Value::from_serialize(report))
+    render("text", Value::from_serialize(report)).trim_end().to_owned() + "\n"
 }
 
 /// `visit` has what belongs to one visitor: what was asked for, and the rows that the login may see.
@@ -66,6 +67,15 @@ fn duration(seconds: i128) -> String {
         seconds @ ..7200 => format!("{} min", seconds / 60),
         seconds @ ..172_800 => format!("{} h", seconds / 3600),
         seconds => format!("{} days", seconds / 86_400),
+    }
+}
+
+fn scopes(holds: String) -> String {
+    match holds.as_str() {
+        "everything" => holds,
+        "" => "no scope".to_owned(),
+        several if several.contains(", ") => format!("scopes {several}"),
+        one => format!("scope {one}"),
     }
 }
 
