@@ -31,6 +31,10 @@ use crate::upload::{Source, Upload};
 const WINDOW: usize = 48;
 /// The same behind a large batch. They would be merged together in any case.
 const NARROW_WINDOW: usize = 6;
+/// After an offer, the next waits this long for each span of which the peer took nothing, or until the peer shows that batch.
+/// When a partition heals, the manifests that a depot is offered would otherwise outweigh the rows.
+const PAUSE_PER_REFUSED_SPAN: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so they trickle on.
 const TRICKLE: Duration = Duration::from_secs(1);
 
@@ -61,6 +65,8 @@ pub(crate) struct Outflow {
     repair: Option<Upload>,
     started: u64,
     last_start: Option<Instant>,
+    /// How long after that the next batch may start.
+    pause: Duration,
     /// For each batch that the peer has yet to show, the sequence that it will then show.
     unshown: VecDeque<u64>,
     pub shown_sequence: Option<u64>,
@@ -109,6 +115,7 @@ impl Outflow {
             repair: None,
             started: 0,
             last_start: None,
+            pause: Duration::ZERO,
             unshown: VecDeque::new(),
             shown_sequence: None,
             is_held_back: false,
@@ -142,8 +149,16 @@ impl Outflow {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        let window = if self.is_behind_large() { NARROW_WINDOW } else { WINDOW };
-        self.unshown.len() < window || self.deadline().is_some_and(|due| due <= now)
+        self.wait().is_some_and(|wait| self.last_start.is_none_or(|last| wait.is_zero() || last + wait <= now))
+    }
+
+    /// How long after the last batch the next may start. `None` if not until the peer shows more.
+    fn wait(&self) -> Option<Duration> {
+        match self.unshown.len() {
+            0 => Some(Duration::ZERO),
+            unshown if self.is_held_back => Some(if unshown < WINDOW { Duration::ZERO } else { TRICKLE }),
+            unshown => (unshown < if self.is_behind_large() { NARROW_WINDOW } else { WINDOW }).then_some(self.pause),
+        }
     }
 
     fn has_more(&self) -> bool {
@@ -154,11 +169,10 @@ impl Outflow {
         self.started - (self.unshown.len() as u64) < self.last_large && !self.is_held_back
     }
 
-    /// When a batch that the window keeps back may go all the same.
+    /// When a batch that is being kept back may go.
     pub fn deadline(&self) -> Option<Instant> {
-        let is_waiting =
-            self.is_held_back && self.unshown.len() >= WINDOW && self.is_between_batches() && self.has_more();
-        self.last_start.filter(|_| is_waiting).map(|last| last + TRICKLE)
+        let wait = self.wait().filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
+        Some(self.last_start? + wait)
     }
 
     fn has_news(&self) -> bool {
@@ -189,7 +203,7 @@ impl Outflow {
         let is_large = has_company && manifest.positions() > limit;
         let is_offered = is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
-        self.last_start = Some(now);
+        (self.last_start, self.pause) = (Some(now), Duration::ZERO);
         self.unshown.push_back(sequence);
         if is_large {
             self.last_large = self.started;
@@ -252,6 +266,8 @@ impl Outflow {
         if lengths.len() != manifest.spans.len() || !manifest.spans.iter().zip(lengths).all(fits) {
             return Err(NOT_OFFERED);
         }
+        let refused = lengths.iter().filter(|length| **length == 0).count();
+        self.pause = LONGEST_PAUSE.min(PAUSE_PER_REFUSED_SPAN.saturating_mul(refused as u32));
         manifest.spans.iter_mut().zip(lengths).for_each(|(span, length)| span.from = span.to - length);
         self.upload = Some(Upload::taken(self.source(snapshot, manifest)));
         Ok(())
