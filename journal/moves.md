@@ -80,7 +80,8 @@ then lost, that tablet was held back everywhere until `siding.release`, although
   the depot that wrote it is known to have lost it: it is this very node, this node has joined under its name, or it has been revoked.
 
 **What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And a depot's
-batch that left out what a tablet's held batch had brought waited for that batch's proofs, for ever.
+batch that left out what a tablet's held batch had brought waited for that batch's proofs, for ever; once more so after the head that named them
+had been published by another way.
 
 **Limits.** A tablet that goes to *another* depot is held there until the lost one is back or revoked. A head names at most about 64 places that
 were copied from; the merge after that is placed like a transaction, and starts the count again.

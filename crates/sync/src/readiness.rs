@@ -181,8 +181,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// A depot is believed about moves without them, and so is a head that a depot among `entries` shows too. That one
-    /// leaves out what `entry` has, so the two could otherwise wait together for ever.
+    /// A depot is believed about moves without them, and so is a head that this node shows, or a depot among `entries`.
+    /// That depot leaves out what `entry` has, so the two could otherwise wait together for ever.
     fn proofs(&self, entry: &Entry, entries: &[&Entry]) -> Vec<Proof> {
         let is_depots = |entry: &&&Entry| entry.piece.is_believed(self.authority);
         if entry.proofs.is_empty() || is_depots(&&entry) {
@@ -191,6 +191,10 @@ impl<'a> Judge<'a> {
         let manifests = Vec::from_iter(entries.iter().filter(is_depots).map(|entry| &entry.piece.manifest));
         let is_vouched_for = |Need { scope, writer, position }| {
             manifests.iter().any(|it| it.find((scope, writer)).is_some_and(|index| it.spans[index].to >= position))
+                || self
+                    .snapshot
+                    .head(scope, writer)
+                    .is_ok_and(|head| head.is_some_and(|head| head.position >= position))
         };
         entry.proofs.iter().copied().filter(|proof| !is_vouched_for(proof.named_by)).collect()
     }
