@@ -63,6 +63,9 @@ The simulation found these, in this order. Each number is a seed of the version 
 A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
 not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.
 
+The fault run found two wrong entries in `siding.conflicts`, both where the stale node never got its census: a salvaged update had no key, and a
+child that had only followed its parent was listed with all that the move had copied.
+
 **What remains.** A census cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
 receiver drops such a row, and repair brings it back from any node that was not behind. It is lost if there is no such node.
 

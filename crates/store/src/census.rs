@@ -19,7 +19,7 @@ use roaring::RoaringTreemap;
 
 use crate::bytes::{Reader, put_varint};
 use crate::changes::Changes;
-use crate::location::rootless;
+use crate::rootless::epitaph;
 use crate::run::Run;
 use crate::smuggling::link;
 use crate::store::Shared;
@@ -142,16 +142,6 @@ impl Census {
         let is_there = self.writers.get(&writer).is_some_and(|it| it.positions.contains(position));
         !is_there && (position <= horizon(writer).position || horizon(root.version.author).has_outlived(root))
     }
-}
-
-/// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
-/// It erases nothing: if the sender had only lost the row, repair brings it back whole.
-fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
-    let has_late_writes = late.has_fragments() || late.columns().any(|cell| !cell.erased);
-    let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else { return Document::default() };
-    let key = gone.columns().filter(|cell| key_columns.contains(&cell.column));
-    let key = key.map(|cell| Cell { place: Place::PENDING, ..cell.clone() });
-    Document::from_cells(key.chain([Cell { value: gone.digests(), ..rootless(root.scope) }]).collect())
 }
 
 /// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those. No item of the tombstone

@@ -16,6 +16,7 @@ mod ids;
 mod keys;
 mod location;
 mod record;
+mod rootless;
 mod schema;
 mod seal;
 mod smuggling;

@@ -17,6 +17,7 @@
 
 use smallvec::SmallVec;
 
+use crate::rootless::word_on_root;
 use crate::smuggling::link;
 use crate::{Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeId, Version};
 
@@ -111,26 +112,6 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         }
     }
     sources
-}
-
-/// The cell that says that the row's root is not in `scope`, where it was inserted.
-pub(crate) fn rootless(scope: ScopeId) -> Cell {
-    Cell { column: ColumnId::ROOTLESS, value: CellValue::new(), ..link(scope, scope) }
-}
-
-/// A node that missed a delete can move the row after it was collected. Nodes that hold only the new scope see a copy of
-/// the root, so whoever holds both tells them that the real one is gone. It may only have been lost here, though. Whoever
-/// has the row alive then takes that back for good, since a row that has moved is not collected. Only the mark in the old scope counts
-/// for that, because it comes with any census that would take the root away.
-fn word_on_root(document: &Document) -> Option<Cell> {
-    let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
-    match (document.cell_in(birthplace, ColumnId::LOCATION), document.cell_in(birthplace, ColumnId::ROOTLESS)) {
-        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(rootless(birthplace)),
-        (Some(_), Some(mark)) if !mark.erased && !document.is_deleted() => {
-            Some(Cell { erased: true, ..rootless(birthplace) })
-        }
-        _ => None,
-    }
 }
 
 /// Where its author put the write, if that is here. A copy may be lost with the node that made it. A drag has no place

@@ -22,9 +22,10 @@ use crate::engine::{Engine, Writes};
 use crate::folder::{Folder, KEY_FILE};
 use crate::keys::{self, Sink};
 use crate::ranges::{decode_head, head_key};
+use crate::rootless::epitaph;
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
-use crate::{Batch, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication};
+use crate::{Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication};
 use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
 pub(crate) const LIMPING: &str = "LIMPING";
@@ -233,7 +234,22 @@ impl Rescue<'_> {
                 _ => self.draft.adopt(key, Document::from_cells(cells))?,
             }
         }
+        if has_news {
+            self.add_epitaph(key, document)?;
+        }
         Ok(has_news)
+    }
+
+    /// The peers may have collected the row, and then only the damaged database has the key to list its writes under.
+    fn add_epitaph(&mut self, key: RowKey, document: &Document) -> Result<()> {
+        let (stored, mut gone, mut late) = (self.snapshot.document(key)?, Vec::new(), Vec::new());
+        let is_rooted = |cell: &Cell| stored.cell_in(cell.scope, ColumnId::LOCATION).is_some();
+        for cell in document.cells().iter().filter(|cell| self.snapshot.holdings().contains(cell.scope)) {
+            let is_gone = !is_rooted(cell) && !self.is_news(cell.scope, cell.place)?;
+            if is_gone { &mut gone } else { &mut late }.push(cell.clone());
+        }
+        let key_columns = self.snapshot.schema().key_columns(key.table);
+        self.draft.adopt(key, epitaph(&Document::from_cells(gone), &Document::from_cells(late), &key_columns))
     }
 
     fn is_news(&mut self, scope: ScopeId, place: Place) -> Result<bool> {

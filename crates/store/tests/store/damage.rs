@@ -132,6 +132,19 @@ fn salvaged_commits_are_unsynced_until_a_peer_shows_them() {
     assert_eq!(tablet.store.unsynced(Reached::Peer), None);
 }
 
+#[test]
+fn a_salvaged_update_of_a_collected_row_says_which_writes_the_delete_saw() {
+    let (depot, tablet, keys) = pair();
+    let inserted = depot.store.snapshot().document(keys[100]).unwrap().cell(LEFT).cloned().unwrap();
+    depot.delete(keys[100]);
+    assert_eq!(depot.store.collect(&depot.store.snapshot().cutoffs().unwrap()).unwrap(), 1);
+    tablet.store.condemn().unwrap();
+    recover(&tablet.restart(), &depot);
+    let remains = depot.store.snapshot().document(keys[100]).unwrap();
+    assert!(remains.is_deleted() && remains.was_seen_by_delete(&inserted));
+    assert!(!remains.was_seen_by_delete(remains.cell(RIGHT).unwrap()));
+}
+
 /// Makes the second record of a log claim to be longer than the file.
 fn spoil_a_length(file: &Path) {
     spoil_a_header(file, 5, 0x7f);

@@ -165,6 +165,7 @@ fn a_row_that_was_lost_and_then_deleted_does_not_come_back_from_an_old_disk() {
 fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
     let keys = fleet.insert(0, "a", 3);
+    fleet.update(0, &keys, b"seen by the delete");
     fleet.sync(1, 0);
     let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
     let (mut draft, nothing) = (store.draft(&snapshot), [(ColumnId::FIRST_USER, b""); 0]);
@@ -179,4 +180,6 @@ fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
     fleet.connect(1, 0);
     fleet.settle();
     assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
+    let remains = fleet.store(1).snapshot().document(keys[0]).unwrap();
+    assert!(remains.was_seen_by_delete(remains.cell(VALUE).unwrap()), "what the move only copied would be listed");
 }
