@@ -61,6 +61,7 @@ fn mere_copies(document: &Document) -> Document {
         let is_beside = |root: &Cell| sees_all && root.place == cell.place && cell.version.author != cell.place.writer;
         root.is_some_and(|root| root.version == cell.version || is_beside(root))
     };
-    let has_original = |copy: &Cell| cells.iter().any(|it| it.column.is_user() && it.version == copy.version && !is_copy(it));
+    let has_original =
+        |copy: &Cell| cells.iter().any(|it| it.column.is_user() && it.version == copy.version && !is_copy(it));
     Document::from_cells(document.columns().filter(|cell| !has_original(cell)).cloned().collect())
 }

@@ -25,7 +25,9 @@ use crate::ranges::{decode_head, head_key};
 use crate::rootless::epitaph;
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
-use crate::{Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication};
+use crate::{
+    Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication,
+};
 use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
 pub(crate) const LIMPING: &str = "LIMPING";

@@ -81,23 +81,58 @@ enum Group {
 
 const GROUPS: usize = 4;
 
+/// A bit for each row whose document is in some runs, which it shares with other rows. Looking a row up reads a block of every
+/// run, and without this that is slower than a busy node writes rows, so that catching up never would.
+#[derive(Default)]
+struct RowFilter(Vec<u64>);
+
+impl RowFilter {
+    const WORDS: usize = 1 << 17;
+
+    /// `key` is in the space of documents or of graves.
+    fn bit(key: &[u8]) -> (usize, u64) {
+        let hash = crc32c::crc32c(&key[1..]) as usize;
+        (hash / 64 % Self::WORDS, 1 << (hash % 64))
+    }
+
+    fn insert(&mut self, key: &[u8]) {
+        let (word, bit) = Self::bit(key);
+        self.0.resize(Self::WORDS, 0);
+        self.0[word] |= bit;
+    }
+
+    fn may_have(&self, key: &[u8]) -> bool {
+        let (word, bit) = Self::bit(key);
+        self.0.get(word).is_some_and(|word| word & bit != 0)
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
+    }
+}
+
 /// Sorts one thread's changes to keys.
-pub(crate) struct Spool([Sorter; GROUPS]);
+pub(crate) struct Spool([Sorter; GROUPS], RowFilter);
 
 impl Spool {
     pub(crate) fn new(shared: &Shared) -> Self {
-        Self([4, 8, 16, 2].map(|share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share)))
+        let sorter = |share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share);
+        Self([4, 8, 16, 2].map(sorter), RowFilter::default())
     }
 
     /// Sorts what is left. Each thread does this for its own spool.
     pub(crate) fn finish(self) -> Result<Spooled> {
         let [documents, children, notes, rest] = self.0.map(Sorter::finish);
-        Ok(Spooled([documents?, children?, notes?, rest?]))
+        Ok(Spooled([documents?, children?, notes?, rest?], self.1))
     }
 
     fn sorter(&mut self, key: &[u8]) -> &mut Sorter {
         let group = match key[0] {
-            keys::DOCUMENT | keys::GRAVE => Group::Documents,
+            keys::DOCUMENT | keys::GRAVE => {
+                self.1.insert(key);
+                Group::Documents
+            }
             keys::CHILD => Group::Children,
             keys::NOTE => Group::Notes,
             _ => Group::Rest,
@@ -117,7 +152,7 @@ impl Sink for Spool {
 }
 
 #[derive(Default)]
-pub(crate) struct Spooled([Vec<Run>; GROUPS]);
+pub(crate) struct Spooled([Vec<Run>; GROUPS], RowFilter);
 
 pub(crate) struct Staged {
     pub(crate) plan: Plan,
@@ -139,6 +174,7 @@ impl Staged {
 
     pub(crate) fn add(&mut self, spooled: Spooled, totals: Totals) {
         self.runs.0.iter_mut().zip(spooled.0).for_each(|(runs, more)| runs.extend(more));
+        self.runs.1.absorb(spooled.1);
         self.unwritten.absorb(totals);
     }
 
@@ -149,8 +185,8 @@ impl Staged {
     /// The row, if the runs have any key of it.
     pub(crate) fn prepared(&self, key: RowKey) -> Result<Option<Prepared>> {
         let mut staged = None;
-        for space in [keys::DOCUMENT, keys::GRAVE] {
-            let start = keys::row(space, key);
+        let keys = [keys::DOCUMENT, keys::GRAVE].map(|space| keys::row(space, key));
+        for start in keys.into_iter().filter(|key| self.runs.1.may_have(key)) {
             let end = prefix_end(&start);
             match Merge::new(&self.runs.0[Group::Documents as usize], &start, end.as_deref())?.next_latest()? {
                 Some((_, Some(bytes))) => staged = Some(Document::decode(bytes)?),
