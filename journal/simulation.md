@@ -55,6 +55,10 @@ checks themselves 6%. Shorter runs or fewer nodes would make more seeds and test
 ## What it has found
 
 [strict-mode.md](strict-mode.md#without-sockets-or-clocks) and [moves.md](moves.md#forwarding-that-is-lost-with-its-depot) have the bugs in those parts.
+In 10,000 seeds it also found two sessions that never stopped talking: one gave way to another peer's transfer, opened a new round, could not
+lean on that transfer and gave way again. A session now gives way twice at most before it has a batch shown.
+
+It missed [a tablet that never heard that it had lost a scope](membership.md#hearing-that-a-scope-has-gone), because it tells nodes of their rights itself.
 
 ## Where the check was wrong
 

@@ -101,16 +101,8 @@ impl Placer {
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
     pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
         let Transaction { is_merge, mut touched, fragments, copied_from, has_linked } = std::mem::take(&mut self.open);
-        let mut stands_alone = is_merge;
-        for scope in touched.keys().filter(|_| !copied_from.is_empty()) {
-            let writer = self.writer;
-            let sources = self
-                .own_head(*scope)?
-                .needs
-                .iter()
-                .filter(|need| need.writer != writer && holdings.contains(need.scope));
-            stands_alone &= sources.count() < SOURCES_MAX;
-        }
+        let stands_alone =
+            is_merge && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
         for scope in fragments.into_iter().filter(|_| has_linked || !stands_alone) {
             touched.entry(scope).or_default();
         }
@@ -120,13 +112,8 @@ impl Placer {
             reach.push(Need { scope, writer: self.writer, position });
         }
 
-        let mut needs = if stands_alone { copied_from.clone() } else { reach.clone() };
-        // A copied cell may be part of a transaction with more in scopes that this node cannot vouch for.
-        for Need { scope, writer, .. } in copied_from {
-            let (stored, arriving) = (now.head(scope, writer)?, self.heads.get(&(scope, writer)));
-            let inherited = stored.iter().chain(arriving).flat_map(|head| &head.needs);
-            needs.extend(inherited.filter(|need| !holdings.contains(need.scope)));
-        }
+        let mut needs = self.inherited_needs(&copied_from, now, holdings)?;
+        needs.extend(if stands_alone { &copied_from } else { &reach });
         for own in &reach {
             let (head, is_elsewhere) = (self.own_head(own.scope)?, |need: &&Need| need.scope != own.scope);
             if !stands_alone {
@@ -138,6 +125,32 @@ impl Placer {
             needs.iter().filter(is_elsewhere).for_each(|need| require(&mut head.needs, *need));
         }
         Ok(reach)
+    }
+
+    fn has_room_for_sources<'a>(
+        &mut self,
+        scopes: impl Iterator<Item = &'a ScopeId>,
+        holdings: &Holdings,
+    ) -> Result<bool> {
+        let writer = self.writer;
+        let is_source = |need: &&Need| need.writer != writer && holdings.contains(need.scope);
+        for scope in scopes {
+            if self.own_head(*scope)?.needs.iter().filter(is_source).count() >= SOURCES_MAX {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A copied cell may be part of a transaction with more in scopes that this node cannot vouch for.
+    fn inherited_needs(&self, copied_from: &[Need], now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
+        let mut needs = Vec::new();
+        for &Need { scope, writer, .. } in copied_from {
+            let (stored, arriving) = (now.head(scope, writer)?, self.heads.get(&(scope, writer)));
+            let theirs = stored.iter().chain(arriving).flat_map(|head| &head.needs);
+            needs.extend(theirs.filter(|need| !holdings.contains(need.scope)));
+        }
+        Ok(needs)
     }
 
     /// Writes the heads that are news to `now`, and lists them.
