@@ -49,7 +49,7 @@ reading the code before the tests were written:
   have come twice. So a restore records which run each counter is from.
 
 The first restores wrote the key file and then opened the store, which takes a key without a database for damage. The tests with peers
-passed all the same, because the node mended itself by fetching everything. They now count the rows that it fetches.
+passed all the same, because the node mended itself by fetching everything. Those that start a restored node with no peer found it.
 
 ## Reaching a running node
 

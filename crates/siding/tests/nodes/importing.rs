@@ -101,6 +101,7 @@ fn a_database_that_is_in_use_is_copied_as_of_one_moment() {
                 client.batch_execute("INSERT INTO readings (defect) VALUES (1 + floor(random() * 60000))").unwrap();
             }
         });
+        site.postgres.eventually("SELECT count(*) > 6000 FROM readings", &["t"]);
         let (is_success, printed) = outcome(&mut site.import(&["--jobs", "1"]));
         is_done.store(true, std::sync::atomic::Ordering::Relaxed);
         assert!(is_success, "{printed}");

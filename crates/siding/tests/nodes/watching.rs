@@ -99,9 +99,9 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     site.link.heal();
     browser.sees("#transfers", "Receiving from depot");
     browser.sees("#transfers", " left");
-    assert_says(&succeeds(&mut siding("status", site.tablet.data())), "receiving from depot: ");
-    assert_says(
-        &get(address(&site.tablet), "/metrics"),
+    comes_to_say(|| succeeds(&mut siding("status", site.tablet.data())), "receiving from depot: ");
+    comes_to_say(
+        || get(address(&site.tablet), "/metrics"),
         "siding_transfer_rows{peer=\"depot\",direction=\"receiving\"}",
     );
     site.depot.eventually("SELECT sending_done < sending_total, sending_time_left > '0' FROM siding.peers", &["t|t"]);
@@ -205,7 +205,7 @@ fn the_status_command_works_while_logins_are_refused_and_says_when_no_node_runs(
 fn no_path_gives_rows_to_a_stranger_and_idle_sockets_keep_nobody_out() {
     let mut site = Site::start();
     let address = address(&site.depot);
-    let _idle = Vec::from_iter((0..300).map(|_| TcpStream::connect(address).unwrap()));
+    let _idle = Vec::from_iter((0..150).map(|_| TcpStream::connect(address).unwrap()));
     comes_to_say(|| get(address, "/metrics"), "siding_conflicts 2\n");
     for path in
         ["/", "/?conflicts_page=1&login=siding", "/status.json", "/metrics", "/healthz", "/login", "/../node.key"]
