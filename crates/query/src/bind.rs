@@ -193,7 +193,7 @@ impl<'a> Binder<'a> {
             bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
         }
         let (subqueries, common_tables, slots) = (self.subqueries, self.common_tables, Arc::new(self.slots));
-        let plan = Plan { root: output.node, outputs, subqueries, common_tables, slots };
+        let plan = Plan { root: output.node, outputs, subqueries, common_tables, slots, hoisted: Vec::new() };
         Ok(Bound { plan, columns, parameter_types, catalog: self.catalog, uses: self.uses })
     }
 

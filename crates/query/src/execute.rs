@@ -8,6 +8,7 @@ mod buffer;
 mod common;
 mod effects;
 mod expand;
+mod gather;
 mod join;
 mod lock;
 mod measure;
@@ -20,7 +21,7 @@ mod subquery;
 mod window;
 mod write;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,7 +35,8 @@ pub use measure::Measurements;
 
 use crate::Host;
 use crate::host::forward_to_host;
-use crate::plan::{Node, Plan, Step};
+use crate::plan::{FIRST_HOISTED, Node, Plan, Step};
+use crate::planner::Planned;
 
 /// The state of one node.
 trait Operator<'p> {
@@ -46,15 +48,35 @@ trait Operator<'p> {
 
     /// Says, after [`Self::open`], that no more than so many rows will be asked for.
     fn limit_to(&mut self, _rows: usize) {}
+
+    /// The input from whose rows this makes its own, if it may be run on a portion of them. See `gather`.
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        None
+    }
+
+    /// After [`Self::open`], the scan at the end of the drivers.
+    fn source<'a>(&'a mut self) -> Option<&'a mut siding_tables::Scan>
+    where
+        'p: 'a,
+    {
+        self.driver()?.source()
+    }
+
+    /// After [`Self::open`], has a hash join use its table among these, which it builds if that is missing.
+    fn share_table(&mut self, _: &mut join::Tables, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+        Ok(())
+    }
 }
 
 type Input<'p> = Box<dyn Operator<'p> + 'p>;
 
 /// What all the operators of one run of a statement share.
 struct Shared<'p> {
+    planned: &'p Arc<Planned>,
     plan: &'p Plan,
     snapshot: Snapshot,
     parameters: Vec<Value>,
+    hoisted: Vec<OnceCell<Value>>,
     memory: Memory,
     subqueries: Vec<RefCell<Option<subquery::Runner<'p>>>>,
     common_tables: Vec<RefCell<Option<common::SharedRows<'p>>>>,
@@ -70,15 +92,37 @@ struct Shared<'p> {
 
 /// The shared state together with the session, which is lent anew for each row.
 struct Run<'a, 'p> {
-    host: &'a dyn Host,
+    host: &'a dyn Context,
+    /// The same, except on a helper's thread.
+    session: Option<&'a dyn Host>,
     shared: &'a Shared<'p>,
+}
+
+impl<'a, 'p> Run<'a, 'p> {
+    fn new(host: &'a dyn Host, shared: &'a Shared<'p>) -> Self {
+        Self { host, session: Some(host), shared }
+    }
+
+    fn session(&self) -> &'a dyn Host {
+        self.session.expect("the planner gives helpers no step that needs the session")
+    }
 }
 
 impl Context for Run<'_, '_> {
     forward_to_host!();
 
     fn parameter(&self, index: usize) -> Result<Value> {
-        parameter(&self.shared.parameters, index)
+        let Some(place) = index.checked_sub(FIRST_HOISTED) else { return parameter(&self.shared.parameters, index) };
+        if let Some(known) = self.shared.hoisted[place].get() {
+            return Ok(known.clone());
+        }
+        let value = self.shared.plan.hoisted[place].eval(&[], self)?;
+        Ok(self.shared.hoisted[place].get_or_init(|| value).clone())
+    }
+
+    fn lend_parameter(&self, index: usize) -> Option<&Value> {
+        let hoisted = || self.shared.hoisted.get(index.checked_sub(FIRST_HOISTED)?)?.get();
+        self.shared.parameters.get(index).or_else(hoisted)
     }
 
     fn subquery(&self, id: usize, arguments: &[Value], _row: &[Value]) -> Result<Value> {
@@ -90,13 +134,16 @@ impl Context for Run<'_, '_> {
 pub struct WithParameters<'a> {
     pub host: &'a dyn Host,
     pub parameters: &'a [Value],
+    pub hoisted: &'a [Expr],
 }
 
 impl Context for WithParameters<'_> {
     forward_to_host!();
 
     fn parameter(&self, index: usize) -> Result<Value> {
-        parameter(self.parameters, index)
+        index
+            .checked_sub(FIRST_HOISTED)
+            .map_or_else(|| parameter(self.parameters, index), |place| self.hoisted[place].eval(&[], self))
     }
 }
 
@@ -105,12 +152,34 @@ fn parameter(values: &[Value], index: usize) -> Result<Value> {
 }
 
 impl<'p> Shared<'p> {
+    fn new(planned: &'p Arc<Planned>, snapshot: Snapshot, parameters: Vec<Value>, memory: Memory) -> Self {
+        let plan = &planned.plan;
+        Self {
+            planned,
+            plan,
+            hoisted: vec![OnceCell::new(); plan.hoisted.len()],
+            snapshot,
+            parameters,
+            memory,
+            subqueries: plan.subqueries.iter().map(|_| RefCell::new(None)).collect(),
+            common_tables: plan.common_tables.iter().map(|_| RefCell::new(None)).collect(),
+            rounds: RefCell::default(),
+            generations: Cell::new(0),
+            virtual_rows: RefCell::default(),
+            effects: RefCell::new(None),
+            written: Cell::new(0),
+            measurements: None,
+        }
+    }
+
     fn operator(&self, node: &'p Node) -> Input<'p> {
         let input = |position: usize| self.operator(&node.inputs[position]);
         let memory = &self.memory;
         let operator: Input = match &node.step {
             Step::Unit => Box::new(simple::Unit::default()),
             Step::Scan(scan) => Box::new(scan::TableScan::new(scan)),
+            Step::Fetch(scan) => Box::new(scan::FetchColumns::new(input(0), scan)),
+            Step::Gather(gather) => Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather)),
             Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan)),
             Step::Values(values) => Box::new(simple::ValueRows::new(values)),
             Step::Common(scan) => Box::new(common::CommonRows::new(scan)),
@@ -174,10 +243,15 @@ fn evaluate_into<'e>(
     frame: &[Value],
     run: &Run,
 ) -> Result<()> {
-    values.clear();
+    let mut count = 0;
     for expr in all {
-        values.push(expr.eval(frame, run)?);
+        if count == values.len() {
+            values.push(Value::Null);
+        }
+        expr.eval_into(&mut values[count], frame, run)?;
+        count += 1;
     }
+    values.truncate(count);
     Ok(())
 }
 
@@ -200,26 +274,15 @@ enum Phase {
 
 impl<'p> Execution<'p> {
     pub fn new(
-        plan: &'p Plan,
+        planned: &'p Arc<Planned>,
         host: &dyn Host,
         snapshot: Snapshot,
         parameters: Vec<Value>,
         measurements: Option<Rc<Measurements>>,
     ) -> Self {
-        let shared = Shared {
-            plan,
-            snapshot,
-            parameters,
-            memory: Memory::new(host.memory_pool()),
-            subqueries: plan.subqueries.iter().map(|_| RefCell::new(None)).collect(),
-            common_tables: plan.common_tables.iter().map(|_| RefCell::new(None)).collect(),
-            rounds: RefCell::default(),
-            generations: Cell::new(0),
-            virtual_rows: RefCell::default(),
-            effects: RefCell::new(None),
-            written: Cell::new(0),
-            measurements,
-        };
+        let memory = Memory::new(host.memory_pool());
+        let shared = Shared { measurements, ..Shared::new(planned, snapshot, parameters, memory) };
+        let plan = shared.plan;
         Self { root: shared.operator(&plan.root), frame: shared.new_frame(), shared, phase: Phase::Ready, returned: 0 }
     }
 
@@ -233,7 +296,9 @@ impl<'p> Execution<'p> {
         let mut node = &self.shared.plan.root;
         let candidates = loop {
             match &node.step {
-                Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Limit(_) => node = &node.inputs[0],
+                Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Fetch(_) | Step::Limit(_) => {
+                    node = &node.inputs[0]
+                }
                 Step::Scan(scan) => break vec![&scan.slots],
                 Step::Lock(lock) => break lock.tables.iter().map(|(slots, ..)| slots).collect(),
                 _ => return None,
@@ -257,7 +322,7 @@ impl<'p> Execution<'p> {
         if matches!(self.phase, Phase::Ready) {
             self.phase = self.start(host)?;
         }
-        let run = &Run { host, shared: &self.shared };
+        let run = &Run::new(host, &self.shared);
         match &self.phase {
             Phase::Streaming if self.root.next(run, &mut self.frame)? => {
                 evaluate_into(row, &self.shared.plan.outputs, &self.frame, run)?;
@@ -273,7 +338,7 @@ impl<'p> Execution<'p> {
 
     fn start(&mut self, host: &dyn Host) -> Result<Phase> {
         crate::check_stack()?;
-        let (run, plan) = (&Run { host, shared: &self.shared }, self.shared.plan);
+        let (run, plan) = (&Run::new(host, &self.shared), self.shared.plan);
         let is_write = |node: &Node| matches!(node.step, Step::Write(_));
         let writing =
             || (0..plan.common_tables.len()).filter(|id| plan.common_tables[*id].iter().any(|it| is_write(&it.node)));

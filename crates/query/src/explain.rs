@@ -79,7 +79,7 @@ impl Explainer<'_> {
     fn entry(&self, node: &Node, printer: &Printer) -> Entry {
         // As in PostgreSQL, a filter is a property of the step below it, and computing columns is not worth a line.
         let mut entry = match &node.step {
-            Step::Project(_) => self.entry(&node.inputs[0], printer),
+            Step::Project(_) | Step::Fetch(_) => self.entry(&node.inputs[0], printer),
             Step::Filter(conditions) | Step::Gate(conditions) => {
                 let mut entry = self.entry(&node.inputs[0], printer);
                 let name = if matches!(node.step, Step::Gate(_)) { "One-Time Filter" } else { "Filter" };
@@ -193,7 +193,8 @@ impl Entry {
 
 fn describe(node: &Node, printer: &Printer) -> Entry {
     match &node.step {
-        Step::Unit | Step::Filter(_) | Step::Gate(_) | Step::Project(_) => Entry::new("Result"),
+        Step::Unit | Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Fetch(_) => Entry::new("Result"),
+        Step::Gather(_) => Entry::new("Gather"),
         Step::Scan(scan) => describe_scan(scan, printer).on(&scan.slots.table.name, &scan.alias),
         Step::Virtual(scan) => Entry::new("Seq Scan").on(&scan.relation.name, &scan.alias),
         Step::Values(_) => Entry::new("Values Scan").on("*VALUES*", "*VALUES*"),

@@ -50,6 +50,19 @@ pub struct Plan {
     /// The queries of all WITH clauses, likewise.
     pub common_tables: Vec<Option<CommonTable>>,
     pub slots: Arc<Vec<SlotInfo>>,
+    /// Parts of conditions that are the same for all rows. They stand there as parameters, from [`FIRST_HOISTED`] on.
+    pub hoisted: Vec<Expr>,
+}
+
+pub const FIRST_HOISTED: usize = 1 << 20;
+
+impl Plan {
+    /// Visits the nodes of the statement itself, of its subqueries and of its WITH clauses.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
+        let subqueries = self.subqueries.iter().flatten().map(|subquery| &subquery.node);
+        let tables = self.common_tables.iter().flatten().map(|table| &table.node);
+        [&self.root].into_iter().chain(subqueries).chain(tables).for_each(|root| root.walk(visit));
+    }
 }
 
 /// A step with its inputs.
@@ -78,6 +91,10 @@ pub enum Step {
     /// One row with no columns.
     Unit,
     Scan(Scan),
+    /// Reads further columns of the rows that a scan below has given, once it is known that they are needed.
+    Fetch(Scan),
+    /// Has other threads run its input, each on some of the rows of the leftmost scan, and yields the rows in their order.
+    Gather(Gather),
     Virtual(VirtualScan),
     Values(Values),
     /// Reads a query of WITH.
@@ -153,6 +170,14 @@ pub struct Scan {
     pub access: Access,
     /// The positions of the columns that anything reads.
     pub wanted: Vec<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Gather {
+    /// How many rows of the scan a thread takes at a time.
+    pub portion: usize,
+    /// The input's slots that are read later.
+    pub carried: Vec<Slot>,
 }
 
 #[derive(Clone, Debug)]

@@ -12,8 +12,10 @@
 mod access;
 mod conditions;
 mod estimate;
+mod fetch;
 mod grouping;
 mod joins;
+mod parallel;
 mod prune;
 mod region;
 mod simplify;
@@ -69,6 +71,7 @@ impl Planned {
             subqueries: vec![None; bound.subqueries.len()],
             common_tables: vec![None; bound.common_tables.len()],
             slots: bound.slots.clone(),
+            hoisted: bound.hoisted.clone(),
         };
         planner.finish(&mut plan);
         Self { plan, answers: planner.answers.into_inner() }
@@ -115,7 +118,9 @@ impl Planner<'_> {
                 self.streaming(node, conditions, goal)
             }
             Step::Append | Step::Compare { .. } => self.combine(node, &conditions),
-            Step::Recursive { .. } | Step::Write(_) | Step::Gate(_) => self.filter(self.combine(node, &[]), conditions),
+            Step::Recursive { .. } | Step::Write(_) | Step::Gate(_) | Step::Fetch(_) | Step::Gather(_) => {
+                self.filter(self.combine(node, &[]), conditions)
+            }
             Step::Virtual(_) | Step::Common(_) => {
                 self.filter_whole(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
             }

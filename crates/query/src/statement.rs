@@ -134,23 +134,15 @@ impl Prepared {
 
     /// Whether a table that it reads has a partial index, which only a plan made for constants can use.
     pub fn meets_partial_index(&self) -> bool {
-        let (plan, mut is_met) = (&self.bound.plan, false);
-        let others = plan
-            .subqueries
-            .iter()
-            .flatten()
-            .map(|it| &it.node)
-            .chain(plan.common_tables.iter().flatten().map(|it| &it.node));
-        for root in others.chain([&plan.root]) {
-            root.walk(&mut |node| {
-                is_met |= matches!(&node.step, Step::Scan(scan) if scan.slots.table.indexes.iter().any(|it| it.predicate.is_some()))
-            });
-        }
+        let mut is_met = false;
+        self.bound.plan.walk(&mut |node| {
+            is_met |= matches!(&node.step, Step::Scan(scan) if scan.slots.table.indexes.iter().any(|it| it.predicate.is_some()))
+        });
         is_met
     }
 
     fn plan(&self, host: &dyn Host, snapshot: &Snapshot, parameters: &[Value]) -> Arc<Planned> {
-        let context = WithParameters { host, parameters };
+        let context = WithParameters { host, parameters, hoisted: &self.bound.plan.hoisted };
         let (facts, mut plans) = (Facts::new(snapshot, &context), self.plans.lock());
         match plans.iter().position(|planned| planned.is_current(&facts)) {
             Some(place) => plans[..=place].rotate_right(1),
@@ -165,7 +157,7 @@ impl Prepared {
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
         let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
-            Execution::new(&planned.plan, host, snapshot, parameters, None)
+            Execution::new(planned, host, snapshot, parameters, None)
         });
         Ok(Rows { running, row: Vec::new() })
     }
@@ -180,7 +172,7 @@ impl Prepared {
         let plan = &self.bound.plan;
         if let (Step::Unit, [value], []) = (&plan.root.step, plan.outputs.as_slice(), plan.subqueries.as_slice()) {
             crate::check_stack()?;
-            return value.eval(&[], &WithParameters { host, parameters });
+            return value.eval(&[], &WithParameters { host, parameters, hoisted: &self.bound.plan.hoisted });
         }
         let mut rows = self.run(host, snapshot(), parameters.to_vec())?;
         let value = rows.next(host)?.and_then(|row| row.first().cloned());
@@ -205,7 +197,7 @@ impl Prepared {
         let mut counts = Vec::new();
         if options.analyze {
             let (start, before, mut row) = (Instant::now(), snapshot.keys_read(), Vec::new());
-            let mut execution = Execution::new(&planned.plan, host, snapshot.clone(), parameters, measurements.clone());
+            let mut execution = Execution::new(&planned, host, snapshot.clone(), parameters, measurements.clone());
             let (outcome, passed) = siding_tables::count_stored_keys(|| -> Result<()> {
                 while execution.next(host, &mut row)? {}
                 Ok(())

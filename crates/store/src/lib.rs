@@ -78,7 +78,7 @@ pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, Table
 pub use keys::prefix_end;
 pub use location::Location;
 pub use options::Options;
-pub use pages::Reader;
+pub use pages::{Portion, Reader};
 pub use ranges::Items;
 pub use record::Record;
 pub use salvage::Salvaged;

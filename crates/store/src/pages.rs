@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::bytes::{self, put_sized};
 use crate::keys;
 use page::{Key, Page};
-pub use reader::Reader;
+pub use reader::{Portion, Reader};
 use space::Space;
 
 pub(crate) type Version = u64;

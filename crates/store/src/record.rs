@@ -72,7 +72,18 @@ impl Document {
 #[derive(Clone, Copy, Debug)]
 pub struct Record<'a>(pub &'a [u8]);
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    /// Each cell's column and value, in the order of their ids, and then `None` if the rest is damaged. A row that has
+    /// moved between scopes must be [visited](Self::visit) instead.
+    #[inline]
+    pub fn cells(self) -> Option<impl Iterator<Item = Option<(ColumnId, &'a [u8])>>> {
+        let (_, _, mut cells) =
+            split(self.0).filter(|(_, stamps, _)| stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS == 0))?;
+        Some(std::iter::from_fn(move || {
+            (!cells.is_empty()).then(|| RawCell::read(&mut cells).map(|cell| (cell.column, cell.value)))
+        }))
+    }
+
     pub fn document(self) -> Result<Document> {
         Document::decode(self.0)
     }
@@ -115,6 +126,18 @@ struct RawCell<'a> {
 impl<'a> RawCell<'a> {
     #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        // Nearly every cell of a user's column starts with four bytes for that, one for its stamp and one for its length.
+        if let Some((
+            &[a @ 0x80..=0xff, b @ 0x80..=0xff, c @ 0x80..=0xff, d @ ..0x80, tag @ ..0x80, length @ ..0x80],
+            rest,
+        )) = reader.0.split_first_chunk()
+            && u64::from(tag) & SEALED == 0
+        {
+            let value;
+            (value, reader.0) = rest.split_at_checked(length.into())?;
+            let column = [d, c, b, a].into_iter().fold(0, |sum, byte| sum << 7 | u32::from(byte & 0x7f));
+            return Some(Self { column: ColumnId(column), tag: tag.into(), value, seal: &[] });
+        }
         let column = ColumnId(reader.varint()?.try_into().ok()?);
         let tag = reader.varint()?;
         let value = reader.sized()?;

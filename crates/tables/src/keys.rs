@@ -30,6 +30,7 @@ pub(crate) fn flaw(key: RowKey) -> [u8; 4 + RowKey::LEN] {
 }
 
 /// An entry's key and its row.
+#[inline]
 pub(crate) fn split(entry: &[u8]) -> Result<(&[u8], RowId)> {
     let parts = entry.split_last_chunk::<ROW_ID_LEN>();
     let (key, row) = parts.ok_or_else(|| siding_values::Error::corrupt("an index entry is too short"))?;

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Document};
+use siding_store::{ColumnId, Document, Record};
+use siding_values::cell::Shortcut;
 use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell};
 use smallvec::SmallVec;
 
@@ -160,7 +161,7 @@ impl CellSource for Document {
     }
 }
 
-impl CellSource for siding_store::Record<'_> {
+impl CellSource for Record<'_> {
     #[inline]
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
         let visited = self.visit(last, |column, bytes| {
@@ -177,7 +178,13 @@ pub(crate) struct Decoder {
     /// In the order of the cells.
     stored: SmallVec<[(ColumnId, usize); 8]>,
     generated: Option<Box<Generated>>,
+    /// One for each of `stored`, once it has been seen that there are many rows.
+    shortcuts: Vec<Shortcut>,
+    rows: u8,
 }
+
+/// So many rows are decoded the plain way first.
+const FEW_ROWS: u8 = 4;
 
 /// Generated columns read others, which must not show in the caller's row.
 struct Generated {
@@ -193,7 +200,7 @@ impl Decoder {
         let stored = table.layout.cells.iter().copied().filter(|(_, position)| is_needed(position)).collect();
         let generated = (!hidden.is_empty())
             .then(|| Box::new(Generated { wanted: wanted.to_vec(), row: vec![Value::Null; table.columns.len()] }));
-        Self { table: Arc::clone(table), stored, generated }
+        Self { table: Arc::clone(table), stored, generated, shortcuts: Vec::new(), rows: 0 }
     }
 
     pub fn all(table: &Arc<Table>) -> Self {
@@ -228,6 +235,49 @@ impl Decoder {
             };
         }
         Ok(())
+    }
+
+    /// The same for a stored row, and several times quicker.
+    #[inline]
+    pub fn decode_record(&mut self, record: Record, row: &mut [Value]) -> Result<()> {
+        if self.rows < FEW_ROWS {
+            self.warm_up();
+        }
+        let Some(mut cells) = record.cells().filter(|_| !self.shortcuts.is_empty()) else {
+            return self.decode(&record, row);
+        };
+        let mut next = Some((ColumnId::LOCATION, &[][..]));
+        for (&(wanted, position), shortcut) in self.stored.iter().zip(&self.shortcuts) {
+            while next.is_some_and(|(cell, _)| cell < wanted) {
+                next = match cells.next() {
+                    Some(None) => return decode_stored(&self.table, &self.stored, &record, row),
+                    cell => cell.flatten(),
+                };
+            }
+            match next {
+                Some((cell, bytes)) if cell == wanted => {
+                    if !shortcut.read(bytes, &mut row[position]) {
+                        row[position] = self.table.columns[position].read(bytes);
+                    }
+                }
+                _ => row[position].set_to(&self.table.layout.missing[position]),
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn warm_up(&mut self) {
+        self.rows += 1;
+        if self.rows == FEW_ROWS && self.generated.is_none() {
+            let columns = self.stored.iter().map(|(_, position)| &self.table.columns[*position]);
+            self.shortcuts = columns.map(|column| Shortcut::new(&column.data_type)).collect();
+        }
+    }
+
+    /// Gives the values that are decoded from now on labels of their own. See [`Shortcut::Enum`].
+    pub fn renew(&mut self) {
+        self.rows = FEW_ROWS - 1;
     }
 
     /// A new row with the wanted columns, and NULL for the others.

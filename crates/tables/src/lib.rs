@@ -41,6 +41,6 @@ pub use keys::KeyRange;
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
-pub use siding_store::{RowId, Store, count_stored_keys};
+pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction};

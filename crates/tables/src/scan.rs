@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use siding_store::{Direction, Reader, RowId, TableId};
+use siding_store::{Direction, Portion, Reader, RowId, TableId};
 use siding_values::{Result, Value, error};
 
 use crate::catalog::{Oid, Table};
@@ -108,6 +108,40 @@ impl Scan {
         self.log.as_ref().map_or(Ok(()), |log| scan.find_own(log, &self.table, self.snapshot.tick, None))
     }
 
+    /// Takes all that is left of the scan, to be dealt out in portions. `None` if the transaction has a part in it.
+    pub fn take_rest(&mut self) -> Option<Reader> {
+        let (stored, table) = (&self.snapshot.stored, &self.table);
+        match (&self.source, self.index.as_deref_mut()) {
+            _ if self.log.is_some() || !self.has_stored_rows => None,
+            (Source::Table(_), _) => Some(self.rows.take().unwrap_or_else(|| stored.row_reader(TableId(table.oid)))),
+            (Source::Index, Some(IndexScan { stored: Entries::Stored(reader), place, .. })) => {
+                Some(std::mem::replace(reader, stored.entry_reader(table.indexes[*place].oid.to_be_bytes())))
+            }
+            _ => None,
+        }
+    }
+
+    /// Goes on with a portion instead of what it was started on, which must be the same as for the scan that dealt it.
+    pub fn take_up(&mut self, portion: Portion) {
+        self.decoder.renew();
+        match (&self.source, self.index.as_deref_mut()) {
+            (Source::Index, Some(IndexScan { stored: Entries::Stored(reader), .. })) => reader.take_up(portion),
+            _ => self
+                .rows
+                .get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)))
+                .take_up(portion),
+        }
+    }
+
+    /// Writes the wanted columns of a row that another scan of the same snapshot has given.
+    #[inline]
+    pub fn read(&mut self, id: RowId, row: &mut [Value]) -> Result<()> {
+        match self.log.as_ref().and_then(|log| log.lock().get(id, self.snapshot.tick).cloned()) {
+            Some(write) => self.decoder.decode(&write.version, row),
+            None => self.fetch(id, row).map(drop),
+        }
+    }
+
     /// Moves to the next row and writes each wanted column to `row[position]`, leaving the other slots alone.
     #[inline]
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
@@ -131,7 +165,7 @@ impl Scan {
             if scan.waiting.is_none() && scan.has_stored {
                 let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
                 match rows.next_row().map_err(from_store)? {
-                    Some((id, record)) if is_first(id) => return decoder.decode(&record, row).map(|()| Some(id)),
+                    Some((id, record)) if is_first(id) => return decoder.decode_record(record, row).map(|()| Some(id)),
                     Some((id, record)) => scan.waiting = Some((id, RowVersion::stored(record.0.into()))),
                     None => scan.has_stored = false,
                 }
@@ -182,10 +216,9 @@ impl Scan {
         }
         self.keys_read += 1;
         let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
-        let found = rows.with_row(id, |record| self.decoder.decode(&record, row)).map_err(from_store)?;
+        let found = rows.with_row(id, |record| self.decoder.decode_record(record, row)).map_err(from_store)?;
         found.ok_or_else(|| {
-            let name = self.index.as_ref().map_or("", |scan| &self.table.indexes[scan.place].name);
-            error!(INDEX_CORRUPTED, "index \"{name}\" lists a row that does not exist")
+            error!(INDEX_CORRUPTED, "an index of \"{}\" lists a row that does not exist", self.table.name)
                 .with_hint("SELECT * FROM siding.check() shows the extent of the damage.")
         })??;
         Ok(Some(id))

@@ -113,6 +113,11 @@ impl Snapshot {
         }
     }
 
+    /// Fails if the statement was cancelled or has timed out.
+    pub fn check_interrupt(&self) -> Result<()> {
+        self.reader.interrupt.check()
+    }
+
     /// How many rows and index entries the transaction's finished scans have asked for.
     pub fn keys_read(&self) -> u64 {
         self.reader.keys_read.load(Ordering::Relaxed)

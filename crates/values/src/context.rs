@@ -87,6 +87,11 @@ pub trait Context {
         Err(crate::error!(UNDEFINED_PARAMETER, "there is no parameter ${}", index + 1))
     }
 
+    /// The same without a clone, if the value is at hand.
+    fn lend_parameter(&self, _index: usize) -> Option<&Value> {
+        None
+    }
+
     /// Told while binding, when a parameter of type `unknown` is coerced to `ty`.
     fn infer_parameter(&self, _index: usize, _ty: &Type) -> Result<()> {
         Ok(())

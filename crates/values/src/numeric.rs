@@ -164,6 +164,7 @@ impl Numeric {
     }
 
     /// About how many bytes the digits take beyond the number itself: on the heap, or as zeros once it is printed.
+    #[inline]
     pub(crate) fn extra_size(&self) -> usize {
         let heap = if let Form::Large { mantissa, .. } = &self.0 { 48 + mantissa.bits() as usize / 3 } else { 0 };
         heap + self.scale() as usize
@@ -225,7 +226,17 @@ impl From<i64> for Numeric {
 }
 
 impl Ord for Numeric {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
+        match self.as_small().zip(other.as_small()) {
+            Some(((left, left_scale), (right, right_scale))) if left_scale == right_scale => left.cmp(&right),
+            _ => self.compare_at_one_scale(other),
+        }
+    }
+}
+
+impl Numeric {
+    fn compare_at_one_scale(&self, other: &Self) -> Ordering {
         if let Some((left, right, _)) = self.aligned(other) {
             return left.cmp(&right);
         }

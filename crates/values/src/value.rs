@@ -97,6 +97,38 @@ impl Value {
         Self::Record(Arc::new(Record { ty, values }))
     }
 
+    /// Whether it owns no memory. The compiler's own code to clone or drop a value is too large to be inlined.
+    #[inline(always)]
+    fn is_plain(&self) -> bool {
+        match self {
+            Self::Null | Self::Bool(_) | Self::Int(_) | Self::Float8(_) | Self::Uuid(_) => true,
+            Self::Date(_) | Self::Timestamp(_) | Self::TimestampTz(_) => true,
+            Self::Numeric(number) => number.as_small().is_some(),
+            _ => false,
+        }
+    }
+
+    /// An assignment, for loops over many rows.
+    #[inline(always)]
+    pub fn set(&mut self, value: Self) {
+        if self.is_plain() { std::mem::forget(std::mem::replace(self, value)) } else { *self = value }
+    }
+
+    /// The same, of a clone.
+    #[inline(always)]
+    pub fn set_to(&mut self, other: &Self) {
+        match other {
+            Self::Int(number) => self.set(Self::Int(*number)),
+            Self::Null => self.set(Self::Null),
+            Self::TimestampTz(micros) => self.set(Self::TimestampTz(*micros)),
+            Self::Numeric(number) if let Some((mantissa, scale)) = number.as_small() => {
+                self.set(Self::Numeric(Numeric::new(mantissa, scale)))
+            }
+            _ => *self = other.clone(),
+        }
+    }
+
+    #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
     }
@@ -139,14 +171,22 @@ impl Value {
     }
 
     /// About how many bytes this takes, counting what it points to. For memory budgets.
+    #[inline]
     pub fn memory_size(&self) -> usize {
+        match self {
+            Self::Numeric(number) => size_of::<Self>() + number.extra_size(),
+            _ if self.is_plain() => size_of::<Self>(),
+            _ => self.owned_size(),
+        }
+    }
+
+    fn owned_size(&self) -> usize {
         let all = |values: &[Value]| 64 + values.iter().map(Self::memory_size).sum::<usize>();
         size_of::<Self>()
             + match self {
                 Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Self::Padded(text) | Self::Caseless(text) => 16 + text.len(),
                 Self::Bytes(bytes) => 16 + bytes.len(),
-                Self::Numeric(number) => number.extra_size(),
                 Self::Jsonb(json) => json.memory_size(),
                 Self::Array(array) => all(array.elements()),
                 Self::Record(record) => all(&record.values),

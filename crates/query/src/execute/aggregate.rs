@@ -216,6 +216,10 @@ impl<'p> Operator<'p> for Grouping<'p> {
             }
         }
     }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.input)
+    }
 }
 
 /// `count(*)` of a whole table, which the snapshot knows without reading a row.

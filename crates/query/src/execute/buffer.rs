@@ -23,7 +23,7 @@ pub fn saved<'a>(frame: &'a [Value], slots: &'a [Slot]) -> impl Iterator<Item = 
 #[inline]
 pub fn restore(frame: &mut [Value], slots: &[Slot], values: &[Value]) {
     for (slot, value) in slots.iter().zip(values) {
-        frame[*slot] = value.clone();
+        frame[*slot].set_to(value);
     }
 }
 

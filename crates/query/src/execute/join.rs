@@ -1,8 +1,15 @@
 //! Nested loops, merge joins and hash joins. All yield rows in the order of their left input.
 
-use siding_values::{Context, Expr, Result, Value};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
-use super::buffer::{Buffer, KeyTable, Memory, is_unchanged, restore, saved};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use siding_values::{Context, Expr, Result, Value, error};
+
+use super::buffer::{Buffer, Memory, Reservation, is_unchanged, restore, saved, size_of_row};
 use super::memo::Memo;
 use super::{Input, Operator, Run, all_hold, evaluate_into};
 use crate::plan::{Join, JoinKind, Slot};
@@ -84,6 +91,10 @@ impl<'p> Operator<'p> for NestedLoop<'p> {
                 return Ok(true);
             }
         }
+    }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.left)
     }
 }
 
@@ -175,24 +186,47 @@ impl<'p> Operator<'p> for MergeJoin<'p> {
 }
 
 /// The end of a chain.
-const NONE: usize = usize::MAX;
+const NONE: u32 = u32::MAX;
+
+/// The right rows of a hash join. It does not change once it is built, so helpers can share it.
+#[derive(Default)]
+pub struct Hashed {
+    /// Each row's keys and then its carried values, end to end.
+    values: Vec<Value>,
+    /// For each row, the next with its key.
+    following: Vec<u32>,
+    chains: HashTable<Chain>,
+    hasher: RandomState,
+    /// The values of the outer slots that it was built for.
+    outer: Vec<Value>,
+}
+
+/// By the address of their joins.
+pub type Tables = BTreeMap<usize, Arc<Hashed>>;
+
+/// The first and last row of one key.
+struct Chain {
+    hash: u32,
+    first: u32,
+    last: u32,
+}
+
+/// The table takes its buckets from a hash's low bits and its tags from the high ones.
+fn widened(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
 
 pub struct HashJoin<'p> {
     left: Input<'p>,
     right: Input<'p>,
     join: &'p Join,
     hash: &'p [(Expr, Expr)],
-    /// The values of the outer slots that the table was built for, once it has been.
-    built_for: Option<Vec<Value>>,
-    keys: KeyTable,
-    rows: Buffer,
-    /// The first and last row of each key, and for each row the next with its key.
-    chains: Vec<(usize, usize)>,
-    following: Vec<usize>,
+    table: Option<Arc<Hashed>>,
+    reservation: Reservation,
     /// Which rows have had a match, if those without are wanted.
     matched: Vec<bool>,
     key: Vec<Value>,
-    candidate: usize,
+    candidate: u32,
     progress: Progress,
     /// Once the left rows are done, the next right row that may lack a match.
     leftover: Option<usize>,
@@ -200,22 +234,18 @@ pub struct HashJoin<'p> {
 
 impl<'p> HashJoin<'p> {
     pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, hash: &'p [(Expr, Expr)], memory: &Memory) -> Self {
-        Self {
-            left,
-            right,
-            join,
-            hash,
-            built_for: None,
-            keys: KeyTable::new(hash.len(), memory),
-            rows: Buffer::new(join.carried[1].len(), memory),
-            chains: Vec::new(),
-            following: Vec::new(),
-            matched: Vec::new(),
-            key: Vec::new(),
-            candidate: NONE,
-            progress: Progress::NeedsRow,
-            leftover: None,
-        }
+        let (table, matched, key, leftover) = Default::default();
+        let (reservation, progress) = (memory.reserve(), Progress::NeedsRow);
+        Self { left, right, join, hash, table, reservation, matched, key, candidate: NONE, progress, leftover }
+    }
+
+    fn width(&self) -> usize {
+        self.hash.len() + self.join.carried[1].len()
+    }
+
+    #[inline]
+    fn restore_row(&self, table: &Hashed, row: usize, frame: &mut [Value]) {
+        restore(frame, &self.join.carried[1], &table.values[row * self.width() + self.hash.len()..]);
     }
 
     fn keeps_right(&self) -> bool {
@@ -223,29 +253,37 @@ impl<'p> HashJoin<'p> {
     }
 
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        self.keys.clear();
-        self.rows.clear();
-        self.chains.clear();
-        self.following.clear();
+        self.reservation.release();
         let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti) && self.join.conditions.is_empty();
+        let (mut table, width) = (Hashed::default(), self.width());
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
             evaluate_into(&mut self.key, self.hash.iter().map(|(_, key)| key), frame, run)?;
-            let row = self.rows.len();
+            let row = u32::try_from(table.following.len()).ok().filter(|row| *row != NONE);
+            let row = row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
+            let hash = table.hasher.hash_one(&self.key[..]) as u32;
+            let is_same = |chain: &Chain| {
+                chain.hash == hash && table.values[chain.first as usize * width..].starts_with(&self.key)
+            };
             match self.key.iter().any(Value::is_null) {
                 true if self.keeps_right() => {}
                 true => continue,
-                false => match self.keys.insert(&self.key)? {
-                    (_, true) => self.chains.push((row, row)),
-                    _ if needs_one => continue,
-                    (number, false) => self.following[std::mem::replace(&mut self.chains[number].1, row)] = row,
+                false => match table.chains.entry(widened(hash), is_same, |chain| widened(chain.hash)) {
+                    Entry::Vacant(place) => _ = place.insert(Chain { hash, first: row, last: row }),
+                    Entry::Occupied(_) if needs_one => continue,
+                    Entry::Occupied(chain) => {
+                        table.following[std::mem::replace(&mut chain.into_mut().last, row) as usize] = row
+                    }
                 },
             }
-            self.following.push(NONE);
-            self.rows.push(saved(frame, &self.join.carried[1]))?;
+            table.following.push(NONE);
+            table.values.append(&mut self.key);
+            table.values.extend(saved(frame, &self.join.carried[1]));
+            self.reservation.grow(2 * size_of::<Chain>() + size_of_row(&table.values[row as usize * width..]))?;
         }
-        self.matched = vec![false; if self.keeps_right() { self.rows.len() } else { 0 }];
-        self.built_for = Some(saved(frame, &self.join.outer).collect());
+        self.matched = vec![false; if self.keeps_right() { table.following.len() } else { 0 }];
+        table.outer = saved(frame, &self.join.outer).collect();
+        self.table = Some(Arc::new(table));
         Ok(())
     }
 
@@ -253,26 +291,30 @@ impl<'p> HashJoin<'p> {
     fn probe(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         // With no left row, there may be no need for the table.
         let has_row = self.left.next(run, frame)?;
-        if self.built_for.is_none() && (has_row || self.keeps_right()) {
+        if self.table.is_none() && (has_row || self.keeps_right()) {
             self.build(run, frame)?;
         }
-        if !has_row || (self.rows.len() == 0 && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)) {
+        let Some(table) = self.table.as_ref().filter(|_| has_row) else { return Ok(false) };
+        if table.following.is_empty() && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi) {
             return Ok(false);
         }
         evaluate_into(&mut self.key, self.hash.iter().map(|(key, _)| key), frame, run)?;
-        self.candidate = self.keys.find(&self.key).map_or(NONE, |number| self.chains[number].0);
+        let (hash, width) = (table.hasher.hash_one(&self.key[..]) as u32, self.width());
+        let is_same =
+            |chain: &Chain| chain.hash == hash && table.values[chain.first as usize * width..].starts_with(&self.key);
+        self.candidate = table.chains.find(widened(hash), is_same).map_or(NONE, |chain| chain.first);
         self.progress = Progress::Unmatched;
         Ok(true)
     }
 
     fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        while self.candidate != NONE {
-            let row = self.candidate;
-            self.candidate = self.following[row];
+        while let Some(table) = self.table.as_ref().filter(|_| self.candidate != NONE) {
+            let row = self.candidate as usize;
+            self.candidate = table.following[row];
             if self.candidate != NONE {
                 run.check_interrupt()?;
             }
-            restore(frame, &self.join.carried[1], self.rows.row(row));
+            self.restore_row(table, row, frame);
             if all_hold(&self.join.conditions, frame, run)? {
                 if let Some(matched) = self.matched.get_mut(row) {
                     *matched = true;
@@ -286,7 +328,7 @@ impl<'p> HashJoin<'p> {
 
 impl<'p> Operator<'p> for HashJoin<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        self.built_for.take_if(|values| !is_unchanged(frame, &self.join.outer, values));
+        self.table.take_if(|table| !is_unchanged(frame, &self.join.outer, &table.outer));
         self.matched.fill(false);
         (self.progress, self.leftover) = (Progress::NeedsRow, None);
         self.left.open(run, frame)
@@ -308,7 +350,23 @@ impl<'p> Operator<'p> for HashJoin<'p> {
         };
         self.leftover = Some(row + 1);
         fill_with_nulls(frame, &self.join.carried[0]);
-        restore(frame, &self.join.carried[1], self.rows.row(row));
+        self.table.iter().for_each(|table| self.restore_row(table, row, frame));
         Ok(true)
+    }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.left)
+    }
+
+    fn share_table(&mut self, tables: &mut Tables, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let key = std::ptr::from_ref(self.join).addr();
+        if self.table.is_none() && !tables.contains_key(&key) {
+            self.build(run, frame)?;
+        }
+        match &self.table {
+            Some(table) => _ = tables.insert(key, Arc::clone(table)),
+            None => self.table = tables.get(&key).cloned(),
+        }
+        Ok(())
     }
 }

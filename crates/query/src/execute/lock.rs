@@ -22,7 +22,7 @@ impl<'p> LockRows<'p> {
         let mut has_changed = false;
         for (slots, mode, wait) in &self.lock.tables {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else { continue };
-            match run.host.transaction().lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
+            match run.session().transaction().lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
                 Locked::Same(_) => {}
                 Locked::Changed(row) => {
                     frame[slots.columns()].clone_from_slice(&row.values);

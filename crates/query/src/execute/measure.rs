@@ -68,6 +68,10 @@ impl<'p> Operator<'p> for Measured<'p> {
         Ok(found)
     }
 
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.operator)
+    }
+
     fn limit_to(&mut self, rows: usize) {
         self.operator.limit_to(rows);
     }

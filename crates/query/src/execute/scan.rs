@@ -10,7 +10,7 @@ use siding_values::key::{self, Order};
 use siding_values::{Context, Result, Value, bail};
 
 use super::buffer::Reservation;
-use super::{Operator, Run};
+use super::{Input, Operator, Run};
 use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan};
 
 /// How many ranges the lists of values in one scan may multiply out to.
@@ -38,7 +38,6 @@ pub struct TableScan<'p> {
 }
 
 enum Part<'p> {
-    Whole,
     Row(RowId),
     Range(&'p Index, KeyRange),
 }
@@ -155,7 +154,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
         if table.materialized.as_ref().is_some_and(|view| !view.populated) {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"{}\" has not been populated", table.name);
         }
-        self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted));
+        run.check_interrupt()?;
+        let reader =
+            self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted));
         match &self.scan.access {
             Access::Index { ranges, backwards }
                 if let [range] = &ranges[..]
@@ -165,7 +166,10 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 let reader = self.reader.as_mut().filter(|_| self.is_reading);
                 return reader.map_or(Ok(()), |reader| reader.start_range(range.index.oid, &self.only, *backwards));
             }
-            Access::Full => self.parts.push(Part::Whole),
+            Access::Full => {
+                reader.start_whole();
+                self.is_reading = true;
+            }
             Access::Rows(ids) => {
                 self.parts.extend(key_values(ids, frame, run)?.iter().filter_map(as_row_id).map(Part::Row))
             }
@@ -174,7 +178,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 self.seen = (ranges.len() > 1).then(|| (HashSet::default(), run.shared.memory.reserve()));
                 self.parts.sort_by_cached_key(|part| match part {
                     Part::Range(index, range) => (index.oid, start_of(index, range, *backwards)),
-                    Part::Whole | Part::Row(_) => Default::default(),
+                    Part::Row(_) => Default::default(),
                 });
             }
         }
@@ -195,17 +199,64 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     }
                     reservation.grow(2 * size_of::<RowId>())?;
                 }
-                frame[slots.row_id()] = row_id_value(id);
+                frame[slots.row_id()].set(row_id_value(id));
                 return Ok(true);
             }
             match self.parts.pop() {
-                Some(Part::Whole) => reader.start_whole(),
                 Some(Part::Row(id)) => reader.start_row(id)?,
                 Some(Part::Range(index, range)) => reader.start_range(index.oid, &range, backwards)?,
                 None => return Ok(false),
             }
             self.is_reading = true;
         }
+    }
+
+    fn source<'a>(&'a mut self) -> Option<&'a mut siding_tables::Scan>
+    where
+        'p: 'a,
+    {
+        self.reader.as_mut().filter(|_| self.is_reading)
+    }
+}
+
+pub struct FetchColumns<'p> {
+    input: Input<'p>,
+    scan: &'p Scan,
+    reader: Option<siding_tables::Scan>,
+}
+
+impl<'p> FetchColumns<'p> {
+    pub fn new(input: Input<'p>, scan: &'p Scan) -> Self {
+        Self { input, scan, reader: None }
+    }
+}
+
+impl<'p> Operator<'p> for FetchColumns<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.input.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        if !self.input.next(run, frame)? {
+            return Ok(false);
+        }
+        let Scan { slots, wanted, .. } = self.scan;
+        let reader =
+            self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, &slots.table, wanted));
+        match as_row_id(&frame[slots.row_id()]) {
+            Some(id) => reader.read(id, &mut frame[slots.columns()])?,
+            // An outer join has made the row up.
+            None => wanted.iter().for_each(|position| frame[slots.first + position] = Value::Null),
+        }
+        Ok(true)
+    }
+
+    fn limit_to(&mut self, rows: usize) {
+        self.input.limit_to(rows);
+    }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.input)
     }
 }
 
@@ -227,7 +278,7 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         if self.rows.is_none() {
             let (oid, known) = (self.scan.relation.oid, &run.shared.virtual_rows);
             let rows = known.borrow().get(&oid).cloned();
-            let rows = rows.map_or_else(|| run.host.virtual_rows(oid, &run.shared.snapshot), Ok)?;
+            let rows = rows.map_or_else(|| run.session().virtual_rows(oid, &run.shared.snapshot), Ok)?;
             known.borrow_mut().insert(oid, rows.clone());
             self.rows = Some(rows);
         }

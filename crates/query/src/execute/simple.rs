@@ -73,6 +73,10 @@ impl<'p> Operator<'p> for Filter<'p> {
         }
         Ok(false)
     }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.input)
+    }
 }
 
 pub struct Gate<'p> {
@@ -126,6 +130,10 @@ impl<'p> Operator<'p> for Project<'p> {
 
     fn limit_to(&mut self, rows: usize) {
         self.input.limit_to(rows);
+    }
+
+    fn driver(&mut self) -> Option<&mut Input<'p>> {
+        Some(&mut self.input)
     }
 }
 

@@ -113,16 +113,16 @@ impl<'p> WriteRows<'p> {
                 }
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
-                    Old::Stored(old) => effects(run).update(run.host, &writer, old, &mut self.row)?,
-                    Old::Shown(old) => writer.instead(run.host, Some(old), &mut self.row)?,
+                    Old::Stored(old) => effects(run).update(run.session(), &writer, old, &mut self.row)?,
+                    Old::Shown(old) => writer.instead(run.session(), Some(old), &mut self.row)?,
                 };
                 Ok(is_done && self.show_row(None, run, frame).map(|()| true)?)
             }
             (Action::Delete, Some(old)) => {
                 let writer = self.writer(Event::Delete);
                 let is_done = match &old {
-                    Old::Stored(old) => effects(run).delete(run.host, &writer, old)?,
-                    Old::Shown(old) => writer.instead(run.host, Some(old), &mut Vec::new())?,
+                    Old::Stored(old) => effects(run).delete(run.session(), &writer, old)?,
+                    Old::Shown(old) => writer.instead(run.session(), Some(old), &mut Vec::new())?,
                 };
                 Ok(is_done)
             }
@@ -133,11 +133,10 @@ impl<'p> WriteRows<'p> {
     fn insert(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let writer = self.writer(Event::Insert);
         let WriteTarget::Table(table) = &self.write.target else {
-            return Ok(
-                writer.instead(run.host, None, &mut self.row)? && self.show_row(None, run, frame).map(|()| true)?
-            );
+            return Ok(writer.instead(run.session(), None, &mut self.row)?
+                && self.show_row(None, run, frame).map(|()| true)?);
         };
-        if !writer.before(run.host, None, &mut self.row)? {
+        if !writer.before(run.session(), None, &mut self.row)? {
             return Ok(false);
         }
         if let Some(on_conflict) = &self.write.on_conflict
@@ -145,7 +144,7 @@ impl<'p> WriteRows<'p> {
         {
             return Ok(is_written);
         }
-        let id = effects(run).insert(run.host, &writer, &mut self.row)?;
+        let id = effects(run).insert(run.session(), &writer, &mut self.row)?;
         self.show_row(Some(id), run, frame).map(|()| true)
     }
 
@@ -157,8 +156,8 @@ impl<'p> WriteRows<'p> {
         run: &Run,
         frame: &mut [Value],
     ) -> Result<Option<bool>> {
-        let (write, transaction) = (self.write, run.host.transaction());
-        while let Some(id) = transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.host)? {
+        let (write, transaction) = (self.write, run.session().transaction());
+        while let Some(id) = transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())? {
             let Some(update) = &on_conflict.update else { return Ok(Some(false)) };
             let existing = match lock(table, id, RowLock::NoKeyUpdate, run)? {
                 Locked::Same(row) | Locked::Changed(row) => row,
@@ -169,7 +168,7 @@ impl<'p> WriteRows<'p> {
                 }
             };
             // Its key may have changed while the lock was awaited.
-            if transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.host)? != Some(id) {
+            if transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())? != Some(id) {
                 continue;
             }
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
@@ -207,7 +206,7 @@ impl<'p> WriteRows<'p> {
 }
 
 fn lock(table: &Arc<Table>, id: RowId, mode: RowLock, run: &Run) -> Result<Locked> {
-    run.host.transaction().lock_row(&run.shared.snapshot, table, id, mode, Wait::Block)
+    run.session().transaction().lock_row(&run.shared.snapshot, table, id, mode, Wait::Block)
 }
 
 impl<'p> Operator<'p> for WriteRows<'p> {
@@ -221,7 +220,7 @@ impl<'p> Operator<'p> for WriteRows<'p> {
         for event in [Event::Insert, Event::Update, Event::Delete] {
             if self.write.all_clauses().any(|clause| clause.action.event() == Some(event)) {
                 self.writers[event as usize] =
-                    Some(effects(run).begin(run.host, &self.write.target, event, &updated)?);
+                    Some(effects(run).begin(run.session(), &self.write.target, event, &updated)?);
             }
         }
         self.input.open(run, frame)

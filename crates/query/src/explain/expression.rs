@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use siding_values::{Context, Expr, ExprKind, Subscript, Test, Value, quote_identifier, quote_literal};
 
-use crate::plan::{AggregateCall, Node, Plan, Slot, Step};
+use crate::plan::{AggregateCall, FIRST_HOISTED, Node, Plan, Slot, Step};
 
 pub struct Printer<'a> {
     plan: &'a Plan,
@@ -65,6 +65,7 @@ impl<'a> Printer<'a> {
                 value => format!("{}::{}", quote_literal(&value.to_text(&expr.ty, self.context)), expr.ty),
             },
             ExprKind::Column(slot) => self.slot(*slot),
+            ExprKind::Parameter(index @ FIRST_HOISTED..) => print(&self.plan.hoisted[index - FIRST_HOISTED]),
             ExprKind::Parameter(index) => format!("${}", index + 1),
             ExprKind::Call { function, arguments } => match arguments.as_slice() {
                 [left, right] if function.is_operator() => {

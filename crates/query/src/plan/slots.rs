@@ -42,7 +42,7 @@ impl Step {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Unit | Self::Virtual(_) | Self::Common(_) | Self::Work { .. } => {}
-            Self::Append | Self::Compare { .. } | Self::Recursive { .. } => {}
+            Self::Append | Self::Compare { .. } | Self::Recursive { .. } | Self::Fetch(_) | Self::Gather(_) => {}
             Self::Scan(scan) => scan.access.for_each_expression(visit),
             Self::Values(values) => values.rows.iter().flatten().for_each(visit),
             Self::Filter(all) | Self::Gate(all) | Self::Distinct { keys: all, .. } => all.iter().for_each(visit),
@@ -68,6 +68,7 @@ impl Step {
         self.for_each_expression(&mut |expr| add_reads(expr, reads));
         match self {
             Self::Common(scan) => reads.extend(&scan.outer),
+            Self::Fetch(scan) => reads.extend([scan.slots.row_id()]),
             Self::Work { generation, .. } => reads.extend([*generation]),
             Self::Aggregate(aggregate) => reads.extend(&aggregate.dependents),
             Self::Compare { slots, .. } | Self::Recursive { slots, .. } => reads.extend(slots),

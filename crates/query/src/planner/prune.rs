@@ -3,9 +3,12 @@
 //! Scans then decode only those columns, sorts and hash tables keep only those values, and what nothing reads is not
 //! computed. Subqueries and queries of WITH join the plan as they turn out to be used.
 
+use std::sync::Arc;
+
 use siding_values::{Expr, ExprKind};
 
-use super::Planner;
+use super::parallel::WORK_MIN;
+use super::{Planner, fetch};
 use crate::plan::{Node, Plan, Slot, Slots, Step, add_reads};
 
 /// The queries that have frames of their own, and that are yet to be pruned.
@@ -33,16 +36,29 @@ impl Planner<'_> {
         let writes =
             tables.filter(|(_, table)| table.as_ref().is_some_and(|table| matches!(table.node.step, Step::Write(_))));
         pending.common_tables.extend(writes.map(|(id, _)| id));
+        // Most statements are far too small for threads, and need no copy of the slots.
+        let is_large = |node: &Node| node.estimate.total >= WORK_MIN;
+        let mut share_out = |node: &mut Node, is_drained| {
+            if is_large(node) {
+                self.share_out(node, is_drained, Arc::<Vec<_>>::make_mut(&mut plan.slots));
+            }
+        };
+        share_out(&mut plan.root, false);
         self.prune_under(&mut plan.root, &plan.outputs, &mut pending);
         loop {
             if let Some(id) = pending.subqueries.pop() {
                 if plan.subqueries[id].is_none() {
                     let subquery = plan.subqueries[id].insert(self.subquery(id).clone());
+                    // One that is run for each row may be run by a thread that is itself a helper.
+                    if subquery.outer.is_empty() {
+                        share_out(&mut subquery.node, false);
+                    }
                     self.prune_under(&mut subquery.node, std::slice::from_ref(&subquery.result), &mut pending);
                 }
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
                     let table = plan.common_tables[id].insert(self.common_table(id).clone());
+                    share_out(&mut table.node, false);
                     self.prune(&mut table.node, table.slots.iter().copied().collect(), &mut pending);
                 }
             } else {
@@ -64,6 +80,12 @@ impl Planner<'_> {
 
     /// `needed` has the slots that are read above this node, or by a loop's inner side to its right.
     fn prune(&self, node: &mut Node, mut needed: Slots, pending: &mut Pending) {
+        if let Some(scan) = fetch::worthwhile(node, &needed) {
+            *node = Node { estimate: node.estimate, ..node.take().then(Step::Fetch(scan)) };
+        }
+        if let Step::Fetch(scan) = &node.step {
+            scan.wanted.iter().for_each(|position| _ = needed.remove(&(scan.slots.first + position)));
+        }
         let among = |needed: &Slots, input: &Node| needed.intersection(&input.writes()).copied().collect::<Vec<Slot>>();
         let positions =
             |first: Slot, count: usize| needed.range(first..first + count).map(|slot| slot - first).collect();
@@ -78,6 +100,7 @@ impl Planner<'_> {
                     return self.prune(node, needed, pending);
                 }
             }
+            Step::Gather(gather) => gather.carried = among(&needed, &node.inputs[0]),
             Step::Sort(sort) => sort.carried = among(&needed, &node.inputs[0]),
             Step::Aggregate(aggregate) => {
                 aggregate

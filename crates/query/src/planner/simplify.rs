@@ -2,17 +2,23 @@
 //!
 //! A query of WITH that is read once takes the place of its reference. Constant expressions are evaluated. EXISTS and
 //! IN among the conditions of a WHERE become semi joins, and NOT EXISTS an anti join, for the planner to reorder.
+//! What a condition computes from parameters and the clock alone is hoisted out of it, to be computed once.
 
-use siding_values::{Context, Expr, ExprKind};
+use siding_values::{Category, Context, Expr, ExprKind, Volatility};
 
+use super::statistics::is_known_early;
 use crate::bind::conjuncts;
-use crate::plan::{CommonTable, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any, substitute};
+use crate::plan::{
+    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any, substitute,
+};
 
 /// How many subqueries of one WHERE become joins. Each makes the plan taller.
 const JOIN_LIMIT: usize = 16;
 
+const HOISTED_LIMIT: usize = 64;
+
 pub fn simplify(plan: &mut Plan, context: &dyn Context) {
-    let Plan { root, subqueries, common_tables, outputs, .. } = plan;
+    let Plan { root, subqueries, common_tables, outputs, hoisted, .. } = plan;
     // A query of WITH reads only earlier ones.
     for id in 0..common_tables.len() {
         let (earlier, rest) = common_tables.split_at_mut(id);
@@ -22,12 +28,12 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
         subqueries.iter_mut().flatten().for_each(|subquery| inline(&mut subquery.node, common_tables));
         inline(root, common_tables);
     }
-    rewrite(root, subqueries, context);
-    common_tables.iter_mut().flatten().for_each(|table| rewrite(&mut table.node, subqueries, context));
+    rewrite(root, subqueries, hoisted, context);
+    common_tables.iter_mut().flatten().for_each(|table| rewrite(&mut table.node, subqueries, hoisted, context));
     // A subquery has a higher id than those within it, which it copies as they were bound.
     for id in (0..subqueries.len()).rev() {
         let (inner, rest) = subqueries.split_at_mut(id);
-        rest[0].iter_mut().for_each(|subquery| rewrite(&mut subquery.node, inner, context));
+        rest[0].iter_mut().for_each(|subquery| rewrite(&mut subquery.node, inner, hoisted, context));
     }
     if !matches!(root.step, Step::Unit) {
         outputs.iter_mut().for_each(|output| fold(output, context));
@@ -51,10 +57,26 @@ fn fold(expr: &mut Expr, context: &dyn Context) {
     }
 }
 
-fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], context: &dyn Context) {
+fn hoist(expr: &mut Expr, hoisted: &mut Vec<Expr>) {
+    // Other stable functions may read what the statement itself changes, such as a setting.
+    let varies = &mut |part: &Expr| {
+        matches!(&part.kind, ExprKind::Call { function, .. }
+            if function.returns_set || (function.volatility != Volatility::Immutable && part.ty.category() != Category::DateTime))
+    };
+    let is_computed = matches!(expr.kind, ExprKind::Call { .. } | ExprKind::Cast { .. });
+    if !is_computed || hoisted.len() >= HOISTED_LIMIT || !is_known_early(expr) || expr.any(varies) {
+        return expr.children_mut().into_iter().for_each(|child| hoist(child, hoisted));
+    }
+    let place = hoisted.iter().position(|known| known == expr).unwrap_or(hoisted.len());
+    let whole = std::mem::replace(expr, Expr::parameter(FIRST_HOISTED + place, expr.ty.clone()));
+    hoisted.extend((place == hoisted.len()).then_some(whole));
+}
+
+fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], hoisted: &mut Vec<Expr>, context: &dyn Context) {
     let fold = |expr: &mut Expr| fold(expr, context);
-    let tidy = |conditions: &mut Vec<Expr>| {
+    let mut tidy = |conditions: &mut Vec<Expr>| {
         conditions.iter_mut().for_each(fold);
+        conditions.iter_mut().for_each(|condition| hoist(condition, hoisted));
         *conditions = std::mem::take(conditions).into_iter().flat_map(conjuncts).collect();
     };
     match &mut node.step {
@@ -83,7 +105,7 @@ fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], context: &dyn Conte
         }
         _ => {}
     }
-    node.inputs.iter_mut().for_each(|input| rewrite(input, subqueries, context));
+    node.inputs.iter_mut().for_each(|input| rewrite(input, subqueries, hoisted, context));
     node.height = 1 + node.inputs.iter().map(|input| input.height).max().unwrap_or(0);
 }
 

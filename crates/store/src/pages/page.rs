@@ -1,14 +1,35 @@
 //! A page: all that one snapshot has in a range of one space, in order.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 
 /// A place in a space: a key without the space's prefix, or the end.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Key {
     is_end: bool,
     /// The first 16 bytes, which settle nearly every comparison.
     head: (u64, u64),
     bytes: SmallVec<[u8; 24]>,
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.is_end, self.head).cmp(&(other.is_end, other.head)).then_with(|| {
+            match (self.bytes.len(), other.bytes.len()) {
+                (17.., 17..) => self.bytes[16..].cmp(&other.bytes[16..]),
+                (own, other) => own.cmp(&other),
+            }
+        })
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// The first `N` bytes, padded with zeros.
@@ -60,6 +81,11 @@ pub(super) struct Page {
 }
 
 impl Page {
+    pub fn with_room(bytes: usize) -> Self {
+        Self { entries: Vec::with_capacity(bytes / 32), bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    #[inline]
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -79,12 +105,14 @@ impl Page {
     #[inline]
     pub fn rank(&self, key: &Key) -> usize {
         let Some(key) = key.bytes() else { return self.len() };
-        let Some(rest) = key.strip_prefix(&self.shared[..]) else {
+        // These are a few bytes, for which a loop is quicker than a call.
+        if key.len() < self.shared.len() || key.iter().zip(&self.shared).any(|(own, shared)| own != shared) {
             return if key < &self.shared[..] { 0 } else { self.len() };
-        };
+        }
+        let rest = &key[self.shared.len()..];
         let head = u32::from_be_bytes(padded(rest));
         self.entries.partition_point(|entry| match entry.head == head {
-            true => &self.bytes[entry.key_at as usize..entry.value_at as usize] < key,
+            true => self.bytes[entry.key_at as usize + self.shared.len()..entry.value_at as usize].iter().lt(rest),
             false => entry.head < head,
         })
     }

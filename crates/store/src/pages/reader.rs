@@ -35,6 +35,8 @@ pub struct Reader {
     start: Key,
     end: Key,
     direction: Direction,
+    /// Or these, last first.
+    dealt: Vec<(Arc<Page>, Range<usize>)>,
     demand: Demand,
     batch: usize,
     /// The last look-up that missed, and how many before it each followed the last.
@@ -43,6 +45,13 @@ pub struct Reader {
     /// One that can look a key up again, since making it costs as much as the look-up.
     spare: Option<Cursor>,
     is_loader: bool,
+}
+
+/// Some consecutive keys of a scan, which any reader of the same table or index can be given.
+#[derive(Clone)]
+pub struct Portion {
+    pages: Vec<(Arc<Page>, Range<usize>)>,
+    direction: Direction,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,6 +92,7 @@ impl Reader {
             start: Key::default(),
             end: Key::end(),
             direction: Direction::Forward,
+            dealt: Vec::new(),
             demand: Demand::Range,
             batch: FIRST_BATCH,
             missed: Key::default(),
@@ -100,6 +110,7 @@ impl Reader {
     /// Starts on the keys from `start` up to but not including `end`. A new reader has started on them all.
     #[inline]
     pub fn seek(&mut self, start: &[u8], end: Option<&[u8]>, direction: Direction) {
+        self.dealt.clear();
         (self.start, self.end) = (Key::new(start), end.map_or_else(Key::end, Key::new));
         (self.places, self.direction, self.demand, self.batch) = (0..0, direction, Demand::Range, FIRST_BATCH);
     }
@@ -111,21 +122,56 @@ impl Reader {
         self.demand = if is_check { Demand::Check } else { Demand::Key };
     }
 
-    /// The next key and value.
-    #[inline]
-    pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+    /// Takes up to `count` keys off the scan, if it has any left.
+    pub fn deal(&mut self, mut count: usize) -> Result<Option<Portion>> {
+        let mut pages = Vec::new();
+        while count > 0 && self.has_more()? {
+            let (Range { start, end }, taken) = (self.places.clone(), count.min(self.places.len()));
+            let part;
+            (part, self.places) = match self.direction {
+                Direction::Forward => (start..start + taken, start + taken..end),
+                Direction::Backward => (end - taken..end, start..end - taken),
+            };
+            let page = self.page.clone().expect("the places are in a page");
+            // A long value counts as many keys.
+            count = count.saturating_sub(taken.max(page.memory_size() / PAGE_BYTES * 16));
+            pages.push((page, part));
+        }
+        pages.reverse();
+        Ok((!pages.is_empty()).then_some(Portion { pages, direction: self.direction }))
+    }
+
+    /// Starts on what a reader of the same snapshot has dealt.
+    pub fn take_up(&mut self, portion: Portion) {
+        (self.dealt, self.direction, self.places, self.end) = (portion.pages, portion.direction, 0..0, Key::default());
+    }
+
+    #[inline(never)]
+    fn has_more(&mut self) -> Result<bool> {
         while self.places.is_empty() {
-            if self.start >= self.end {
-                return Ok(None);
+            if self.start < self.end {
+                self.turn_page()?;
+            } else if let Some((page, places)) = self.dealt.pop() {
+                (self.page, self.places) = (Some(page), places);
+            } else {
+                return Ok(false);
             }
-            self.turn_page()?;
+        }
+        Ok(true)
+    }
+
+    /// The next key and value.
+    #[inline(always)]
+    pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        if self.places.is_empty() && !self.has_more()? {
+            return Ok(None);
         }
         let place = if self.direction == Direction::Forward { self.places.next() } else { self.places.next_back() };
         Ok(self.page.as_ref().zip(place).map(|(page, place)| page.entry(place)))
     }
 
     /// [`Self::advance`] for a reader of rows.
-    #[inline]
+    #[inline(always)]
     pub fn next_row(&mut self) -> Result<Option<(RowId, Record<'_>)>> {
         let Some((key, value)) = self.advance()? else { return Ok(None) };
         let id = key.try_into().map_err(|_| Error::damaged("a row's key"))?;
@@ -273,7 +319,7 @@ impl Reader {
 
     /// A page of up to `count` keys of a cursor that goes from `from` to `limit`.
     fn fill(&self, cursor: &mut Cursor, from: Key, mut limit: Key, count: usize) -> Result<Page> {
-        let (mut page, is_forward) = (Page::default(), from <= limit);
+        let (mut page, is_forward) = (Page::with_room(count.saturating_mul(64).min(PAGE_BYTES)), from <= limit);
         while let Some((key, value)) = cursor.advance()? {
             let key = &key[self.prefix.len() - 1..];
             page.push(key, value);
@@ -293,7 +339,7 @@ impl Reader {
         }
         stale.sort_unstable();
         stale.dedup();
-        let (mut page, mut copied) = (Page::default(), 0);
+        let (mut page, mut copied) = (Page::with_room(old.memory_size()), 0);
         for key in &stale {
             let (place, bytes) = (old.rank(key), key.bytes().unwrap_or_default());
             page.extend(&old, copied..place);

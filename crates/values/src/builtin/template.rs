@@ -33,14 +33,17 @@ enum Item<'a> {
 }
 
 /// Cuts a template into items. `keywords` has each keyword before any shorter one that it starts with.
-fn parse<'a>(mut template: &'a str, keywords: &'static str) -> Result<Vec<Item<'a>>> {
+fn parse<'a>(mut template: &'a str, keywords: &[&'static str]) -> Result<Vec<Item<'a>>> {
     check_length(template.len() * size_of::<Item>())?;
     let (mut items, mut quoted) = (Vec::new(), false);
     while let Some(first) = template.chars().next() {
-        let keyword = keywords.split(' ').find_map(|keyword| {
-            let written = template.get(..keyword.len()).filter(|written| is_spelling(written, keyword))?;
-            Some(Item::Keyword(keyword, written))
-        });
+        let keyword = keywords
+            .iter()
+            .filter(|keyword| char::from(keyword.as_bytes()[0]) == first.to_ascii_uppercase())
+            .find_map(|keyword| {
+                let written = template.get(..keyword.len()).filter(|written| is_spelling(written, keyword))?;
+                Some(Item::Keyword(keyword, written))
+            });
         let (item, length) = match (keyword, first, template[first.len_utf8()..].chars().next()) {
             (Some(item @ Item::Keyword(keyword, _)), ..) if !quoted => (Some(item), keyword.len()),
             (_, '\\', Some(next)) if quoted || next == '"' => (Some(Item::Literal(next)), 1 + next.len_utf8()),

@@ -18,7 +18,7 @@ pub enum View<'a> {
 }
 
 impl<'a> View<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn of(cell: &'a [u8]) -> Self {
         match *cell {
             [] => Self::Empty,

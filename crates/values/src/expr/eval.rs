@@ -38,9 +38,25 @@ impl Expr {
         }
     }
 
+    /// Sets `value` to that of the expression. For a column, that is much quicker than [`Self::eval`].
+    #[inline(always)]
+    pub fn eval_into(&self, value: &mut Value, row: &[Value], context: &dyn Context) -> Result<()> {
+        match self.kind {
+            ExprKind::Column(column) if column < row.len() => value.set_to(&row[column]),
+            _ => value.set(self.eval(row, context)?),
+        }
+        Ok(())
+    }
+
     /// Whether a condition is true, and so neither false nor NULL.
     #[inline]
     pub fn test(&self, row: &[Value], context: &dyn Context) -> Result<bool> {
+        if let ExprKind::Compare { comparison, left, right } = &self.kind
+            && let Some(left) = left.lend(row, context)
+            && let Some(right) = right.lend(row, context)
+        {
+            return Ok(compare(left, right).is_some_and(|ordering| comparison.holds(ordering)));
+        }
         Ok(self.truth(row, context)? == Some(true))
     }
 
@@ -71,6 +87,18 @@ impl Expr {
             _ if function.strict && values.iter().any(Value::is_null) => Ok(Box::new(std::iter::empty())),
             Body::Set(body) => body(&call),
             _ => call.rows(context.call_host(&call)?.as_array().map_or(&[][..], Array::elements).iter().cloned()),
+        }
+    }
+
+    /// The value, if it is at hand.
+    #[inline(always)]
+    fn lend<'a>(&'a self, row: &'a [Value], context: &'a dyn Context) -> Option<&'a Value> {
+        let kind = if let ExprKind::Relabel(operand) = &self.kind { &operand.kind } else { &self.kind };
+        match kind {
+            ExprKind::Constant(constant) => Some(&constant.0),
+            ExprKind::Column(column) => row.get(*column),
+            ExprKind::Parameter(index) => context.lend_parameter(*index),
+            _ => None,
         }
     }
 

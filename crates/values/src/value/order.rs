@@ -67,8 +67,6 @@ impl Value {
         match (self, other) {
             (Bool(left), Bool(right)) => left.cmp(right),
             (Time(left), Time(right)) | (Timestamp(left), Timestamp(right)) => left.cmp(right),
-            (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
-            (Numeric(left), Numeric(right)) => left.cmp(right),
             (Padded(left), Padded(right)) => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
             (Caseless(left), Caseless(right)) => left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase()),
             (Bytes(left), Bytes(right)) => left.cmp(right),
@@ -79,7 +77,6 @@ impl Value {
             (Jsonb(left), Jsonb(right)) => left.compare_documents(right),
             (Array(left), Array(right)) => left.cmp(right),
             (Record(left), Record(right)) => left.values.cmp(&right.values),
-            (Enum(left), Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
             (Inet(left), Inet(right)) => left.cmp(right),
             (Range(left), Range(right)) => left.cmp(right),
             _ => match (self.as_float(), other.as_float()) {
@@ -95,6 +92,9 @@ impl Ord for Value {
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Int(left), Self::Int(right)) => left.cmp(right),
+            (Self::TimestampTz(left), Self::TimestampTz(right)) => left.cmp(right),
+            (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
+            (Self::Enum(left), Self::Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
             (Self::Text(left), Self::Text(right)) => left.as_str().cmp(right.as_str()),
             _ => self.compare_uncommon(other),
         }
@@ -126,6 +126,7 @@ pub(crate) use order_by_cmp;
 order_by_cmp!(Value);
 
 impl Hash for Value {
+    #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
             Self::Null => state.write_u16(0),
@@ -134,6 +135,7 @@ impl Hash for Value {
             Self::Text(text) => text.as_str().hash(state),
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
+            Self::Enum(label) => state.write_u32(label.oid),
             // Equal values have equal keys, which saves writing the rules of equality a third time.
             _ => {
                 let mut key = Vec::with_capacity(32);

@@ -21,6 +21,10 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 fn like<const IGNORE_CASE: bool>(call: &Call) -> Result<bool> {
+    let inner = call.text(1).strip_prefix('%').and_then(|rest| rest.strip_suffix('%')).filter(|_| !IGNORE_CASE);
+    if let Some(inner) = inner.filter(|inner| !inner.bytes().any(|byte| matches!(byte, b'%' | b'_' | b'\\'))) {
+        return Ok(call.text(0).contains(inner));
+    }
     let character_length = |first: u8| (first.leading_ones() as usize).max(1);
     matches::<IGNORE_CASE>(call.text(0).as_bytes(), call.text(1).as_bytes(), character_length, call)
 }

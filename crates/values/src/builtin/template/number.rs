@@ -1,10 +1,13 @@
 //! `to_char` of numbers, and `to_number`. The locale is C, whose currency symbol is a space.
 
+use std::sync::LazyLock;
+
 use super::{Item, in_case_of, ordinal_suffix, parse, roman};
 use crate::numeric::Rounding;
 use crate::{Call, Numeric, Result, Value, bail};
 
-const KEYWORDS: &str = ", . 0 9 B C D EEEE FM G L MI PL PR RN SG S TH V";
+static KEYWORDS: LazyLock<Vec<&str>> =
+    LazyLock::new(|| ", . 0 9 B C D EEEE FM G L MI PL PR RN SG S TH V".split(' ').collect());
 
 /// What a template asks for as a whole.
 struct Layout<'a> {
@@ -22,8 +25,14 @@ struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     fn new(template: &'a str) -> Result<Self> {
-        let mut layout =
-            Self { items: parse(template, KEYWORDS)?, whole: 0, fraction: 0, shift: 0, zeros: None, sign_leads: false };
+        let mut layout = Self {
+            items: parse(template, &KEYWORDS)?,
+            whole: 0,
+            fraction: 0,
+            shift: 0,
+            zeros: None,
+            sign_leads: false,
+        };
         let (mut point, mut shifting, mut signed) = (false, false, false);
         for item in &layout.items {
             let Item::Keyword(keyword, _) = *item else { continue };

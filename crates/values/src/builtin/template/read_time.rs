@@ -46,7 +46,7 @@ struct Fields<'a> {
 impl<'a> Fields<'a> {
     fn read(text: &'a str, template: &str) -> Result<Self> {
         let mut fields = Self { text, rest: text, values: BTreeMap::new(), iso: None };
-        let items = parse(template, KEYWORDS)?;
+        let items = parse(template, &KEYWORDS)?;
         let exact = matches!(items.first(), Some(Item::Keyword("FX", _)));
         // Spaces that were skipped can stand for literal characters that follow in the template.
         let mut spare = 0;

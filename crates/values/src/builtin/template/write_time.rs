@@ -1,5 +1,7 @@
 //! `to_char` of timestamps and intervals.
 
+use std::sync::LazyLock;
+
 use super::{Item, in_case_of, ordinal_suffix, parse, roman};
 use crate::datetime::{
     Civil, DAY_NAMES, FIRST_DATE, HOUR, MINUTE, MONTH_NAMES, SECOND, abbreviation_at, historical_year, is_finite,
@@ -7,9 +9,13 @@ use crate::datetime::{
 };
 use crate::{Call, Result, Value, bail};
 
-pub(super) const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FM FX HH24 HH12 \
+pub(super) static KEYWORDS: LazyLock<Vec<&str>> = LazyLock::new(|| {
+    "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FM FX HH24 HH12 \
     HH IDDD ID IW IYYY IYY IY I J MI MM MONTH MON MS OF P.M. PM Q RM SSSSS SSSS SS TH TM TZH TZM TZ US WW W Y,YYY \
-    YYYY YYY YY Y";
+    YYYY YYY YY Y"
+        .split(' ')
+        .collect()
+});
 
 /// The fields of a timestamp or an interval.
 struct Parts {
@@ -39,7 +45,7 @@ pub(in crate::builtin) fn format_time(value: &Value, template: &str, call: &Call
         }
         _ => return Ok(Value::Null),
     };
-    let (mut out, mut fill, mut items) = (String::new(), true, parse(template, KEYWORDS)?.into_iter().peekable());
+    let (mut out, mut fill, mut items) = (String::new(), true, parse(template, &KEYWORDS)?.into_iter().peekable());
     while let Some(item) = items.next() {
         match item {
             Item::Literal(character) => out.push(character),
