@@ -75,3 +75,13 @@ ALTER TABLE given RENAME b TO c;
 > ERROR 0A000
 ALTER TABLE given RENAME a TO c;
 > ALTER TABLE
+
+-- A default is kept as SQL, so it would take to a closer overload.
+CREATE FUNCTION kind(numeric) RETURNS text RETURN 'numeric';
+> CREATE FUNCTION
+CREATE TABLE kinds (a text DEFAULT kind(1));
+> CREATE TABLE
+CREATE FUNCTION kind(text) RETURNS text RETURN 'text';
+> CREATE FUNCTION
+CREATE FUNCTION kind(int) RETURNS text RETURN 'int';
+> ERROR 0A000
