@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
 use siding_query::{Parameters, Prepared, Variable};
+use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
 use siding_syntax::parse_expression;
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
@@ -51,8 +51,10 @@ impl Runner {
         let called = self.overloads_called(&function);
         self.keeping_inlined_bodies(|| self.store(Definition::Function(Function::clone(&function))))?;
         if self.overloads_called(&function) != called {
-            return Err(Error::unsupported("an overload that a column's default or a trigger's condition would switch to")
-                .with_hint("Cast the arguments there to the types of the function that is meant."));
+            return Err(Error::unsupported(
+                "an overload that a column's default or a trigger's condition would switch to",
+            )
+            .with_hint("Cast the arguments there to the types of the function that is meant."));
         }
         if self.values().get("check_function_bodies") == Some("on") { self.check_body(&function) } else { Ok(()) }
     }
@@ -64,15 +66,20 @@ impl Runner {
         if catalog.functions_named(function.schema, &function.name).iter().all(|other| other.oid == function.oid) {
             return called;
         }
-        let parsed = |sql: &Option<String>| parse_expression(sql.as_ref().filter(|sql| sql.contains(&function.name))?).ok();
+        let parsed =
+            |sql: &Option<String>| parse_expression(sql.as_ref().filter(|sql| sql.contains(&function.name))?).ok();
         for table in catalog.tables() {
             let defaults = table.columns.iter().filter_map(|column| parsed(&column.default));
             let conditions = catalog.triggers(table.oid).iter().filter_map(|trigger| parsed(&trigger.condition));
             let row_type = || siding_query::row_type(&catalog, table.oid).unwrap_or(Type::RECORD);
             for expr in defaults.chain(conditions) {
-                let variables = (0..).zip(["new", "old"]).map(|(index, name)| Variable { label: None, name: name.into(), index });
-                let parameters = Parameters { types: vec![row_type(); 2], variables: variables.collect(), ..Parameters::default() };
-                called.extend(Prepared::expression(self, &expr, &parameters, None).iter().flat_map(Prepared::dependencies));
+                let variables =
+                    (0..).zip(["new", "old"]).map(|(index, name)| Variable { label: None, name: name.into(), index });
+                let parameters =
+                    Parameters { types: vec![row_type(); 2], variables: variables.collect(), ..Parameters::default() };
+                called.extend(
+                    Prepared::expression(self, &expr, &parameters, None).iter().flat_map(Prepared::dependencies),
+                );
             }
         }
         called
