@@ -198,7 +198,7 @@ impl Draft {
     }
 
     fn count_followers(&mut self, snapshot: &Snapshot, moved: RowKey) -> Result<()> {
-        let (mut parents, enough) = (vec![moved], self.shared.options.small_rows + 1);
+        let (mut parents, enough) = (vec![moved], self.shared.options.small_rows.saturating_sub(self.changes.count));
         while let Some(parent) = parents.pop().filter(|_| self.followers < enough) {
             let children = snapshot.scan_prefix(&keys::row(keys::CHILD, parent), 0).decoded(|key, _| row_key(key));
             for child in children.take(enough - self.followers) {

@@ -7,6 +7,9 @@
 //! What a merge forwards is no client's transaction, and must not hold anybody back if this node is lost with half of it. It
 //! needs only the places that it copied from, since any node that has those can forward the rest again. If it wrote links, its
 //! scopes name each other as *proofs*, which a peer can give up on.
+//!
+//! A *wide* change would give each of thousands of heads thousands of needs. It counts as writing to the global scope, which every
+//! node holds. That head alone needs all of the others, and each of them needs only it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +26,8 @@ use crate::{
 /// A head is sent with every batch of its lane. Once it names this many places that were copied from, the next merge is
 /// treated like a transaction, whose own places stand for them.
 const SOURCES_MAX: usize = 64;
+/// A change of more scopes than this is wide.
+pub(crate) const NARROW_SCOPES_MAX: usize = 128;
 
 /// The heads that one atomic change moves.
 pub(crate) struct Placer {
@@ -101,9 +106,10 @@ impl Placer {
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
     pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
         let Transaction { is_merge, mut touched, fragments, copied_from, has_linked } = std::mem::take(&mut self.open);
+        let is_wide = touched.len().max(fragments.len()) > NARROW_SCOPES_MAX;
         let stands_alone =
-            is_merge && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
-        for scope in fragments.into_iter().filter(|_| has_linked || !stands_alone) {
+            is_merge && !is_wide && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
+        for scope in fragments.into_iter().filter(|_| has_linked || !stands_alone).chain(is_wide.then_some(ScopeId::GLOBAL)) {
             touched.entry(scope).or_default();
         }
         let mut reach = Vec::new();
@@ -114,14 +120,16 @@ impl Placer {
 
         let mut needs = self.inherited_needs(&copied_from, now, holdings)?;
         needs.extend(if stands_alone { &copied_from } else { &reach });
+        let hub = Vec::from_iter(reach.iter().copied().filter(|own| own.scope == ScopeId::GLOBAL));
         for own in &reach {
             let (head, is_elsewhere) = (self.own_head(own.scope)?, |need: &&Need| need.scope != own.scope);
             if !stands_alone {
                 // Our own position in a scope stands for all that we had there.
-                head.needs.retain(|need| reach.iter().all(|other| other.scope != need.scope));
+                head.needs.retain(|need| reach.binary_search_by_key(&need.scope, |other| other.scope).is_err());
             } else if has_linked {
                 reach.iter().filter(is_elsewhere).for_each(|proof| require(&mut head.proofs, *proof));
             }
+            let needs = if is_wide && own.scope != ScopeId::GLOBAL { &hub } else { &needs };
             needs.iter().filter(is_elsewhere).for_each(|need| require(&mut head.needs, *need));
         }
         Ok(reach)

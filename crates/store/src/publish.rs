@@ -38,7 +38,7 @@ const LAST_ROUND_ROWS: usize = 64;
 /// Unless commits come faster than rounds can take them in.
 const ROUNDS_MAX: usize = 6;
 /// Bounds the memory of moving very many children.
-const FOLLOW_ROWS_MAX: usize = 10_000;
+const FOLLOW_BYTES_MAX: usize = 8 << 20;
 /// What a row of a small change comes to in keys and values. Up to that size, a write batch is quicker than files.
 const BYTES_FOR_EACH_ROW: usize = 1024;
 
@@ -48,7 +48,7 @@ pub(crate) struct Publisher<'a> {
     _turn: MutexGuard<'a, ()>,
     pub(crate) staged: Staged,
     placer: Option<Placer>,
-    to_follow: Vec<Follow>,
+    to_follow: Follow,
     started: Instant,
 }
 
@@ -64,7 +64,7 @@ impl<'a> Publisher<'a> {
         let (basis, _) = take_written(shared, &mut shared.commit_lock.lock());
         let placer = Some(Placer::new(shared.writers.read().publisher, basis.clone()));
         let staged = Staged::new(Plan::keeping(&basis), basis);
-        Self { shared, _turn: turn, staged, placer, to_follow: Vec::new(), started: Instant::now() }
+        Self { shared, _turn: turn, staged, placer, to_follow: Follow::default(), started: Instant::now() }
     }
 
     /// Merges the rows of `runs` into the basis. Cells without a version are given `version`.
@@ -73,7 +73,7 @@ impl<'a> Publisher<'a> {
         let (shared, staged, placer) = (self.shared, &self.staged, Mutex::new(self.placer.as_mut().expect(UNFINISHED)));
         let threads = shared.options.threads_for(runs.iter().map(|run| run.bytes).sum());
         let results = share_out(threads, Chunk::cut(Merge::new(runs, &[], None)?), |chunks| {
-            let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Vec::new());
+            let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Follow::default());
             for chunk in chunks {
                 let mut changes = chunk.decode()?;
                 changes.iter_mut().for_each(|(_, change)| stamp(change, version));
@@ -83,7 +83,7 @@ impl<'a> Publisher<'a> {
         })?;
         for ((runs, totals), to_follow) in results {
             self.staged.add(runs, totals);
-            self.to_follow.extend(to_follow);
+            self.to_follow.absorb(to_follow);
         }
         Ok(())
     }
@@ -186,7 +186,7 @@ impl<'a> Publisher<'a> {
             let (mut round, placer) = (Round::new(&now, Some(&self.staged)), self.placer.as_mut().expect(UNFINISHED));
             round.to_follow = std::mem::take(&mut self.to_follow);
             std::mem::take(&mut written).into_iter().try_for_each(|key| round.catch_up(key, placer))?;
-            round.follow(placer, FOLLOW_ROWS_MAX)?;
+            round.follow(placer, FOLLOW_BYTES_MAX)?;
             self.to_follow = std::mem::take(&mut round.to_follow);
             let mut out = rewriter(self.shared, &now);
             round.write(&mut out);
@@ -282,18 +282,14 @@ fn merge_chunk(
     changes: ChangeList,
     placer: &Mutex<&mut Placer>,
     out: &mut Rewriter<'_, Spool>,
-    to_follow: &mut Vec<Follow>,
+    to_follow: &mut Follow,
 ) -> Result<()> {
     let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
     let mut write = |key: RowKey, old: &Document, new: &Document| -> Result<()> {
         out.row(&*plan.schema, key, old, new);
         if old.location_cell() != new.location_cell() {
-            for follow in Follow::after_move(key, new) {
-                // A parent that moves in this very publish looks for its children itself.
-                if matches!(follow, Follow::ChildrenOf(_)) || parent_has_wandered(basis, new)? {
-                    to_follow.push(follow);
-                }
-            }
+            // A parent that moves in this very publish looks for its children itself.
+            to_follow.add_move(key, new, parent_has_wandered(basis, new)?);
         }
         Ok(())
     };

@@ -2,11 +2,13 @@
 //!
 //! A group commit is one round. A large publish uses rounds too, on top of what it has [`Staged`]: to merge again the
 //! rows that were written while it worked, and to move children.
+//!
+//! One move can take a million children along, so they are looked into in *waves* of neighbours, which are read together.
 
-use std::collections::BTreeSet;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::census::Sieve;
+use crate::changes::value_bytes;
 use crate::keys::{self, Sink};
 use crate::location::{drag, forward, has_wandered};
 use crate::placer::Placer;
@@ -14,21 +16,35 @@ use crate::rewrite::Rewriter;
 use crate::smuggling::confiscate;
 use crate::snapshot::row_key;
 use crate::staged::{Prepared, Staged};
-use crate::{Document, Holdings, Result, RowKey, ScopeId, Snapshot};
+use crate::{Document, Holdings, Result, RowId, RowKey, ScopeId, Snapshot};
 
-/// A parent and child that may be in different scopes.
-#[derive(Clone, Copy)]
-pub(crate) enum Follow {
-    ParentOf(RowKey),
-    ChildrenOf(RowKey),
+/// A wave starts small and doubles while its rows turn out to be.
+const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=2048;
+const WAVE_BYTES: usize = 2 << 20;
+/// What a row takes in memory apart from its values.
+const ROW_OVERHEAD: usize = 512;
+
+/// The rows whose parent or children may be in another scope.
+#[derive(Default)]
+pub(crate) struct Follow {
+    parents: BTreeSet<RowKey>,
+    children: BTreeSet<RowKey>,
 }
 
 impl Follow {
-    /// What to look into after `document` was given a new location.
-    pub(crate) fn after_move(key: RowKey, document: &Document) -> impl Iterator<Item = Self> + use<> {
-        let has_parent = document.location().is_some_and(|location| location.parent.is_some());
-        let children = has_wandered(document).then_some(Self::ChildrenOf(key));
-        children.into_iter().chain(has_parent.then_some(Self::ParentOf(key)))
+    /// Takes in that `document` was given a new location. Its parent is looked into only if it `may_be_left_behind`.
+    pub(crate) fn add_move(&mut self, key: RowKey, document: &Document, may_be_left_behind: bool) {
+        self.parents.extend(has_wandered(document).then_some(key));
+        self.children.extend(may_be_left_behind.then_some(key));
+    }
+
+    pub(crate) fn absorb(&mut self, mut other: Self) {
+        self.parents.append(&mut other.parents);
+        self.children.append(&mut other.children);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.parents.is_empty() && self.children.is_empty()
     }
 }
 
@@ -42,16 +58,21 @@ pub(crate) struct Round<'a> {
     now: &'a Snapshot,
     staged: Option<&'a Staged>,
     rows: BTreeMap<RowKey, Row>,
+    /// About what `rows` takes.
+    bytes: usize,
+    /// The other rows that the current wave has read.
+    wave: BTreeMap<RowKey, Row>,
     /// The children among `rows` that no stored list has yet.
     new_children: BTreeMap<RowKey, Vec<RowKey>>,
     has_wanderers: bool,
-    pub(crate) to_follow: Vec<Follow>,
+    pub(crate) to_follow: Follow,
 }
 
 impl<'a> Round<'a> {
     pub(crate) fn new(now: &'a Snapshot, staged: Option<&'a Staged>) -> Self {
         let has_wanderers = now.facts().has_wanderers || staged.is_some_and(Staged::has_wanderers);
-        Self { now, staged, rows: BTreeMap::new(), new_children: BTreeMap::new(), has_wanderers, to_follow: Vec::new() }
+        let (rows, wave, new_children, to_follow) = Default::default();
+        Self { now, staged, rows, bytes: 0, wave, new_children, has_wanderers, to_follow }
     }
 
     /// Merges a change whose moves in the scopes `doubted` need proof.
@@ -91,29 +112,39 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Moves children to their parents' scopes, until none is left or the round has `rows_max` rows.
-    pub(crate) fn follow(&mut self, placer: &mut Placer, rows_max: usize) -> Result<()> {
+    /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
+    pub(crate) fn follow(&mut self, placer: &mut Placer, bytes_max: usize) -> Result<()> {
         if !self.has_wanderers {
-            self.to_follow.clear();
+            self.to_follow = Follow::default();
         }
-        while self.rows.len() < rows_max
-            && let Some(next) = self.to_follow.pop()
-        {
-            match next {
-                Follow::ChildrenOf(parent) => {
-                    let children = self.children(parent)?;
-                    self.to_follow.extend(children.into_iter().map(Follow::ParentOf));
-                }
-                Follow::ParentOf(key) => {
-                    let child = self.peek(key)?;
-                    let Some(parent) = child.location().and_then(|location| location.parent) else { continue };
-                    if let Some(cell) = drag(&child, &self.peek(parent)?).filter(|_| child.is_visible()) {
-                        self.merge(key, Document::from_cells(vec![cell]), placer)?;
-                    }
-                }
+        let (mut len, mut last_table) = (*WAVE_ROWS.start(), None);
+        while self.bytes < bytes_max && !self.to_follow.is_empty() {
+            self.list_children()?;
+            let Some(table) = self.to_follow.children.first().map(|first| first.table) else { break };
+            if last_table.replace(table) != Some(table) {
+                len = *WAVE_ROWS.start();
             }
+            let wave = self.to_follow.children.extract_if(..=RowKey::new(table, RowId(u128::MAX)), |_| true).take(len);
+            let wave = Vec::from_iter(wave);
+            let bytes = self.drag_wave(&wave, placer)?;
+            len = (if bytes < WAVE_BYTES { 2 * len } else { len / 2 }).clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
         }
         Ok(())
+    }
+
+    /// Moves those of `children` that are not with their parents, and says how many bytes it read.
+    fn drag_wave(&mut self, children: &[RowKey], placer: &mut Placer) -> Result<usize> {
+        let mut bytes = self.read(children.iter().copied())?;
+        bytes += self.read(Vec::from_iter(children.iter().filter_map(|key| parent_of(self.peek(*key)))))?;
+        for &key in children {
+            let child = self.peek(key);
+            let dragged = parent_of(child).filter(|_| child.is_visible()).and_then(|parent| drag(child, self.peek(parent)));
+            if let Some(cell) = dragged {
+                self.merge(key, Document::from_cells(vec![cell]), placer)?;
+            }
+        }
+        self.wave.clear();
+        Ok(bytes)
     }
 
     /// Writes out all that the round changed, and lists the rows.
@@ -151,43 +182,82 @@ impl<'a> Round<'a> {
     fn look_into(&mut self, key: RowKey) {
         let document = &self.rows[&key].new;
         self.has_wanderers |= has_wandered(document);
-        self.to_follow.extend(Follow::after_move(key, document));
-        if let Some(parent) = document.location().and_then(|location| location.parent) {
+        self.to_follow.add_move(key, document, parent_of(document).is_some());
+        if let Some(parent) = parent_of(document) {
             self.new_children.entry(parent).or_default().push(key);
         }
     }
 
     fn load(&mut self, key: RowKey) -> Result<&mut Row> {
-        let (now, staged) = (self.now, self.staged);
-        Ok(match self.rows.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(read(now, staged, key)?),
-        })
-    }
-
-    fn peek(&self, key: RowKey) -> Result<Document> {
-        self.rows.get(&key).map_or_else(|| Ok(read(self.now, self.staged, key)?.new), |row| Ok(row.new.clone()))
-    }
-
-    /// Every row that may be a child of `parent`. Its own document says whether it still is.
-    fn children(&self, parent: RowKey) -> Result<Vec<RowKey>> {
-        let stored = self.now.scan_prefix(&keys::row(keys::CHILD, parent), 0).decoded(|key, _| row_key(key));
-        let mut children = stored.collect::<Result<Vec<_>>>()?;
-        if let Some(staged) = self.staged {
-            children.extend(staged.children(parent)?);
+        self.read([key])?;
+        if let Some(row) = self.wave.remove(&key) {
+            self.bytes += ROW_OVERHEAD + value_bytes(&row.new);
+            self.rows.insert(key, row);
         }
-        children.extend(self.new_children.get(&parent).into_iter().flatten());
-        Ok(children)
+        Ok(self.rows.get_mut(&key).expect("the row has been read"))
+    }
+
+    /// A row that has been read.
+    fn peek(&self, key: RowKey) -> &Document {
+        &self.rows.get(&key).unwrap_or_else(|| &self.wave[&key]).new
+    }
+
+    /// Adds to the wave those of `keys` that have not been read, and says how many bytes their values have.
+    fn read(&mut self, keys: impl IntoIterator<Item = RowKey>) -> Result<usize> {
+        let is_unread = |key: &RowKey| !self.rows.contains_key(key) && !self.wave.contains_key(key);
+        let mut keys = Vec::from_iter(keys.into_iter().filter(is_unread));
+        keys.sort_unstable();
+        keys.dedup();
+        let stored = match keys[..] {
+            [] => return Ok(0),
+            [key] => vec![self.now.document(key)?],
+            _ => self.now.documents(&keys)?,
+        };
+        let prepared = self.staged.map(|staged| staged.prepared(&keys, self.now, &stored)).transpose()?;
+        let (mut prepared, mut bytes) = (prepared.into_iter().flatten(), 0);
+        for (key, stored) in keys.into_iter().zip(stored) {
+            let (mut new, prepared) = (stored.clone(), prepared.next().flatten());
+            if let Some(staged) = self.staged {
+                new.join(prepared.as_ref().map_or_else(Document::default, |prepared| prepared.document.clone()));
+                staged.plan.strip(key, &mut new);
+            }
+            bytes += value_bytes(&new);
+            self.wave.insert(key, Row { stored, prepared, new });
+        }
+        Ok(bytes)
+    }
+
+    /// Turns the parents to follow into every row that may be a child of one. Its own document says whether it still is.
+    fn list_children(&mut self) -> Result<()> {
+        let parents = Vec::from_iter(std::mem::take(&mut self.to_follow.parents));
+        let children = &mut self.to_follow.children;
+        for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
+            children.extend(stored_children(self.now, of_one_table)?);
+        }
+        if let Some(staged) = self.staged {
+            children.extend(staged.children(&parents)?);
+        }
+        children.extend(parents.iter().filter_map(|parent| self.new_children.get(parent)).flatten());
+        Ok(())
     }
 }
 
-fn read(now: &Snapshot, staged: Option<&Staged>, key: RowKey) -> Result<Row> {
-    let stored = now.document(key)?;
-    let prepared = staged.map(|staged| staged.prepared(key)).transpose()?.flatten();
-    let mut new = stored.clone();
-    if let Some(staged) = staged {
-        new.join(prepared.as_ref().map_or_else(Document::default, |prepared| prepared.document.clone()));
-        staged.plan.strip(key, &mut new);
+fn parent_of(document: &Document) -> Option<RowKey> {
+    document.location()?.parent
+}
+
+/// The children of the ascending `parents`, of which there is at least one.
+fn stored_children(snapshot: &Snapshot, mut parents: &[RowKey]) -> Result<Vec<RowKey>> {
+    let last = [&keys::row(keys::CHILD, parents[parents.len() - 1])[..], &[u8::MAX; RowKey::LEN]].concat();
+    let (mut cursor, mut children) = (snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last), Vec::new());
+    while let Some((key, _)) = cursor.advance()? {
+        let parent = row_key(&key[..key.len().saturating_sub(RowKey::LEN)])?;
+        parents = &parents[parents.partition_point(|wanted| *wanted < parent)..];
+        match parents.first() {
+            Some(wanted) if *wanted == parent => children.push(row_key(key)?),
+            Some(wanted) => cursor.skip_to(&keys::row(keys::CHILD, *wanted)),
+            None => break,
+        }
     }
-    Ok(Row { stored, prepared, new })
+    Ok(children)
 }

@@ -106,6 +106,37 @@ impl Run {
         Ok(())
     }
 
+    /// Calls `found` with each entry that starts with one of the ascending `prefixes`, and the number of that prefix.
+    /// No block is read twice, nor at all unless it can have such an entry.
+    pub(crate) fn find<const N: usize>(
+        &self,
+        prefixes: &[[u8; N]],
+        mut found: impl FnMut(usize, Entry<'_>),
+    ) -> Result<()> {
+        let (mut next, mut blocks) = (0, &self.blocks[..]);
+        while let Some(wanted) = prefixes.get(next) {
+            blocks = &blocks[blocks.partition_point(|block| block.last_key[..] < wanted[..])..];
+            let Some(block) = blocks.first() else { break };
+            let passed = prefixes[next..].partition_point(|prefix| prefix[..] < block.first_key[..N]);
+            next += passed;
+            if passed > 0 {
+                continue;
+            }
+            let bytes = block.read()?;
+            let mut reader = Reader(&bytes);
+            while let Some(entry) = read_entry(&mut reader) {
+                next += prefixes[next..].iter().take_while(|prefix| prefix[..] < entry.0[..N]).count();
+                match prefixes.get(next) {
+                    Some(prefix) if entry.0.starts_with(prefix) => found(next, entry),
+                    Some(_) => {}
+                    None => break,
+                }
+            }
+            blocks = &blocks[1..];
+        }
+        Ok(())
+    }
+
     /// The blocks that can have keys from `start` up to but not including `end`.
     fn blocks_between(&self, start: &[u8], end: Option<&[u8]>) -> &[Block] {
         let blocks = &self.blocks[self.blocks.partition_point(|block| &block.last_key[..] < start)..];
@@ -265,14 +296,25 @@ mod tests {
 
     /// Moving 30,000 children in a publish that also brought a 60 MB value read that value for each of them, for hours.
     #[test]
-    fn looking_a_key_up_does_not_read_a_huge_neighbour() {
+    fn looking_keys_up_does_not_read_a_huge_neighbour() {
         let huge = vec![0; 4 * BLOCK_BYTES];
         let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
-        let run = Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), None).unwrap();
-        let bytes_read = |key: u8| -> usize {
-            run.blocks_between(&[key], Some(&[key + 1])).iter().map(|block| block.read().unwrap().len()).sum()
-        };
-        assert_eq!(b"abdef".map(bytes_read), [4, 0, 0, 4, 0]);
-        assert!(bytes_read(b'c') > huge.len());
+        let mut file = RunFile { file: Arc::new(tempfile::tempfile().unwrap()), len: 0 };
+        let mut run = Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), Some(&mut file)).unwrap();
+        let Content::Disk { checksum, .. } = &mut run.blocks[1].content else { panic!("the run is in a file") };
+        *checksum ^= 1;
+        let mut found = Vec::new();
+        run.find(&b"abdef".map(|key| [key]), |number, (_, value)| found.push((number, value.unwrap()[0]))).unwrap();
+        assert_eq!(found, [(0, 1), (3, 2)]);
+        assert!(run.find(&[*b"c"], |_, _| ()).is_err());
+    }
+
+    #[test]
+    fn the_entries_of_one_prefix_are_found_in_all_of_their_blocks() {
+        let (keys, value) = (Vec::from_iter((0..4000u16).map(u16::to_be_bytes)), [0; 100]);
+        let run = Run::write(keys.iter().map(|key| (&key[..], Some(&value[..]))), None).unwrap();
+        let mut counts = [0; 5];
+        run.find(&[[0], [1], [7], [15], [16]], |number, _| counts[number] += 1).unwrap();
+        assert_eq!(counts, [256, 256, 256, 160, 0]);
     }
 }

@@ -306,6 +306,12 @@ impl Cursor {
         Ok(Some((&key[self.hidden..], value)))
     }
 
+    /// Has a forward scan go on from `key`, which is whole and lies ahead.
+    pub(crate) fn skip_to(&mut self, key: &[u8]) {
+        self.position.with_dependent_mut(|_, iterator| iterator.seek(key));
+        self.progress = Progress::Placed;
+    }
+
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.
     pub fn decoded<T>(self, mut decode: impl FnMut(&[u8], &[u8]) -> Result<T>) -> impl Iterator<Item = Result<T>> {
         let mut cursor = Some(self);

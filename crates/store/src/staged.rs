@@ -10,11 +10,11 @@ use crate::engine::{Engine, Writes, WrittenFile};
 use crate::keys::{self, Sink};
 use crate::parallel::share_out;
 use crate::rewrite::Totals;
-use crate::run::{Merge, Run, split_keys};
+use crate::run::{Entry, Merge, Run, split_keys};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Census, Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId, prefix_end};
+use crate::{Census, Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 16 << 20;
@@ -182,38 +182,45 @@ impl Staged {
         self.unwritten.has_wanderers || self.totals.has_wanderers
     }
 
-    /// The row, if the runs have any key of it.
-    pub(crate) fn prepared(&self, key: RowKey) -> Result<Option<Prepared>> {
-        let mut staged = None;
-        let keys = [keys::DOCUMENT, keys::GRAVE].map(|space| keys::row(space, key));
-        for start in keys.into_iter().filter(|key| self.runs.1.may_have(key)) {
-            let end = prefix_end(&start);
-            match Merge::new(&self.runs.0[Group::Documents as usize], &start, end.as_deref())?.next_latest()? {
-                Some((_, Some(bytes))) => staged = Some(Document::decode(bytes)?),
-                Some((_, None)) => staged = staged.or(Some(Document::default())),
-                None => {}
+    /// Each of the ascending `rows`, if the runs have any key of it. `stored` is what `now` has of them.
+    pub(crate) fn prepared(&self, rows: &[RowKey], now: &Snapshot, stored: &[Document]) -> Result<Vec<Option<Prepared>>> {
+        let mut staged = vec![None; rows.len()];
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            let mut latest = vec![None; rows.len()];
+            self.find(Group::Documents, space, rows, |row, (_, value)| latest[row] = Some(value.map(<[u8]>::to_vec)))?;
+            for (staged, latest) in staged.iter_mut().zip(latest) {
+                match latest {
+                    Some(Some(bytes)) => *staged = Some(Document::decode(&bytes)?),
+                    Some(None) => _ = staged.get_or_insert_default(),
+                    None => {}
+                }
             }
         }
-        let is_stale = match &self.plan.stale {
+        let is_stale = |key: &RowKey| match &self.plan.stale {
             Stale::Tables(tables) => tables.contains(&key.table),
             Stale::Everything => true,
         };
-        if staged.is_none() && !is_stale {
-            return Ok(None);
-        }
-        let base = self.basis.document(key)?;
-        Ok(Some(Prepared { document: staged.unwrap_or_else(|| base.clone()), base }))
+        let bases = if self.basis.sequence() == now.sequence() { stored } else { &self.basis.documents(rows)? };
+        let prepared = rows.iter().zip(staged).zip(bases).map(|((key, staged), base)| {
+            let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
+            Some(Prepared { document, base: base.clone() })
+        });
+        Ok(prepared.collect())
     }
 
-    pub(crate) fn children(&self, parent: RowKey) -> Result<Vec<RowKey>> {
-        let start = keys::row(keys::CHILD, parent);
-        let end = prefix_end(&start);
-        let mut merge = Merge::new(&self.runs.0[Group::Children as usize], &start, end.as_deref())?;
+    /// Every row that the runs mention as a child of one of the ascending `parents`.
+    pub(crate) fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
         let mut children = Vec::new();
-        while let Some((key, _)) = merge.next_latest()? {
-            children.push(row_key(key)?);
-        }
-        Ok(children)
+        self.find(Group::Children, keys::CHILD, parents, |_, (key, _)| children.push(row_key(key)))?;
+        children.into_iter().collect()
+    }
+
+    fn find(&self, group: Group, space: u8, rows: &[RowKey], mut found: impl FnMut(usize, Entry<'_>)) -> Result<()> {
+        let may_have = |prefix: &[u8]| !matches!(group, Group::Documents) || self.runs.1.may_have(prefix);
+        let prefixes = rows.iter().map(|row| keys::row(space, *row)).enumerate().filter(|(_, prefix)| may_have(prefix));
+        let (numbers, prefixes): (Vec<_>, Vec<_>) = prefixes.unzip();
+        let mut runs = self.runs.0[group as usize].iter();
+        runs.try_for_each(|run| run.find(&prefixes, |number, entry| found(numbers[number], entry)))
     }
 
     pub(crate) fn bytes(&self) -> usize {

@@ -23,6 +23,7 @@ use crate::keys::{self, Sink};
 use crate::parallel::share_out;
 use crate::placer::Placer;
 use crate::publish::Publisher;
+use crate::placer::NARROW_SCOPES_MAX;
 use crate::recent::Recent;
 use crate::row_ids::RowIds;
 use crate::rush::Rush;
@@ -347,7 +348,9 @@ impl Store {
         let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, waited, .. } =
             draft;
         let rows = changes.count + unsigned.len() + followers;
+        // A wide transaction's needs would travel with all later commits of its writer in the global scope.
         let is_small = changes.are_small()
+            && scopes.len() <= NARROW_SCOPES_MAX
             && rows <= self.shared.options.small_rows
             && unsigned.iter().all(|(key, _)| !key.table.is_schema());
         let time = self.clock.lock().after((self.shared.options.clock)(), replaces);

@@ -204,3 +204,23 @@ fn a_restored_node_learns_that_its_peer_has_writes_of_its_own() {
     assert_eq!(fleet.sync(0, 1).ends[0].session.status().returns_own_writes, Some(true));
     assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 3));
 }
+
+/// With every head needing every other, a thousand scopes made a million needs, and each later commit carried a thousand.
+#[test]
+fn a_transaction_of_very_many_scopes_is_cheap_and_still_whole() {
+    let others = String::from_iter(('\u{4e00}'..).take(1000));
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", &others, "all", "a"]);
+    let keys = fleet.insert(0, &format!("a{others}"), 1);
+    fleet.sync(1, 0);
+    assert!(fleet.sync(2, 0).bytes() < 300_000);
+    fleet.sync(1, 4);
+    fleet.connect(1, 3);
+    fleet.settle();
+    assert_eq!([1, 3, 4].map(|node| fleet.rows(node)), [1, 0, 1]);
+    fleet.connect(2, 3);
+    fleet.flights_until(|fleet| fleet.rows(3) > 0);
+    assert_eq!(fleet.rows(3), 1001);
+
+    fleet.update(0, &keys[..1], b"later");
+    assert!(fleet.sync(4, 0).bytes() < 2000);
+}
