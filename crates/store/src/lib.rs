@@ -77,6 +77,7 @@ pub use health::Writing;
 pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};
 pub use keys::prefix_end;
 pub use location::Location;
+pub use lookup::Documents;
 pub use options::Options;
 pub use pages::{Portion, Reader};
 pub use ranges::Items;

@@ -19,7 +19,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::census::Sieve;
-use crate::changes::{ChangeList, Chunk, stamp};
+use crate::changes::{ChangeList, Chunk, stamp, value_bytes};
 use crate::engine::{Writes, WrittenFile};
 use crate::keys::{self, Sink};
 use crate::location::{Sources, forward};
@@ -39,6 +39,8 @@ const LAST_ROUND_ROWS: usize = 64;
 const ROUNDS_MAX: usize = 6;
 /// Bounds the memory of moving very many children.
 const FOLLOW_BYTES_MAX: usize = 8 << 20;
+/// The same for a chunk of small changes to large rows.
+const UNPLACED_BYTES_MAX: usize = 1 << 20;
 /// What a row of a small change comes to in keys and values. Up to that size, a write batch is quicker than files.
 const BYTES_FOR_EACH_ROW: usize = 1024;
 
@@ -293,9 +295,10 @@ fn merge_chunk(
         }
         Ok(())
     };
-    let mut unplaced: Vec<(RowKey, Document, Document, Sources)> = Vec::new();
+    let (mut unplaced, mut bytes) = (Vec::new(), 0);
     let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
+        let old = old?;
         confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
         sieve.sift(key, &old, &mut change)?;
         let mut new = old.clone();
@@ -305,15 +308,28 @@ fn merge_chunk(
                 // At once, while the row is in the processor's cache.
                 write(key, &old, &new)?;
             } else {
+                bytes += value_bytes(&old);
                 unplaced.push((key, old, new, sources));
             }
         }
+        if bytes > UNPLACED_BYTES_MAX {
+            place(std::mem::take(&mut unplaced), placer, &mut write)?;
+            bytes = 0;
+        }
     }
-    // One turn at the placer for the whole chunk gives neighbouring rows neighbouring positions, which are cheap to send.
+    place(unplaced, placer, write)
+}
+
+/// One turn at the placer for all of `rows` gives neighbouring rows neighbouring positions, which are cheap to send.
+fn place(
+    mut rows: Vec<(RowKey, Document, Document, Sources)>,
+    placer: &Mutex<&mut Placer>,
+    mut write: impl FnMut(RowKey, &Document, &Document) -> Result<()>,
+) -> Result<()> {
     let mut placer = placer.lock();
-    unplaced.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
+    rows.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
     drop(placer);
-    unplaced.iter().try_for_each(|(key, old, new, _)| write(*key, old, new))
+    rows.iter().try_for_each(|(key, old, new, _)| write(*key, old, new))
 }
 
 fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {

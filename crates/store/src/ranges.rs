@@ -1,12 +1,12 @@
 //! What reconciliation reads from a snapshot: heads, items, and the summaries of ranges of both.
 
-use std::collections::VecDeque;
+use std::iter::Zip;
 use std::ops::RangeInclusive;
 
 use crate::bytes::Reader;
 use crate::snapshot::row_key;
 use crate::summary::Set;
-use crate::{Cell, Cursor, Document, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot};
+use crate::{Documents, Cell, Cursor, Document, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot};
 use crate::{Summary, WriterId, keys, tombstone};
 
 /// How many rows [`Items`] reads at once.
@@ -65,7 +65,7 @@ impl Snapshot {
     /// The items at `places`, in order.
     pub fn items(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Items {
         let cursor = self.item_cursor(scope, places);
-        Items { snapshot: self.clone(), scope, cursor: Some(cursor), ready: VecDeque::new(), has_tombstones: true }
+        Items { snapshot: self.clone(), scope, cursor: Some(cursor), listed: None, has_tombstones: true }
     }
 
     /// The places of the same items and their rows' keys, without reading the rows.
@@ -129,7 +129,8 @@ pub struct Items {
     snapshot: Snapshot,
     scope: ScopeId,
     cursor: Option<Cursor>,
-    ready: VecDeque<Item>,
+    /// The next few places, with their rows.
+    listed: Option<Zip<std::vec::IntoIter<(Place, RowKey)>, Documents>>,
     has_tombstones: bool,
 }
 
@@ -139,28 +140,36 @@ impl Items {
         Self { has_tombstones: false, ..self }
     }
 
-    fn read_more(&mut self, mut cursor: Cursor) -> Result<()> {
-        let (mut places, mut rows) = (Vec::new(), Vec::new());
-        while rows.len() < ITEMS_AT_ONCE
+    fn list_more(&mut self, mut cursor: Cursor) -> Result<()> {
+        let mut places = Vec::new();
+        while places.len() < ITEMS_AT_ONCE
             && let Some((key, value)) = cursor.advance()?
         {
-            let (place, row) = decode_item_key(key, value)?;
-            places.push(place);
-            rows.push(row);
+            places.push(decode_item_key(key, value)?);
         }
-        for ((document, &key), place) in self.snapshot.documents(&rows)?.into_iter().zip(&rows).zip(places) {
-            if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
-                continue;
-            }
-            let mut cells = document.into_cells();
-            cells.retain(|cell| cell.scope == self.scope && cell.place == place);
-            // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
-            if !cells.is_empty() {
-                self.ready.push_back(Item { key, scope: self.scope, place, cells });
-            }
-        }
-        self.cursor = (rows.len() == ITEMS_AT_ONCE).then_some(cursor);
+        let documents = self.snapshot.documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
+        self.cursor = (places.len() == ITEMS_AT_ONCE).then_some(cursor);
+        self.listed = Some(places.into_iter().zip(documents));
         Ok(())
+    }
+
+    fn read(&mut self) -> Result<Option<Item>> {
+        loop {
+            for ((place, key), document) in self.listed.iter_mut().flatten() {
+                let document = document?;
+                if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
+                    continue;
+                }
+                let mut cells = document.into_cells();
+                cells.retain(|cell| cell.scope == self.scope && cell.place == place);
+                // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
+                if !cells.is_empty() {
+                    return Ok(Some(Item { key, scope: self.scope, place, cells }));
+                }
+            }
+            let Some(cursor) = self.cursor.take() else { return Ok(None) };
+            self.list_more(cursor)?;
+        }
     }
 }
 
@@ -168,13 +177,7 @@ impl Iterator for Items {
     type Item = Result<Item>;
 
     fn next(&mut self) -> Option<Result<Item>> {
-        while self.ready.is_empty() {
-            let cursor = self.cursor.take()?;
-            if let Err(error) = self.read_more(cursor) {
-                return Some(Err(error));
-            }
-        }
-        self.ready.pop_front().map(Ok)
+        self.read().inspect_err(|_| (self.cursor, self.listed) = (None, None)).transpose()
     }
 }
 

@@ -211,7 +211,7 @@ impl<'a> Round<'a> {
         let stored = match keys[..] {
             [] => return Ok(0),
             [key] => vec![self.now.document(key)?],
-            _ => self.now.documents(&keys)?,
+            _ => self.now.documents(&keys)?.collect::<Result<_>>()?,
         };
         let prepared = self.staged.map(|staged| staged.prepared(&keys, self.now, &stored)).transpose()?;
         let (mut prepared, mut bytes) = (prepared.into_iter().flatten(), 0);

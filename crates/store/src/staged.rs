@@ -200,7 +200,7 @@ impl Staged {
             Stale::Tables(tables) => tables.contains(&key.table),
             Stale::Everything => true,
         };
-        let bases = if self.basis.sequence() == now.sequence() { stored } else { &self.basis.documents(rows)? };
+        let bases = if self.basis.sequence() == now.sequence() { stored } else { &self.basis.documents(rows)?.collect::<Result<Vec<_>>>()? };
         let prepared = rows.iter().zip(staged).zip(bases).map(|((key, staged), base)| {
             let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
             Some(Prepared { document, base: base.clone() })

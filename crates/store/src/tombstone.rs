@@ -120,6 +120,7 @@ impl Store {
         let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
         // They are read again, since a late update may have come.
         for (key, document) in rows.iter().zip(now.documents(rows)?) {
+            let document = document?;
             if is_due(cutoffs, *key, &document) {
                 out.row(&**now.schema(), *key, &document, Document::EMPTY);
                 for Cell { scope, column, version, place, .. } in document.cells() {

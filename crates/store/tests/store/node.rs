@@ -97,7 +97,7 @@ impl Node {
 
     pub fn set(&self, keys: &[RowKey], column: ColumnId, value: u64) {
         self.commit(|draft, snapshot| {
-            for (key, seen) in keys.iter().zip(snapshot.documents(keys).unwrap()) {
+            for (key, seen) in keys.iter().zip(snapshot.documents(keys).unwrap().map(Result::unwrap)) {
                 draft.update(*key, &seen, seen.location().unwrap(), [(column, value.to_be_bytes())]).unwrap();
             }
         });
