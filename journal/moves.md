@@ -32,7 +32,12 @@ cannot know the next position. Large publishes therefore have a writer of their 
 **The store keeps the list of children**, one more key for each child row, rather than using the foreign key's index. A parent can
 be renumbered while a child is added under the old number, and the index would then miss the child.
 
-**Known limit.** The children that a publish drags are listed in memory, 32 bytes each.
+**In waves.** Children were first followed one at a time, each with look-ups of itself and its parent in RocksDB and in every sorted run of
+the publish. Moving 230,000 rows in three generations took 32 s, and a second depot had not finished after 3 minutes. They are now sorted and
+read 2,048 at a time, so that no block of a run is read twice for one wave: 8 s on the mover and 10 s on the receiver, on a busy machine.
+Spreading the waves over threads was only reasoned about.
+
+**Known limit.** The children that a publish drags are listed in memory, about 50 bytes each.
 
 ## A move is a way into another scope
 

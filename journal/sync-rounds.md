@@ -108,3 +108,16 @@ buffer, and then a stop that came too late; the first was real and not the whole
 worked, and then the same depot began the same batch again, up to three times, at about 600 kB each. A sender that had been stopped counted as
 idle, so it opened a new round for reasons of its own. It now leaves that to the receiver. Under the same load the test went from 13 failures in
 48 runs to none in 47.
+
+## A transaction of thousands of scopes
+
+**Problem.** Each head of a transaction needed all of the others. With 3,000 scopes that is 9 million needs, made under the commit lock and sent
+to every depot, and each later commit in one of those scopes carried 3,000.
+
+- *Storing each set once*, under its hash, needs new formats on the disk and the wire, and a way to collect sets. Reasoned about only.
+- *A ring*, each head needing the next, breaks at any node that lacks a scope in the middle.
+- **A hub.** Every node holds the global scope, so above 128 scopes its head needs all of the others and they need only it. Nothing but
+  `placer.rs` knows. Such a transaction is always written by the large publishes' writer, so small commits never carry the hub's needs.
+
+**What it costs.** A tablet that has heard of such a transaction is held back at a depot that lacks it, even if none of its own scopes was
+written, just as if the transaction had written to an unscoped table. A merge that forwards rows of that many scopes is placed like a transaction.

@@ -63,7 +63,7 @@ fn update(store: &Store, rows: &[RowKey], random: &mut StdRng) -> Result<()> {
     let snapshot = store.snapshot();
     let mut draft = store.draft(&snapshot);
     for (key, seen) in rows.iter().zip(snapshot.documents(rows)?) {
-        draft.update(*key, &seen, Location::GLOBAL, [value(random.random_range(0..10), random)])?;
+        draft.update(*key, &seen?, Location::GLOBAL, [value(random.random_range(0..10), random)])?;
     }
     store.commit(draft).map(drop)
 }

@@ -11,9 +11,11 @@ const NEAR: u128 = 8;
 /// A scan has to be placed in every file, which costs about as much as this many look-ups.
 const SCANNED_ROWS_MIN: usize = 48;
 /// Rows that come to more than this are large, and gain nothing by being read together.
-const TOGETHER_BYTES_MAX: usize = 2 << 20;
+const TOGETHER_BYTES_MAX: usize = 1 << 20;
 /// RocksDB looks up no more keys than this at once in any case.
 const LOOK_UPS_AT_ONCE: usize = 32;
+/// It holds all of their values meanwhile, so a few go first.
+const SAMPLE_ROWS: usize = 4;
 
 /// Some rows' documents, in the order in which they were asked for. However large they are, few are in memory at once.
 pub struct Documents {
@@ -71,7 +73,8 @@ impl Snapshot {
                     self.scan_for(space, neighbours, &mut found)?;
                 }
             }
-            for some in scattered.chunks(LOOK_UPS_AT_ONCE) {
+            let (sample, rest) = scattered.split_at(scattered.len().min(SAMPLE_ROWS));
+            for some in [sample].into_iter().filter(|sample| !sample.is_empty()).chain(rest.chunks(LOOK_UPS_AT_ONCE)) {
                 if !found.is_too_much() {
                     let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
                     self.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;

@@ -191,3 +191,31 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
         }
     }
 }
+
+/// Enough for several waves and rounds, among rows that stay, and with some that are too large to be read together.
+#[test]
+fn thousands_of_descendants_of_any_size_follow_their_parents() {
+    let (depot, other) = (Node::depot(), Node::depot());
+    let mut generations = vec![depot.insert(Location::of(A), 100)];
+    for count in [3000, 15_000] {
+        let keys = Vec::from_iter((0..count).map(|_| RowKey::new(TABLE, depot.store.new_row_id(TABLE, A))));
+        depot.commit(|draft, _| {
+            for (number, (key, parent)) in keys.iter().zip(generations.last().unwrap().iter().cycle()).enumerate() {
+                let padding = vec![1; if number < 20 { 200_000 } else { 0 }];
+                let values = [(LEFT, &[0; 8][..]), (RIGHT, &[0; 8]), (ColumnId(RIGHT.0 + 1), &padding)];
+                draft.insert(*key, child_of(*parent, A), values).unwrap();
+            }
+        });
+        generations.push(keys);
+    }
+    other.pull(&depot);
+    depot.commit(|draft, snapshot| {
+        for key in generations[0].iter().step_by(2) {
+            draft.update(*key, &snapshot.document(*key).unwrap(), Location::of(B), [(LEFT, [0; 8])]).unwrap();
+        }
+    });
+    other.pull(&depot);
+    let expected = generations.iter().flat_map(|keys| keys.iter().copied().zip([(B, 0, 0), (A, 0, 0)].into_iter().cycle()));
+    assert!(depot.rows() == expected.collect() && other.rows() == depot.rows());
+    [depot, other].iter().for_each(Node::assert_sound);
+}
