@@ -55,7 +55,8 @@ impl Found {
 impl Snapshot {
     /// [`Snapshot::document`] for each of `rows`, which may be in any order.
     pub fn documents(&self, rows: &[RowKey]) -> Result<Documents> {
-        let (read, unread) = self.read_together(rows)?.map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
+        let (read, unread) =
+            self.read_together(rows)?.map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
         Ok(Documents { snapshot: self.clone(), read: read.into_iter(), unread: unread.into_iter() })
     }
 

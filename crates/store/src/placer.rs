@@ -109,7 +109,9 @@ impl Placer {
         let is_wide = touched.len().max(fragments.len()) > NARROW_SCOPES_MAX;
         let stands_alone =
             is_merge && !is_wide && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
-        for scope in fragments.into_iter().filter(|_| has_linked || !stands_alone).chain(is_wide.then_some(ScopeId::GLOBAL)) {
+        for scope in
+            fragments.into_iter().filter(|_| has_linked || !stands_alone).chain(is_wide.then_some(ScopeId::GLOBAL))
+        {
             touched.entry(scope).or_default();
         }
         let mut reach = Vec::new();

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use crate::bytes::Reader;
 use crate::snapshot::row_key;
 use crate::summary::Set;
-use crate::{Documents, Cell, Cursor, Document, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot};
+use crate::{
+    Cell, Cursor, Document, Documents, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot,
+};
 use crate::{Summary, WriterId, keys, tombstone};
 
 /// How many rows [`Items`] reads at once.

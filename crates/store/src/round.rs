@@ -138,7 +138,8 @@ impl<'a> Round<'a> {
         bytes += self.read(Vec::from_iter(children.iter().filter_map(|key| parent_of(self.peek(*key)))))?;
         for &key in children {
             let child = self.peek(key);
-            let dragged = parent_of(child).filter(|_| child.is_visible()).and_then(|parent| drag(child, self.peek(parent)));
+            let dragged =
+                parent_of(child).filter(|_| child.is_visible()).and_then(|parent| drag(child, self.peek(parent)));
             if let Some(cell) = dragged {
                 self.merge(key, Document::from_cells(vec![cell]), placer)?;
             }

@@ -300,7 +300,8 @@ mod tests {
         let huge = vec![0; 4 * BLOCK_BYTES];
         let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
         let mut file = RunFile { file: Arc::new(tempfile::tempfile().unwrap()), len: 0 };
-        let mut run = Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), Some(&mut file)).unwrap();
+        let mut run =
+            Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), Some(&mut file)).unwrap();
         let Content::Disk { checksum, .. } = &mut run.blocks[1].content else { panic!("the run is in a file") };
         *checksum ^= 1;
         let mut found = Vec::new();

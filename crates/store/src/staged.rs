@@ -183,7 +183,12 @@ impl Staged {
     }
 
     /// Each of the ascending `rows`, if the runs have any key of it. `stored` is what `now` has of them.
-    pub(crate) fn prepared(&self, rows: &[RowKey], now: &Snapshot, stored: &[Document]) -> Result<Vec<Option<Prepared>>> {
+    pub(crate) fn prepared(
+        &self,
+        rows: &[RowKey],
+        now: &Snapshot,
+        stored: &[Document],
+    ) -> Result<Vec<Option<Prepared>>> {
         let mut staged = vec![None; rows.len()];
         for space in [keys::DOCUMENT, keys::GRAVE] {
             let mut latest = vec![None; rows.len()];
@@ -200,7 +205,11 @@ impl Staged {
             Stale::Tables(tables) => tables.contains(&key.table),
             Stale::Everything => true,
         };
-        let bases = if self.basis.sequence() == now.sequence() { stored } else { &self.basis.documents(rows)?.collect::<Result<Vec<_>>>()? };
+        let bases = if self.basis.sequence() == now.sequence() {
+            stored
+        } else {
+            &self.basis.documents(rows)?.collect::<Result<Vec<_>>>()?
+        };
         let prepared = rows.iter().zip(staged).zip(bases).map(|((key, staged), base)| {
             let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
             Some(Prepared { document, base: base.clone() })

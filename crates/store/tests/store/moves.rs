@@ -215,7 +215,8 @@ fn thousands_of_descendants_of_any_size_follow_their_parents() {
         }
     });
     other.pull(&depot);
-    let expected = generations.iter().flat_map(|keys| keys.iter().copied().zip([(B, 0, 0), (A, 0, 0)].into_iter().cycle()));
+    let expected =
+        generations.iter().flat_map(|keys| keys.iter().copied().zip([(B, 0, 0), (A, 0, 0)].into_iter().cycle()));
     assert!(depot.rows() == expected.collect() && other.rows() == depot.rows());
     [depot, other].iter().for_each(Node::assert_sound);
 }

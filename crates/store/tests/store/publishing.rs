@@ -126,6 +126,6 @@ fn rows_read_together_are_those_read_one_by_one() {
     for count in [20, 400, 5000] {
         let wanted = Vec::from_iter((0..count).map(|_| *keys.choose(&mut random).unwrap()));
         let one_by_one = Vec::from_iter(wanted.iter().map(|key| snapshot.document(*key).unwrap()));
-        assert_eq!(snapshot.documents(&wanted).unwrap(), one_by_one);
+        assert_eq!(Vec::from_iter(snapshot.documents(&wanted).unwrap().map(Result::unwrap)), one_by_one);
     }
 }
