@@ -243,6 +243,15 @@ impl Replica {
         }
         let mut unclaimed = Vec::from_iter(hopeful.entries.into_iter().filter(|entry| !entry.is_claimed));
         let small_rows = self.store.options().small_rows as u64;
+        // A stream that small publications cannot keep up with would fill its sender's window, and wait for seconds.
+        let queued = unclaimed.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
+        let is_stream = unclaimed.iter().all(|entry| entry.size() <= self.config.chunk_positions / 4);
+        if is_stream && queued > 2 * small_rows && !schedule.is_large_running {
+            let group = judge.largest_group(unclaimed.clone())?;
+            if !group.entries.is_empty() {
+                return Ok(Some((group, false)));
+            }
+        }
         let mut room = small_rows;
         let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
         let small = judge.largest_group(unclaimed.iter().copied().filter(fits).collect())?;

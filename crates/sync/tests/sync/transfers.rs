@@ -216,6 +216,19 @@ fn a_small_batch_does_not_wait_for_a_large_publication() {
 }
 
 #[test]
+fn small_batches_that_have_queued_up_are_published_as_one() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+    let (link, now) = (fleet.connect(1, 0), fleet.now);
+    fleet.settle();
+    for _ in 0..10 {
+        fleet.insert(1, "a", 200);
+        while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
+    }
+    fleet.publish();
+    assert_eq!(fleet.rows(0), 2000);
+}
+
+#[test]
 fn rows_of_megabytes_go_in_frames_of_their_own() {
     let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
     let keys = fleet.insert(0, "a", 5);
