@@ -15,6 +15,7 @@ mod logical_replication;
 mod repair;
 mod report;
 mod site;
+mod soak;
 mod steady_writer;
 mod strict;
 mod tablet_return;
@@ -30,6 +31,7 @@ pub use idle::idle;
 pub use local::{LocalOptions, ReadsOptions, local, reads};
 pub use repair::repair;
 pub use report::Report;
+pub use soak::{SoakOptions, soak};
 pub use strict::strict;
 pub use tablet_return::{ReturnOptions, tablet_return};
 

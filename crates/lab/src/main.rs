@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use clap::Parser;
-use siding_lab::bench::{self, FailoverOptions, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions};
+use siding_lab::bench::{
+    self, FailoverOptions, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions, SoakOptions,
+};
 use siding_lab::compare;
 use siding_lab::faults;
 use siding_lab::harrowgate::{Dataset, Target};
@@ -52,6 +54,8 @@ enum Command {
     Failover(Scenario<FailoverOptions>),
     /// A whole fleet writes, is split, and heals.
     Fleet(Scenario<FleetOptions>),
+    /// A depot and its tablets insert and delete for a long time. Fails if memory or disk keeps growing.
+    Soak(Scenario<SoakOptions>),
     /// Run a scenario at several sizes, record its figures, and draw their plot.
     Sweep(Scenario<plots::SweepOptions>),
     /// Draw every plot from its recorded figures.
@@ -119,6 +123,7 @@ fn main() -> Result<()> {
         Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),
         Command::SplitDepots(Scenario { options, own }) => print!("{}", bench::split_depots(&options, &own)?),
         Command::Failover(Scenario { options, own }) => print!("{}", bench::failover(&options, &own)?),
+        Command::Soak(Scenario { options, own }) => print!("{}", bench::soak(&options, &own)?),
         Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
         Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),

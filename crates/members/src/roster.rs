@@ -24,6 +24,8 @@ pub struct Member {
     /// Stands for this enrolment of the node, and for no other. The founder's is 0.
     pub seat: u64,
     pub inviter: NodeId,
+    /// When its invite was made, in seconds since 1970.
+    pub invited_at: u64,
     pub scopes: Scopes,
     /// The ids of `scopes`.
     pub holdings: Holdings,
@@ -176,6 +178,7 @@ impl Roster {
             slot: slot.filter(|slot| *slot < SLOTS),
             seat,
             inviter: offer.issuer,
+            invited_at: offer.issued_at,
             scopes: scopes.clone(),
             holdings: scopes.holdings(),
             ever_held: history.ever_held(),

@@ -126,7 +126,15 @@ impl siding_sync::Authority for Authority {
         let members = Roster::new(&self.store.snapshot()).members();
         let members =
             members.inspect_err(|error| tracing::error!(%error, "cannot read the members")).unwrap_or_default();
-        members.into_iter().filter(|it| it.shut_out.is_none()).map(|it| (it.node, it.holdings)).collect()
+        // An emptied node comes back under its old name with a new key, and its old self will never answer.
+        let mut members = Vec::from_iter(members.into_iter().filter(|member| member.shut_out.is_none()));
+        let mut newest = HashMap::<String, u64>::new();
+        for member in &members {
+            let invited_at = newest.entry(member.name.clone()).or_default();
+            *invited_at = member.invited_at.max(*invited_at);
+        }
+        members.retain(|member| member.invited_at == newest[&member.name] || member.node == self.store.node());
+        members.into_iter().map(|member| (member.node, member.holdings)).collect()
     }
 
     fn foresee(&self, held_back: &[&Item]) -> bool {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use crate::{Error, Result, Strict};
 
@@ -25,6 +26,8 @@ pub struct Config {
     pub daily_bytes_per_scope: u64,
     /// Memory for encoded rows that several peers are likely to want.
     pub cache_bytes: usize,
+    /// The time between two steps towards collecting tombstones.
+    pub collection_interval: Duration,
 }
 
 impl Config {
@@ -40,6 +43,7 @@ impl Config {
             staging_bytes_per_peer: 16 << 30,
             daily_bytes_per_scope: 4 << 30,
             cache_bytes: 32 << 20,
+            collection_interval: Duration::from_secs(5),
         }
     }
 

@@ -18,6 +18,7 @@ mod authority;
 mod barrier;
 mod calls;
 mod catching_up;
+mod collection;
 mod config;
 mod connection;
 mod delivery;
@@ -37,6 +38,7 @@ mod strict;
 pub mod transport;
 
 pub use catching_up::note_restored;
+pub use collection::Collection;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use network::Network;

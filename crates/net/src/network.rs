@@ -17,7 +17,7 @@ use crate::error::Trouble;
 use crate::node::Node;
 use crate::strict::StrictGate;
 use crate::transport::Listener;
-use crate::{Config, Error, InDoubt, PeerReport, Result, Sighting, housekeeping};
+use crate::{Collection, Config, Error, InDoubt, PeerReport, Result, Sighting, collection, housekeeping};
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
@@ -58,6 +58,7 @@ impl Network {
         let workers = if socket.is_some() { store.options().threads } else { 1 };
         let runtimes =
             Runtimes { sessions: runtime("net", workers.min(4))?, packets: runtime("packets", workers.min(2))? };
+        let collection_interval = config.collection_interval;
         let node = Arc::new(Node::open(store, config)?);
         node.review()?;
         if let Some(strict) = node.strict {
@@ -76,6 +77,7 @@ impl Network {
             tokio::spawn(calls::keep_dialling(node.clone(), diallers.clone(), index));
         }
         housekeeping::start(&node);
+        tokio::spawn(collection::keep_collecting(node.clone(), collection_interval));
         Ok(Self { node, local_address, runtimes: Mutex::new(Some(runtimes)) })
     }
 
@@ -131,6 +133,11 @@ impl Network {
     /// The rows of `siding.peers`.
     pub fn peers(&self) -> Vec<PeerReport> {
         self.node.reports()
+    }
+
+    /// The rows of `siding.collection`.
+    pub fn collections(&self) -> Result<Vec<Collection>> {
+        self.node.collections()
     }
 
     /// When each node was last heard from, by this node or by a depot that has told it.

@@ -67,6 +67,10 @@ pub struct Settings {
     /// The memory that the node can count on, which limits statements and transactions. By default, all that the system allows.
     #[arg(long, env = "SIDING_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(64..))]
     pub memory_mb: Option<u32>,
+    /// The time between two steps towards collecting deleted rows, which takes about six.
+    #[arg(long, env = "SIDING_COLLECT_EVERY_MS", value_name = "N", default_value_t = 5000)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub collect_every_ms: u32,
     /// Where to serve the status page, /metrics and /healthz.
     #[arg(long, env = "SIDING_HTTP_LISTEN", value_name = "HOST:PORT")]
     pub http_listen: Option<String>,

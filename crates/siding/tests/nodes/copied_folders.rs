@@ -8,7 +8,7 @@ use siding_fleet::{Node, Profile};
 
 use crate::support::*;
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).ok();
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }

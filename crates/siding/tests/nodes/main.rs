@@ -5,6 +5,7 @@ mod benchmarks;
 mod browser;
 mod clients;
 mod clocks;
+mod collection;
 mod contention;
 mod copied_folders;
 mod damage;

@@ -19,7 +19,7 @@ type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
 
 /// Each relation's name, its columns with their types, and what reads it.
-const RELATIONS: [(&str, &str, Reader); 6] = [
+const RELATIONS: [(&str, &str, Reader); 7] = [
     (
         "peers",
         "name text, address text, connected bool, in_sync bool, last_synced_at timestamptz, bytes_sent int8, \
@@ -48,6 +48,7 @@ const RELATIONS: [(&str, &str, Reader); 6] = [
         "on_no_peer int8, oldest_on_no_peer timestamptz, on_no_depot int8, oldest_on_no_depot timestamptz",
         unsynced,
     ),
+    ("collection", "scope text, tombstones int8, waiting_for text, waiting_since timestamptz", collection),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -100,6 +101,14 @@ fn peers(runner: &Runner, _: &Snapshot) -> Rows {
         row
     };
     Ok(runner.engine().network.peers().into_iter().map(row).collect())
+}
+
+fn collection(runner: &Runner, _: &Snapshot) -> Rows {
+    let row = |it: siding_net::Collection| {
+        let (name, since) = it.waiting_for.unzip();
+        vec![it.scope.into(), count(it.tombstones), name.into(), since.map(time).into()]
+    };
+    Ok(runner.engine().network.collections().map_err(from_network)?.into_iter().map(row).collect())
 }
 
 fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {

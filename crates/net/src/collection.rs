@@ -1,0 +1,72 @@
+//! Collecting tombstones in the background, and telling the operator who holds that up.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use siding_members::Scopes;
+use siding_store::ScopeId;
+
+use crate::Result;
+use crate::node::Node;
+
+/// After each step the collector rests for at least this many times as long as the step took.
+const REST: u32 = 2;
+
+/// A scope with tombstones, and one node that keeps them from being collected.
+pub struct Collection {
+    /// `None` for the tables that have no scope. A scope that no node is limited to is known only by its id.
+    pub scope: Option<String>,
+    pub tombstones: u64,
+    /// The node's name, and since when it has been asked.
+    pub waiting_for: Option<(String, SystemTime)>,
+}
+
+pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
+    let (mut pause, mut has_failed) = (interval, false);
+    loop {
+        tokio::time::sleep(pause).await;
+        if node.catch_up.waiting().is_some() {
+            continue;
+        }
+        let began = Instant::now();
+        let outcome = node.blocking(move |node| node.replica.collect(interval)).await;
+        match &outcome {
+            Ok(0) => {}
+            Ok(count) => tracing::debug!(count, took = ?began.elapsed(), "collected tombstones"),
+            Err(_) if has_failed => {}
+            Err(error) => tracing::warn!(%error, "could not collect tombstones, and will keep trying"),
+        }
+        (pause, has_failed) = (interval.max(began.elapsed() * REST), outcome.is_err());
+    }
+}
+
+impl Node {
+    pub fn collections(&self) -> Result<Vec<Collection>> {
+        let collections = self.replica.collections()?;
+        let members = if collections.is_empty() { Vec::new() } else { self.membership.roster().members()? };
+        let (mut node_names, mut scope_names) = (HashMap::new(), HashMap::new());
+        for member in &members {
+            node_names.insert(member.node, &member.name);
+            if let Scopes::Only(names) = &member.scopes {
+                scope_names.extend(names.iter().map(|name| (ScopeId::named(name), name)));
+            }
+        }
+        let mut rows = Vec::new();
+        for siding_sync::Collection { scope, tombstones, waiting_for, since } in collections {
+            let name = scope_names.get(&scope).map_or_else(|| format!("#{:016x}", scope.0), |name| (*name).clone());
+            let (scope, since) =
+                ((scope != ScopeId::GLOBAL).then_some(name), SystemTime::UNIX_EPOCH + Duration::from_micros(since));
+            let mut awaited =
+                Vec::from_iter(waiting_for.iter().map(|node| Some(((*node_names.get(node)?).clone(), since))));
+            awaited.resize(awaited.len().max(1), None);
+            rows.extend(awaited.into_iter().map(|waiting_for| Collection {
+                scope: scope.clone(),
+                tombstones,
+                waiting_for,
+            }));
+        }
+        rows.sort_by(|one, other| (&one.scope, &one.waiting_for).cmp(&(&other.scope, &other.waiting_for)));
+        Ok(rows)
+    }
+}
