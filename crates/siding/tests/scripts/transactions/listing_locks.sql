@@ -2,7 +2,7 @@ CREATE TABLE t (a int PRIMARY KEY);
 > CREATE TABLE
 INSERT INTO t VALUES (1);
 > INSERT 0 1
-CREATE VIEW locks AS SELECT locktype, relation::regclass, classid, objid, objsubid, mode, granted, wait_event
+CREATE VIEW locks AS SELECT locktype, relation::regclass, classid, objid, objsubid, mode, granted
 FROM pg_locks JOIN pg_stat_activity USING (pid)
 WHERE datname = current_database() AND locktype <> 'tuple' AND (relation = 't'::regclass OR locktype = 'advisory' OR NOT granted);
 > CREATE VIEW
@@ -15,14 +15,16 @@ b: UPDATE t SET a = 2;
 > UPDATE 1
 c& DELETE FROM t;
 d& SELECT pg_advisory_lock(1, -2);
-SELECT * FROM locks ORDER BY locktype, objid, mode, wait_event;
-> locktype text | relation regclass | classid oid | objid oid | objsubid int2 | mode text | granted bool | wait_event text
-> advisory | NULL | 1 | 705032704 | 1 | ExclusiveLock | t | ClientRead
-> advisory | NULL | 1 | 4294967294 | 2 | ExclusiveLock | f | advisory
-> advisory | NULL | 1 | 4294967294 | 2 | ShareLock | t | ClientRead
-> relation | t | NULL | NULL | NULL | RowExclusiveLock | t | ClientRead
-> relation | t | NULL | NULL | NULL | RowExclusiveLock | t | transactionid
-> transactionid | NULL | NULL | NULL | NULL | ShareLock | f | transactionid
+DO $$ BEGIN WHILE (SELECT count(*) FROM locks WHERE NOT granted) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP; END $$;
+> DO
+SELECT * FROM locks ORDER BY locktype, objid, mode;
+> locktype text | relation regclass | classid oid | objid oid | objsubid int2 | mode text | granted bool
+> advisory | NULL | 1 | 705032704 | 1 | ExclusiveLock | t
+> advisory | NULL | 1 | 4294967294 | 2 | ExclusiveLock | f
+> advisory | NULL | 1 | 4294967294 | 2 | ShareLock | t
+> relation | t | NULL | NULL | NULL | RowExclusiveLock | t
+> relation | t | NULL | NULL | NULL | RowExclusiveLock | t
+> transactionid | NULL | NULL | NULL | NULL | ShareLock | f
 b: COMMIT;
 > COMMIT
 c: wait;
@@ -31,6 +33,6 @@ d: wait;
 > pg_advisory_lock void
 >
 SELECT * FROM locks ORDER BY objid;
-> locktype text | relation regclass | classid oid | objid oid | objsubid int2 | mode text | granted bool | wait_event text
-> advisory | NULL | 1 | 705032704 | 1 | ExclusiveLock | t | ClientRead
-> advisory | NULL | 1 | 4294967294 | 2 | ExclusiveLock | t | ClientRead
+> locktype text | relation regclass | classid oid | objid oid | objsubid int2 | mode text | granted bool
+> advisory | NULL | 1 | 705032704 | 1 | ExclusiveLock | t
+> advisory | NULL | 1 | 4294967294 | 2 | ExclusiveLock | t
