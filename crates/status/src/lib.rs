@@ -4,6 +4,7 @@
 //! and counts things. Rows are added to it only for a login, and are read by SQL under that login (`conflicts.rs`).
 
 // The facts.
+mod collection;
 mod conflicts;
 mod nodes;
 mod report;
@@ -31,6 +32,7 @@ pub use listener::serve;
 pub use nodes::{Selection, Show};
 
 /// The parts of a running node that are reported on.
+#[derive(Clone)]
 pub struct Sources {
     pub store: Arc<Store>,
     pub network: Arc<Network>,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
+use crate::collection::Awaited;
 use crate::nodes::{Node, RunningTransfer};
 use crate::report::{Report, Unsynced};
 
@@ -22,7 +23,11 @@ const NODE: &[Metric<Report>] = &[
         count(report.survey.as_ref()?.conflicts.iter().map(|kind| kind.count).sum())
     }),
     ("in_doubt", "Strict transactions whose outcome is not known here.", |it| count(it.survey.as_ref()?.in_doubt)),
+    ("tombstones", "Deleted rows that are not collected yet.", |it| count(it.survey.as_ref()?.collection.tombstones)),
 ];
+
+const AWAITED: &[Metric<Awaited>] =
+    &[("collection_waiting_timestamp_seconds", "Since when collection has waited for it.", |node| count(node.since))];
 
 const UNSYNCED: &[Metric<Unsynced>] = &[
     ("unsynced_commits", "This node's commits that no peer, or no depot, has.", |unsynced| count(unsynced.commits)),
@@ -68,6 +73,8 @@ pub(crate) fn render(report: &Report) -> String {
     let unsynced = [("peer", &report.on_no_peer), ("depot", &report.on_no_depot)];
     write(&mut text, UNSYNCED, unsynced.map(|(lacking, unsynced)| (labels(&[("on_no", lacking)]), unsynced)));
     write(&mut text, PEER, report.nodes.list.iter().map(|node| (labels(&[("peer", &node.name)]), node)));
+    let awaited = report.survey.iter().flat_map(|survey| &survey.collection.waiting_for);
+    write(&mut text, AWAITED, awaited.map(|node| (labels(&[("peer", &node.name)]), node)));
     let transfer_labels = |it: &RunningTransfer| labels(&[("peer", &it.peer), ("direction", it.direction)]);
     write(&mut text, TRANSFER, report.transfers.iter().map(|transfer| (transfer_labels(transfer), transfer)));
     text

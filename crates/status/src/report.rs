@@ -64,7 +64,7 @@ pub(crate) struct Unsynced {
 
 impl Watcher {
     pub(crate) fn report(&self, selection: &Selection) -> Report {
-        let Sources { network, engine, .. } = &self.sources;
+        let network = &self.sources.network;
         let (roster, peers, mut warnings) = (network.membership().roster(), network.peers(), Vec::new());
         let own = roster.local().unwrap_or_default();
         let node = self.describe(own.as_ref());
@@ -78,8 +78,12 @@ impl Watcher {
         });
         members.retain(|member| member.node != self.sources.store.node());
 
-        let survey = node.ready.then(|| self.survey.latest(engine)).flatten().and_then(|survey| {
-            survey.inspect_err(|error| warnings.push(format!("Conflicts cannot be counted: {}.", error.message))).ok()
+        let survey = node.ready.then(|| self.survey.latest(&self.sources)).flatten().and_then(|survey| {
+            survey
+                .inspect_err(|error| {
+                    warnings.push(format!("Conflicts and deleted rows cannot be counted: {}.", error.message))
+                })
+                .ok()
         });
         warnings.extend(own.and_then(|own| own.shut_out).map(|why| format!("This node is shut out: {why}.")));
         warnings.extend(warnings_about(&peers, survey.as_ref()));

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use siding_sql::Engine;
-use siding_values::Result;
+use siding_values::{Error, Result};
 
-use crate::sql;
+use crate::collection::Collection;
+use crate::{Sources, sql};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A survey that is quicker than this needs no rest.
@@ -23,6 +23,7 @@ pub(crate) struct Survey {
     pub conflicts: Vec<ConflictCount>,
     /// Strict writers' transactions whose outcome is not known here.
     pub in_doubt: u64,
+    pub collection: Collection,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,13 +38,14 @@ struct Count {
 }
 
 impl Survey {
-    fn take(engine: &Arc<Engine>) -> Result<Self> {
+    fn take(Sources { engine, network, .. }: &Sources) -> Result<Self> {
         let login = || engine.administrator();
         let conflicts = "SELECT kind, count(*) FROM siding.conflicts GROUP BY kind ORDER BY kind";
         let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
         Ok(Self {
             conflicts: sql::rows(engine, login(), conflicts)?,
             in_doubt: in_doubt.iter().map(|row| row.count).sum(),
+            collection: Collection::new(network.collections().map_err(Error::internal)?),
         })
     }
 }
@@ -60,11 +62,11 @@ struct State {
 
 impl Surveyor {
     /// `None` while the first is still running.
-    pub fn latest(&self, engine: &Arc<Engine>) -> Option<Result<Survey>> {
+    pub fn latest(&self, sources: &Sources) -> Option<Result<Survey>> {
         let (state, finished) = &*self.0;
         let mut state = state.lock();
         if state.running_since.is_none() && state.rests_until.is_none_or(|end| end <= Instant::now()) {
-            state.running_since = self.start(engine.clone());
+            state.running_since = self.start(sources.clone());
         }
         if let Some(since) = state.running_since {
             finished.wait_while_until(&mut state, |state| state.running_since == Some(since), since + PATIENCE);
@@ -72,10 +74,10 @@ impl Surveyor {
         state.latest.clone()
     }
 
-    fn start(&self, engine: Arc<Engine>) -> Option<Instant> {
+    fn start(&self, sources: Sources) -> Option<Instant> {
         let (shared, started) = (self.0.clone(), Instant::now());
         let survey = move || {
-            let (latest, time) = (Some(Survey::take(&engine)), started.elapsed());
+            let (latest, time) = (Some(Survey::take(&sources)), started.elapsed());
             let rests_until = (time > QUICK).then(|| Instant::now() + time * REST_PER_SURVEY);
             *shared.0.lock() = State { latest, running_since: None, rests_until };
             shared.1.notify_all();

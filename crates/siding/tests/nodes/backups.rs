@@ -82,6 +82,10 @@ fn a_restored_node_is_the_same_node_and_has_all_that_it_once_had_when_it_first_a
     (0..3).for_each(|_| tablet.run(insert));
     tablet.wait_for_sync().unwrap();
 
+    restore(&file, &fleet.folder().join("alone"));
+    let alone = fleet.node("alone").dial_only().start().unwrap();
+    alone.expect("SELECT on_no_peer, siding.reached_depot() FROM siding.unsynced", &["1|f"]);
+
     tablet.kill();
     assert_says(&refuses(siding("restore", tablet.data()).arg(&file)), "is not empty");
     fs::remove_dir_all(tablet.data()).unwrap();
@@ -162,6 +166,35 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
     let narrower = narrower.join(depot.invite(&["2"]).unwrap()).peer(depot.sync_address());
     assert_says(&refusal(narrower), "scopes that the invite lacks");
     assert_says(&refuses(siding("seed", tablet.data()).args(["--scopes", "2"]).arg(&file)), "does not hold");
+}
+
+#[test]
+fn a_backup_or_a_seed_from_before_a_collection_brings_no_deleted_row_back() {
+    let fleet = fleet();
+    let node = |name| fleet.node(name).arguments(["--collect-every-ms", "200"]);
+    let depot = node("depot").start().unwrap();
+    depot.run(SCOPED_SCHEMA);
+    fill(&depot);
+    let mut tablet = node("tablet").join(depot.invite(&["1"]).unwrap()).peer(depot.sync_address()).start().unwrap();
+    let [backup, seed, later_seed] = ["backup", "seed", "later-seed"].map(|name| fleet.folder().join(name));
+    succeeds(siding("backup", tablet.data()).arg(&backup));
+    succeeds(siding("seed", depot.data()).args(["--scopes", "1"]).arg(&seed));
+    depot.run("DELETE FROM defects WHERE id % 10 = 7");
+    depot.eventually("TABLE siding.collection", &[]);
+    succeeds(siding("seed", depot.data()).args(["--scopes", "1"]).arg(&later_seed));
+
+    tablet.kill();
+    fs::remove_dir_all(tablet.data()).unwrap();
+    restore(&backup, tablet.data());
+    tablet.restart().unwrap();
+    restore(&later_seed, &fleet.folder().join("mate"));
+    let (mate, _) = join_seeded(&fleet, "mate", &depot, &["1"]);
+    // The mate never had the tombstones, and must know that it lacks them.
+    restore(&seed, &fleet.folder().join("late"));
+    let late = node("late").join(depot.invite(&["1"]).unwrap()).peer(mate.sync_address()).start().unwrap();
+    [&late, &mate, &tablet, &mate, &late].iter().for_each(|node| node.wait_for_sync().unwrap());
+    [&depot, &late].iter().for_each(|node| node.expect("SELECT count(*) FROM defects WHERE id % 10 = 7", &["0"]));
+    assert_identical(&[&tablet, &mate, &late], QUERIES);
 }
 
 #[test]

@@ -57,8 +57,9 @@ fn status(node: &Node) -> Value {
 /// Waits until some form of the report has these words: a count of conflicts may be a moment old.
 #[track_caller]
 fn comes_to_say(report: impl Fn() -> String, words: &str) {
-    _ = wait_until("it says so", PATIENCE, || Ok(report().contains(words)));
-    assert_says(&report(), words);
+    if wait_until("it says so", PATIENCE, || Ok(report().contains(words))).is_err() {
+        assert_says(&report(), words);
+    }
 }
 
 fn log_in(browser: &Browser, user: &str, password: &str) {
@@ -178,6 +179,21 @@ fn a_depot_learns_when_other_depots_saw_their_tablets_and_a_tablet_does_not() {
     comes_to_say(|| get(address(&site.depot), "/?search=far"), "by third");
     third.eventually(seen, &["depot", "far", "second", "tablet-17"]);
     site.tablet.expect(seen, &["depot"]);
+}
+
+#[test]
+fn every_view_names_the_node_that_holds_collection_up() {
+    let mut site = Site::start();
+    site.tablet.stop().unwrap();
+    site.depot.reconfigure(|depot| depot.arguments(["--collect-every-ms", "200"]));
+    site.depot.restart().unwrap();
+    site.depot.run("INSERT INTO defects (region) SELECT 1 FROM generate_series(1, 1200)");
+    site.depot.run("DELETE FROM defects WHERE id > 0");
+    let printed = || succeeds(&mut siding("status", site.depot.data()));
+    comes_to_say(printed, "1,200 to be collected");
+    comes_to_say(printed, "waiting for tablet-17, asked");
+    comes_to_say(|| get(address(&site.depot), "/"), ">tablet-17</a>, asked");
+    comes_to_say(|| get(address(&site.depot), "/metrics"), "collection_waiting_timestamp_seconds{peer=\"tablet-17\"}");
 }
 
 #[test]
