@@ -20,13 +20,13 @@ RocksDB's did so in none of 15 million.
 
 **Choice.** RocksDB with ingestion. It costs 25 CPU-minutes of C++ for each build profile, which is why the scripts use one.
 
-**Settings that turned out to matter** (`crates/store/src/engine.rs`):
+**Settings that turned out to matter** (`crates/store/src/tuning.rs`):
 
 - One column family, because the Rust binding cannot ingest into several atomically.
 - RocksDB's write stalls are off. They stop commits for what a merge did; the merge waits instead.
 - Partitioned indexes and filters, in ingested files too: 17 µs a read against 186 µs with a small cache.
 - No preallocation, which was 76 MB for each empty node.
-- Snappy, not LZ4: RocksDB's LZ4 brings xxhash symbols that clash with those in PostgreSQL's parser.
+- LZ4. It was Snappy at first; [depot-throughput.md](depot-throughput.md) says why not.
 
 **Summaries are merge operands.** The alternative, reading and rewriting each sum, was only reasoned about: a publish touches
 thousands of buckets that commits touch too, so each would have needed catching up like a row. Additions commute, so they need
@@ -58,6 +58,8 @@ index entry ends in a row id, so each unique and foreign-key check had been seek
 earlier additions to its summaries: 19% of the CPU in pgbench's TPC-B. Making it strict took 8 clients from 1,490 to 2,530 transactions
 a second.
 
-**Left alone: the log is appended to.** PostgreSQL overwrites a file that already exists, and on the same disk its fsync took 0.1 ms
+**The log is overwritten, not appended to.** PostgreSQL overwrites a file that already exists, and on the same disk its fsync took 0.1 ms
 against our commit's 0.85 ms. RocksDB can reuse its log files, but then a damaged record cannot be told from the end of the log (see
-[damage.md](damage.md)). This is the likely reason that TPC-B is well behind PostgreSQL.
+[damage.md](damage.md)). Instead `runway.rs` appends zeros ahead of RocksDB's offset. On a busy machine, the median of 500 bytes and an
+fsync was 250 to 810 µs appended and 160 to 220 µs overwritten. The log is written twice, and its length no longer says where it ends:
+the fault run's power cuts and one test of damage had both relied on that.

@@ -10,7 +10,7 @@ use crate::{Options, Result, Summary, keys};
 
 const MERGE_OPERATOR: &str = "siding.summary";
 /// In a rush, compaction waits for the files of this many publishes.
-const RUSH_PUBLISHES: u64 = 6;
+const RUSH_PUBLISHES: u64 = 12;
 
 /// How eager compaction is.
 pub(crate) enum Pace {
