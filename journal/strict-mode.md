@@ -37,14 +37,15 @@ caller and not yet passed on. A listening node that finds its folder old now giv
 ## Without sockets or clocks
 
 The logic was first written among `net`'s tasks, where only real links could test it. It is now three state machines in `sync`, and the
-[simulation](simulation.md) drives them. Moving it found two bugs by reading, and the simulation a third:
+[simulation](simulation.md) drives them. Moving it found two bugs by reading, and the simulation two more:
 
 - With a quorum, a commit let go of its parts as soon as enough peers had them. A slower peer was still sent `Prepare`, and listed a copy with
   parts missing. **Settling that would have committed part of a transaction.** `Prepare` now goes with the parts, and settling counts the rows.
 - A peer asked about its copies only when a connection began. One that an older connection stored after that stayed in doubt.
 - A peer that lost the transaction's scope kept the copy while it waited to show it.
+- Once in 13,000 seeds, the end of a transaction on one connection removed parts that had come on another, and the rest was listed as a copy.
 
-With the collection of tombstones in the same runs, it found a fourth. A transaction can reach a peer by sync while its copy stays, if the writer
+With the collection of tombstones in the same runs, it found a fifth. A transaction can reach a peer by sync while its copy stays, if the writer
 is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** A copy now records how far the
 node had its author. Settling does nothing if a cell of the transaction is there, and refuses if something past that point has been collected.
 A restored node can still settle while it lacks what others have collected; [they then drop its inserts](collection.md#bugs).

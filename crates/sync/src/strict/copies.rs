@@ -167,14 +167,21 @@ fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool
 impl Clerk {
     /// A copy is listed from the moment that it is whole, so those of a healthy writer pass through the list.
     pub fn copies(&self) -> Result<Vec<KeptCopy>> {
-        let (mut copies, mut cursor) = (Vec::new(), self.replica.store.snapshot().locals(DOUBT));
+        // Each with the number of its next part, or `None` once one is missing. The end of a transaction on one connection
+        // removes the parts that have come on another, and the rest can still follow there.
+        let mut copies = Vec::<(KeptCopy, Option<u32>)>::new();
+        let mut cursor = self.replica.store.snapshot().locals(DOUBT);
         while let Some((key, value)) = cursor.advance()? {
-            if let (CopyKey { writer, id }, true) = CopyKey::parse(key)? {
+            let (name @ CopyKey { writer, id }, is_header) = CopyKey::parse(key)?;
+            if is_header {
                 let Header { rows, after, floors } = decode(value)?;
-                copies.push(KeptCopy { writer, id, rows, after, floors });
+                copies.push((KeptCopy { writer, id, rows, after, floors }, Some(0)));
+            } else if let Some((_, next)) = copies.last_mut().filter(|(copy, _)| (copy.writer, copy.id) == (writer, id))
+            {
+                *next = next.filter(|number| key == name.part(*number)).and_then(|number| number.checked_add(1));
             }
         }
-        Ok(copies)
+        Ok(copies.into_iter().filter(|(_, next)| *next > Some(0)).map(|(copy, _)| copy).collect())
     }
 
     /// Commits a copy in its writer's stead, or says why that cannot be done. `writable` are the writer's scopes.
