@@ -49,3 +49,7 @@ With the collection of tombstones in the same runs, it found a fifth. A transact
 is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** A copy now records how far the
 node had its author. Settling does nothing if a cell of the transaction is there, and refuses if something past that point has been collected.
 A restored node can still settle while it lacks what others have collected; [they then drop its inserts](collection.md#bugs).
+
+An emptied depot did the same, without 50,000 rows: it has a new key, so no peer remembers its starts. It now knows itself by an earlier
+member of its name, and a greeting says whether the caller is strict. Waiting for *every* caller was only reasoned about: after a night
+it would keep a depot closed until all of its tablets had delivered.

@@ -266,6 +266,7 @@ impl Node {
             credential: self.membership.roster().credential()?,
             run: self.catch_up.run,
             joining: self.catch_up.is_joining(),
+            strict: self.strict.is_some(),
             clock: (self.store.options().clock)(),
             your_last_run: local::read(&self.store, &local::run_key(peer))?,
             witness,
@@ -303,6 +304,9 @@ impl Node {
         self.authority.introduce(peer, hello.credential.clone());
         hello.witness.map(|witness| self.membership.keep_witness(witness)).transpose()?;
         self.catch_up.compare_runs(&self.store, peer, hello.your_last_run)?;
+        if hello.strict && !line.dialled {
+            self.catch_up.note_strict_caller(peer);
+        }
         let reply = self.hello(peer, admitted.witness)?;
         if reply.your_last_run.is_none_or(|last| last.number < hello.run.number) {
             local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;

@@ -9,6 +9,8 @@
 //!
 //! An old folder catches up with that peer first. If nobody answers, or that peer goes away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
+//!
+//! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -58,7 +60,7 @@ pub(crate) struct CatchUp {
 struct State {
     saved: Saved,
     has_first_copy: bool,
-    /// Whether it has been behind at any time in this run.
+    /// Whether it has been behind at any time in this run, or has joined in an earlier node's place.
     was_old: bool,
     /// When a damaged node first had a whole new copy.
     copied_at: Option<Instant>,
@@ -103,6 +105,15 @@ impl CatchUp {
 
     pub fn waiting(&self) -> Option<String> {
         self.state.lock().waiting.clone()
+    }
+
+    /// A lost folder may have acknowledged writes that only `peer` now has.
+    pub fn note_strict_caller(&self, peer: NodeId) {
+        let mut state = self.state.lock();
+        if state.waiting.is_some() && (!state.has_first_copy || state.was_old) {
+            state.ahead.push(peer);
+            state.advanced_at.get_or_insert_with(Instant::now);
+        }
     }
 
     /// Takes in the latest of this node's runs that `peer` remembers.
@@ -178,6 +189,7 @@ impl Node {
             }
             local::write(&self.store, local::JOINING, &false)?;
             state.has_first_copy = true;
+            state.was_old |= self.listens && self.has_namesake()?;
             self.catch_up.joined.send_replace(true);
         }
         let progress = state.follow_sources(&connections);
@@ -269,6 +281,12 @@ impl Node {
             && self.has_absent_members(&peers);
         let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
         (is_asking || may_call).then(|| "it is asking its peers whether its folder is up to date".to_owned())
+    }
+
+    fn has_namesake(&self) -> Result<bool> {
+        let roster = self.membership.roster();
+        let name = roster.name(self.id)?;
+        Ok(roster.members()?.iter().any(|member| member.node != self.id && member.name == name))
     }
 
     fn has_absent_members(&self, peers: &Peers) -> bool {

@@ -40,6 +40,8 @@ pub struct Hello {
     pub run: Run,
     /// Whether the sender has yet to get its first copy.
     pub joining: bool,
+    /// Whether the sender is a strict node. If it dialled, its commits count on the receiver's disk.
+    pub strict: bool,
     /// Microseconds since 1970.
     pub clock: u64,
     /// The latest of the receiver's runs that the sender had met before this one.

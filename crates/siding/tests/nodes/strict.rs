@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use siding_fleet::{Direction, Fleet, Link, Node, wait_until};
+use siding_fleet::{Direction, Fleet, Link, Node, Profile, wait_until};
 
 use crate::support::{PATIENCE, Sql, assert_identical, enrol, fleet, found, link_to, session};
 
@@ -181,4 +181,29 @@ fn what_a_destroyed_writer_left_in_doubt_blocks_nothing_and_can_be_settled() {
     wait_until("the writer is known to be gone", PATIENCE, settle).unwrap();
     depot.expect("TABLE t ORDER BY id", &["1|1", "2|1", "3|2"]);
     depot.expect("TABLE siding.in_doubt", &[]);
+}
+
+/// Its own peer's copy lacks the rows, and is in long before the writer's.
+#[test]
+fn an_emptied_peer_has_what_it_acknowledged_when_it_first_answers() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (hash text)");
+    let (mut depot, uplink) = enrol(&fleet, "emptied", &founder, &[]);
+    let link = link_to(&depot);
+    let writer = strict_writer(&fleet, &depot, &link, "60000");
+    depot.wait_for_sync().unwrap();
+    uplink.cut();
+    writer.run("INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 20000) g");
+
+    depot.kill();
+    std::fs::remove_dir_all(depot.data()).unwrap();
+    let invite = founder.invite(&[]).unwrap();
+    depot.reconfigure(|node| node.join(invite));
+    link.set_profile(Profile { bits_per_second: Some(600_000), ..Profile::BACKBONE });
+    link.reset_traffic();
+    depot.respawn().unwrap();
+    wait_until("the writer is sending", PATIENCE, || Ok(link.bytes() > 100_000)).unwrap();
+    uplink.heal();
+    depot.wait_until_ready().unwrap();
+    depot.expect("SELECT count(*) FROM t", &["20000"]);
 }
