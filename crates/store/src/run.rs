@@ -174,6 +174,8 @@ pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
 struct Source<'a> {
     unread: &'a [Block],
     rank: usize,
+    /// A block is not read until its first key is the least of all. Till then `block` has only that key.
+    waiting: Option<&'a Block>,
     block: Vec<u8>,
     abbreviation: u128,
     key: Range<usize>,
@@ -187,13 +189,29 @@ impl Source<'_> {
         &self.block[self.key.clone()]
     }
 
-    /// Moves to the next entry, and tells whether there is one.
+    /// Moves to the next entry, and tells whether there is one. Its value is there only after [`Source::wake`].
     #[inline]
-    fn step(&mut self) -> Result<bool> {
-        if self.next == self.block.len() {
-            let Some(block) = self.unread.split_off_first() else { return Ok(false) };
-            (self.block, self.next) = (block.read()?, 0);
+    fn step(&mut self) -> bool {
+        if self.next < self.block.len() {
+            self.read_entry();
+            return true;
         }
+        self.waiting = self.unread.split_off_first();
+        let Some(Block { first_key, .. }) = self.waiting else { return false };
+        (self.block, self.abbreviation, self.key) = (first_key.to_vec(), abbreviate(first_key), 0..first_key.len());
+        true
+    }
+
+    fn wake(&mut self) -> Result<()> {
+        if let Some(block) = self.waiting.take() {
+            (self.block, self.next) = (block.read()?, 0);
+            self.read_entry();
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn read_entry(&mut self) {
         let mut reader = Reader(&self.block[self.next..]);
         let (key, value) = read_entry(&mut reader).expect("a block is whole entries");
         let range = |part: &[u8]| {
@@ -202,7 +220,6 @@ impl Source<'_> {
         };
         (self.abbreviation, self.key, self.value) = (abbreviate(key), range(key), value.map(range));
         self.next = self.block.len() - reader.0.len();
-        Ok(true)
     }
 }
 
@@ -243,15 +260,23 @@ impl<'a> Merge<'a> {
         let mut sources = BinaryHeap::new();
         for (rank, run) in runs.into_iter().enumerate() {
             let unread = run.blocks_between(start, end);
-            if unread.is_empty() {
-                continue;
-            }
             let mut source =
-                Source { unread, rank, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
-            while source.step()? && source.key() < start {}
-            sources.push(Box::new(source));
+                Source { unread, rank, waiting: None, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
+            while source.step() {
+                if source.key() >= start {
+                    sources.push(Box::new(source));
+                    break;
+                }
+                source.wake()?;
+            }
         }
-        Ok(Self { sources, end, latest: Default::default() })
+        let mut merge = Self { sources, end, latest: Default::default() };
+        merge.wake_least().map(|()| merge)
+    }
+
+    #[inline]
+    fn wake_least(&mut self) -> Result<()> {
+        self.sources.peek_mut().filter(|source| source.waiting.is_some()).map_or(Ok(()), |mut source| source.wake())
     }
 
     #[inline]
@@ -263,11 +288,11 @@ impl<'a> Merge<'a> {
     #[inline]
     pub(crate) fn skip(&mut self) -> Result<()> {
         if let Some(mut source) = self.sources.peek_mut()
-            && !source.step()?
+            && !source.step()
         {
             PeekMut::pop(source);
         }
-        Ok(())
+        self.wake_least()
     }
 
     /// The next key, with the last of its values.
@@ -308,6 +333,19 @@ mod tests {
         run.find(&b"abdef".map(|key| [key]), |number, (_, value)| found.push((number, value.unwrap()[0]))).unwrap();
         assert_eq!(found, [(0, 1), (3, 2)]);
         assert!(run.find(&[*b"c"], |_, _| ()).is_err());
+    }
+
+    /// Large rows make runs of a block or two, so a block of each would be half of all the data.
+    #[test]
+    fn a_merge_holds_no_block_before_its_turn() {
+        let (keys, huge) = (Vec::from_iter((0..100).map(|key| [key])), vec![0; 4 * BLOCK_BYTES]);
+        let run = |keys: &[[u8; 1]]| Run::write(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap();
+        let runs = Vec::from_iter(keys.chunks(2).map(run));
+        let mut merge = Merge::new(&runs, &[], None).unwrap();
+        for key in &keys {
+            assert!(merge.sources.iter().map(|source| source.block.len()).sum::<usize>() < 2 * huge.len());
+            assert_eq!(merge.next_latest().unwrap(), Some((&key[..], Some(&huge[..]))));
+        }
     }
 
     #[test]
