@@ -27,7 +27,8 @@ pub const GREETINGS: Target = Target {
     seeds: |specimen| {
         let credential = Membership::new(newcomer(specimen, "greeter")).roster().credential().unwrap();
         let run = Run { number: 1, id: 2 };
-        let hello = Hello { credential, run, joining: true, strict: true, clock: 3, your_last_run: Some(run), witness: None };
+        let hello =
+            Hello { credential, run, joining: true, strict: true, clock: 3, your_last_run: Some(run), witness: None };
         let notice = postcard::to_stdvec(&Notice::Neighbours(vec![1, 2])).unwrap();
         vec![encode_opening(&hello).into(), encode_opening(&Ok::<_, Rejection>(hello)).into(), notice]
     },

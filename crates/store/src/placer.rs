@@ -13,8 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
-
+use crate::draft::ROW_BYTES_MAX;
 use crate::head::require;
 use crate::keys::Sink;
 use crate::location::Sources;
@@ -80,12 +79,17 @@ impl Placer {
                 require(&mut self.open.copied_from, Need { scope, writer: place.writer, position: place.position });
             }
         }
-        let mut taken = SmallVec::<[(ScopeId, Position); 2]>::new();
+        // The item that is being filled, and its size. A row that grew by many writes may need several when it moves.
+        let mut item: Option<(ScopeId, Position, usize)> = None;
         for cell in document.cells_mut().iter_mut().filter(|cell| cell.place == Place::PENDING) {
-            if taken.last().is_none_or(|(scope, _)| *scope != cell.scope) {
-                taken.push((cell.scope, self.take(cell.scope)?));
-            }
-            cell.place = Place::new(self.writer, taken[taken.len() - 1].1);
+            let (position, bytes) = match item {
+                Some((scope, position, bytes)) if scope == cell.scope && bytes + cell.value.len() <= ROW_BYTES_MAX => {
+                    (position, bytes)
+                }
+                _ => (self.take(cell.scope)?, 0),
+            };
+            item = Some((cell.scope, position, bytes + cell.value.len()));
+            cell.place = Place::new(self.writer, position);
         }
         Ok(())
     }

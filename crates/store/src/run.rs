@@ -260,8 +260,16 @@ impl<'a> Merge<'a> {
         let mut sources = BinaryHeap::new();
         for (rank, run) in runs.into_iter().enumerate() {
             let unread = run.blocks_between(start, end);
-            let mut source =
-                Source { unread, rank, waiting: None, block: Vec::new(), abbreviation: 0, key: 0..0, value: None, next: 0 };
+            let mut source = Source {
+                unread,
+                rank,
+                waiting: None,
+                block: Vec::new(),
+                abbreviation: 0,
+                key: 0..0,
+                value: None,
+                next: 0,
+            };
             while source.step() {
                 if source.key() >= start {
                     sources.push(Box::new(source));

@@ -120,7 +120,15 @@ fn block_on<T>(work: impl Future<Output = T>) -> T {
 
 fn hello(credential: Credential) -> Hello {
     let run = Run { number: 1000, id: rand::random() };
-    Hello { credential, run, joining: false, strict: false, clock: siding_store::system_clock(), your_last_run: None, witness: None }
+    Hello {
+        credential,
+        run,
+        joining: false,
+        strict: false,
+        clock: siding_store::system_clock(),
+        your_last_run: None,
+        witness: None,
+    }
 }
 
 struct Call {

@@ -220,3 +220,19 @@ fn thousands_of_descendants_of_any_size_follow_their_parents() {
     assert!(depot.rows() == expected.collect() && other.rows() == depot.rows());
     [depot, other].iter().for_each(Node::assert_sound);
 }
+
+/// As one item it was too large for any frame, and nothing could be synced after it.
+#[test]
+fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
+    let depot = Node::depot();
+    let (key, half) = (depot.insert(Location::of(A), 1)[0], vec![0; ROW_BYTES_MAX / 2 + 1]);
+    for column in [ColumnId(RIGHT.0 + 1), ColumnId(RIGHT.0 + 2)] {
+        depot.commit(|draft, now| {
+            draft.update(key, &now.document(key).unwrap(), Location::of(A), [(column, &half)]).unwrap()
+        });
+    }
+    depot.relocate(key, Location::of(B));
+    let items = depot.store.snapshot().items(B, Place::MIN..=Place::MAX).map(Result::unwrap);
+    let sizes = items.map(|item| item.cells.iter().map(|cell| cell.value.len()).sum::<usize>() / half.len());
+    assert_eq!(Vec::from_iter(sizes), [1, 1]);
+}
