@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use siding_store::{ColumnId, Location, RowKey};
 
 use crate::fleet::{Fleet, Tuning, VALUE, scope};
-use crate::undertaker::{INTERVAL, tombstones};
+use crate::undertaker::{INTERVAL, assert_covers_horizons, tombstones};
 
 fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
     fleet.pass(Duration::from_millis(1));
@@ -63,6 +65,47 @@ fn tablets_that_come_one_at_a_time_to_depots_that_restart_are_enough() {
         }
     }
     assert_eq!(tombstones(&fleet), 0);
+}
+
+#[test]
+fn in_whatever_order_tablets_come_none_misses_a_tombstone() {
+    let (mut fleet, mut random) = (Fleet::new(Tuning::REAL, &["all", "a", "a"]), StdRng::seed_from_u64(1));
+    let mut collected = 0;
+    for _ in 0..400 {
+        let node = random.random_range(0..3);
+        if node > 0 && random.random_bool(0.6) {
+            fleet.sync(node, 0);
+            continue;
+        }
+        let keys = fleet.insert(node, "a", 1);
+        delete(&mut fleet, node, &keys);
+        collected += fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
+        (0..3).for_each(|other| assert_covers_horizons(&fleet.store(other).snapshot(), &fleet.store(node).snapshot()));
+    }
+    assert!(collected > 300, "{collected}");
+}
+
+#[test]
+fn a_late_write_that_only_one_node_can_tell_to_have_lost_is_repaired_away() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let keys = fleet.insert(0, "a", 1);
+    fleet.sync(2, 0);
+    fleet.update(2, &keys, b"earlier");
+    fleet.pass(10 * SECOND);
+    fleet.update(0, &keys, b"later");
+    delete(&mut fleet, 0, &keys);
+    fleet.sync(1, 0);
+    collect_hastily(&fleet, 0);
+    // The third node delivers its write, and is lost before it takes anything in.
+    fleet.connect(2, 0);
+    while fleet.exchange().unwrap() {}
+    fleet.nodes[&0].replica.next_publication(fleet.now).unwrap().run().unwrap();
+    fleet.stop(2);
+    assert!(!fleet.agree(0, 1, "a"));
+
+    fleet.sync(1, 0);
+    assert!(fleet.agree(0, 1, "a"));
+    assert!(fleet.store(0).snapshot().document(keys[0]).unwrap().columns().all(|cell| cell.erased));
 }
 
 #[test]

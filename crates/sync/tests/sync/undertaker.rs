@@ -72,7 +72,7 @@ impl Undertaker {
     }
 }
 
-fn assert_covers_horizons(other: &Snapshot, collector: &Snapshot) {
+pub fn assert_covers_horizons(other: &Snapshot, collector: &Snapshot) {
     for scope in collector.scopes().unwrap().into_iter().filter(|scope| other.holdings().contains(*scope)) {
         for (writer, head) in collector.heads(scope, WriterId::MIN..=WriterId::MAX).map(Result::unwrap) {
             let covered = other.head(scope, writer).unwrap().map_or(0, |head| head.position);
