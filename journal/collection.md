@@ -43,6 +43,25 @@ under 400 bytes for a whole collection however many others there are, and nothin
   and one that was started from a copy and has never synced. Nothing in the folders tells them apart, so the fleet must remember each writer
   and its last position, or go by age. Ten bytes would do for that, but only if relays were believed without the writer's signature.
 
+## Can the simulation fail?
+
+Its collecting runs delete more, dismiss entries, and in half of the seeds let nodes collect at once, as if every answer were a lie. Rules were
+broken one at a time, and seeds 0 to 47 run again:
+
+| broken | seeds that fail |
+| --- | --- |
+| an update that lost to a delete keeps its grave | 37 |
+| a census is sent | 28 |
+| collecting raises the horizon | 28 |
+| the receiver of a census takes on its horizons | 27 |
+| a census spares later writes | 20 |
+| a copy of the root does not count where the real one should be | 11 |
+| roll calls wait until the peer shows the rows | 7 |
+| old cells of collected rows are held back | 6 |
+| a call waits for every answer | 5 |
+| a hand-over is not trusted as a repair is | 2 |
+| the wait is three calls; a repair is not trusted after a collection; a late move is marked; a tombstone's winners are announced again | 0 each; `collection.rs` has a test that fails for each |
+
 ## Bugs
 
 The simulation found these, in this order. Each number is a seed of the version at the time.
@@ -62,6 +81,9 @@ The simulation found these, in this order. Each number is a seed of the version 
 
 A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
 not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.
+
+The soak run found that a large publish could not catch up with 2,000 rows a second of other changes, which had nothing to do with collection
+but stopped it: each such row was looked up in every sorted run. A filter now spares those that are in none.
 
 The fault run found two wrong entries in `siding.conflicts`, both where the stale node never got its census: a salvaged update had no key, and a
 child that had only followed its parent was listed with all that the move had copied.

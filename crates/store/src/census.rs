@@ -1,16 +1,17 @@
 //! Keeping collected rows dead, when a node that missed their deletes turns up after all.
 //!
-//! Such a node cannot be sent the tombstones. It is sent a [`Census`] in their stead, with the batch that would have had them:
-//! the sender's heads, and the places of all items that it still has. Once the batch is merged, a cell that the heads cover and
-//! the census lacks cannot have been overwritten, since its successor would have replaced it. So its row was collected.
+//! Such a node cannot be sent the tombstones. It is sent a [`Census`] in their stead, with the batch that would have
+//! had them: the sender's heads, and the places of all items that it still has. Once the batch is merged, a cell that
+//! the heads cover and the census lacks cannot have been overwritten, since its successor would have replaced it. So
+//! its row was collected.
 //!
 //! ```text
 //! all of the row's cells are such     the row goes
 //! some are later writes               those stay, and the row's key is announced again so that they are listed with it
 //! ```
 //!
-//! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which shows
-//! them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
+//! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which
+//! shows them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -117,7 +118,8 @@ impl Census {
             .is_some_and(|it| (1..=it.head).contains(&position) && !it.positions.contains(position))
     }
 
-    /// Takes from `document`, which has the whole batch merged in, what the sender has collected. Tells whether there was any.
+    /// Takes from `document`, which has the whole batch merged in, what the sender has collected. Tells whether there
+    /// was any.
     pub(crate) fn apply(&self, key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
         let root = document.cell_in(self.scope, ColumnId::LOCATION);
         if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {

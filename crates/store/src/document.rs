@@ -171,8 +171,8 @@ impl Document {
         self.location().map(|location| location.scope).or(self.cells.first().map(|cell| cell.scope))
     }
 
-    /// Whether the insert's own [`ColumnId::LOCATION`] is here, or a copy if this node lacks the scope of the insert. Nothing
-    /// overwrites that cell, so cells without it are late writes to a row that was deleted and collected.
+    /// Whether the insert's own [`ColumnId::LOCATION`] is here, or a copy if this node lacks the scope of the insert.
+    /// Nothing overwrites that cell, so cells without it are late writes to a row that was deleted and collected.
     pub fn has_root(&self) -> bool {
         let Some(cell) = self.cell(ColumnId::LOCATION) else { return false };
         let birthplace = Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);

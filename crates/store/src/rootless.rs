@@ -1,8 +1,8 @@
 //! What is said of a row that was written after it had been collected: the [`ColumnId::ROOTLESS`] mark.
 //!
-//! Such a row [lacks its root](Document::has_root), and that alone makes it deleted. The mark adds two things. A move copies
-//! the root and every value to the new scope, so nodes that hold only that scope must be told that the real root is gone.
-//! And it has digests of the writes that the delete saw, so that only the late ones are listed.
+//! Such a row [lacks its root](Document::has_root), and that alone makes it deleted. The mark adds two things. A move
+//! copies the root and every value to the new scope, so nodes that hold only that scope must be told that the real root
+//! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed.
 //!
 //! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
 //! back for good, since a row that has moved is not collected.

@@ -1,11 +1,12 @@
 //! Tombstones, and collecting them.
 //!
-//! A *tombstone* is a deleted row with nothing left to tell but that it is deleted. It is in no fingerprint, so each node can
-//! collect its own whenever it likes. What stays is a number in each head, the *horizon*: items of that writer up to there
-//! may have been collected. A peer that does not cover it may have missed a delete, and is sent a census (`census.rs`).
+//! A *tombstone* is a deleted row with nothing left to tell but that it is deleted. It is in no fingerprint, so each
+//! node can collect its own whenever it likes. What stays is a number in each head, the *horizon*: items of that writer
+//! up to there may have been collected. A peer that does not cover it may have missed a delete, and is sent a census
+//! (`census.rs`).
 //!
-//! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only saves the
-//! cost of a census.
+//! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only
+//! saves the cost of a census.
 
 use std::collections::BTreeMap;
 
@@ -43,8 +44,8 @@ pub(crate) fn scope_of(key: RowKey, document: &Document) -> Option<ScopeId> {
     (!document.has_fragments() && is_tombstone_in(key, document, scope)).then_some(scope)
 }
 
-/// The same, if it can be collected. One without its root stays: the root may have been lost here, and the horizon would then
-/// not cover it.
+/// The same, if it can be collected. One without its root stays: the root may have been lost here, and the horizon
+/// would then not cover it.
 pub(crate) fn awaiting(key: RowKey, document: &Document) -> Option<ScopeId> {
     scope_of(key, document).filter(|_| document.has_root())
 }

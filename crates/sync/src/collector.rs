@@ -1,4 +1,5 @@
-//! Deciding when this node collects its tombstones: once a roll call (`roll_call.rs`) shows that every node of their scope has them.
+//! Deciding when this node collects its tombstones: once a roll call (`roll_call.rs`) shows that every node of their
+//! scope has them.
 //!
 //! ```text
 //! l | "roll-call/" | scope        how the scope stands
@@ -14,6 +15,7 @@ use crate::message::Body;
 use crate::outflow::Outflow;
 use crate::replica::Replica;
 use crate::roll_call::{News, RollCall, initials};
+use crate::sets::ALL_WRITERS;
 
 const PREFIX: &[u8] = b"roll-call/";
 /// A larger fleet calls less often, so that a depot hears about as many answers a second whatever the size.
@@ -26,6 +28,8 @@ pub(crate) struct Collector {
     saved: u64,
     /// When a depot last looked for calls to start, and how long it then decided to wait, in microseconds.
     looked: (u64, u64),
+    /// The sequence of the last snapshot that was searched for new tombstones.
+    searched: Option<u64>,
 }
 
 /// The tombstones of one scope, and who keeps them from being collected.
@@ -46,7 +50,7 @@ impl Collector {
             scopes.extend(postcard::from_bytes(&key[PREFIX.len()..]).ok().zip(postcard::from_bytes(value).ok()));
         }
         let edition = scopes.values().map(|call| call.changed_in).max().unwrap_or(0);
-        Ok(Self { scopes, edition, saved: edition, looked: (0, 0) })
+        Ok(Self { scopes, edition, saved: edition, ..Self::default() })
     }
 
     /// Runs `change` with the next edition, which counts only if it changes anything.
@@ -60,7 +64,7 @@ impl Collector {
 
 impl Replica {
     /// Does what is due, and says how many tombstones it collected. Call it once in each `interval`, from one thread.
-    /// With no tombstones anywhere it reads one number for each scope.
+    /// On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {
         let edition = self.collector.lock().edition;
         self.start_calls(interval);
@@ -145,6 +149,9 @@ impl Replica {
 
     fn wait_for_new_tombstones(&self) -> Result<()> {
         let (snapshot, mut scopes) = (self.store.snapshot(), Vec::new());
+        if self.collector.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence()) {
+            return Ok(());
+        }
         for scope in snapshot.scopes()? {
             let is_waiting = self.collector.lock().scopes.get(&scope).is_some_and(RollCall::is_waiting);
             scopes.extend((!is_waiting && snapshot.tombstone_count(scope)? > 0).then_some(scope));
@@ -178,12 +185,13 @@ impl Replica {
     pub(crate) fn hear_roll_calls(&self, peer: &NodeId, scopes: &Holdings, news: Vec<News>) -> Result<()> {
         // A tablet can know of a call before this depot does, but is not believed that all answered the last.
         let may_lead = self.is_depot(peer) || !self.is_depot(&self.store.node());
-        let (clock, known) = (self.clock(), self.store.snapshot().scopes()?);
+        let (clock, snapshot, mut known) = (self.clock(), self.store.snapshot(), Vec::new());
+        for news in news.into_iter().filter(|news| scopes.contains(news.scope)) {
+            known.extend((snapshot.head_summary(news.scope, ALL_WRITERS)?.count > 0).then_some(news));
+        }
         let mut collector = self.collector.lock();
         let edition = collector.edition;
-        for news in
-            news.into_iter().filter(|news| scopes.contains(news.scope) && known.binary_search(&news.scope).is_ok())
-        {
+        for news in known {
             collector.change(news.scope, |call, edition| call.hear(news, may_lead, edition, clock));
         }
         if collector.edition > edition {

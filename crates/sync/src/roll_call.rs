@@ -1,8 +1,9 @@
 //! Finding out that every node of a scope has what this one had, at the cost of one number for each node.
 //!
-//! A scope has numbered *calls*. A node answers a call by hearing of it, and a depot starts the next once every member that holds
-//! the scope has answered. Calls and answers spread from peer to peer, and are passed on only once the peer shows all that
-//! this node had. So whoever hears of an answer has the rows of the node that gave it. For what a node has during call `n`:
+//! A scope has numbered *calls*. A node answers a call by hearing of it, and a depot starts the next once every member
+//! that holds the scope has answered. Calls and answers spread from peer to peer, and are passed on only once the peer
+//! shows all that this node had. So whoever hears of an answer has the rows of the node that gave it. For what a node
+//! has during call `n`:
 //!
 //! ```text
 //! n + 1   it answers, after having it
@@ -10,8 +11,8 @@
 //! n + 3   everybody has answered n + 2. So everybody has it, and all that they wrote before they had it is here.
 //! ```
 //!
-//! Calls are made only while some node waits for one. Nothing here is signed: a lie makes nodes collect tombstones sooner, which
-//! is safe, or later, as silence would.
+//! Calls are made only while some node waits for one. Nothing here is signed: a lie makes nodes collect tombstones
+//! sooner, which is safe, or later, as silence would.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -129,7 +130,8 @@ impl RollCall {
         }
     }
 
-    /// A leap means calls that this node never answered, as after a restore. They prove nothing, so the wait grows to match.
+    /// A leap means calls that this node never answered, as after a restore. They prove nothing, so the wait grows to
+    /// match.
     fn move_to(&mut self, call: u64, edition: u64, clock: u64) {
         let is_leap = call > self.call + 1;
         if let Some((due, _)) = self.due.as_mut().filter(|_| is_leap) {

@@ -1,7 +1,7 @@
 //! `soak`: a depot and its tablets insert, update and delete for a long time, and memory and disk must level off.
 //!
-//! Each node keeps its share of a table at one size: every transaction inserts some rows, updates some, and deletes as many at
-//! random. The first tablet is stopped and started all the while, and the second is cut off half of the time.
+//! Each node keeps its share of a table at one size: every transaction inserts some rows, updates some, and deletes as
+//! many at random. The first tablet is stopped and started all the while, and the second is cut off half of the time.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -177,11 +177,7 @@ fn verify(workers: &[Worker]) -> Result<()> {
         let rows = client.query("SELECT id, visits::bigint FROM jobs ORDER BY id", &[])?;
         ensure!(rows.iter().map(|row| (row.get(0), row.get(1))).eq(expected), "{} has the wrong rows", node.name());
         for nothing in ["TABLE siding.conflicts", "SELECT * FROM siding.check()"] {
-            ensure!(
-                client.simple_query(&format!("SELECT FROM ({nothing}) it"))?.len() <= 2,
-                "{nothing} has rows on {}",
-                node.name()
-            );
+            ensure!(client.query(nothing, &[])?.is_empty(), "{nothing} has rows on {}", node.name());
         }
     }
     Ok(())
