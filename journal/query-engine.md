@@ -15,28 +15,49 @@ subquery: 1,600 subqueries in one statement took about 170 MB.
 
 ## Statistics
 
-Histograms would have to be replicated, or be kept as an exact function of the data on the resync path. Neither was tried. The only
-statistic is the row count that the store keeps anyway, rounded to a power of two so that plans last. The number of different values
-comes from the schema's keys. On the five application queries whose plans were compared with PostgreSQL's (1M rows), four had the
-same join order and methods. The fifth looped where PostgreSQL hashed, because a month held 3,600 rows rather than the 1,311 guessed.
+At first the only statistic was the row count, and the schema's keys stood in for the rest. So a range was always taken to be narrow and a
+status always rare. The options for more, of which only the last was built:
+
+- *Replicated histograms.* Some node has to decide when to refresh them, and a tablet's data is not its depot's.
+- *Counting a range in its index while planning.* Exact, but it is paid on every run, and says nothing of columns with no index.
+- *A sample that is a function of the data.* One row in 64, chosen by a hash of its id, has an entry that is derived as an index's is. The
+  512 with the lowest hashes are the sample. That adds under 1% to the keys that a row writes, and nothing has to refresh it.
+
+A kept plan must be the one that a fresh node would make, or row order would depend on history. So the planner may only *ask questions*,
+whose rounded answers are kept with the plan and asked again at each run. That also gives a prepared statement another plan for a rare value
+than for a common one, with no rule about when to replan.
+
+Two mistakes were caught by counting keys. Sizes rounded up to a power of two were up to twice too large for each table of a chain, and a
+value that was twice in a sample of 18 was taken for a common one. Together they made a six-table join read three tables whole.
 
 Where a guess cannot be checked, the executor adapts in ways that cannot change rows or their order: a loop remembers repeated
 look-ups, and gives up if there are too few; an index scan steps a cursor when row ids are neighbours.
 
-## Measured
+## Plans for statements that are not prepared
 
-On 1M rows, the best of several runs, in milliseconds. The machine was heavily loaded, so only large differences mean anything.
+A six-table look-up spent most of its time being planned, as it does in PostgreSQL. Caching by exact text would miss whenever a key changed.
+So a small lexer cuts the literals out, and those that the real parser confirms, in places where their value cannot change the meaning,
+become parameters. The first run goes through the same template, so a miss and a hit have the same plan. That query went from 2,100 to 9,300 a
+second, together with [the page cache](page-cache.md).
 
-| | at first | with both adaptations | PostgreSQL 15, one process |
-| --- | --- | --- | --- |
-| a month's readings by route | 59-93 | 20 | 9-18 |
-| a range that covers a whole table | 578-1,015 | 225 | 46-50 |
-| a route's repair costs, six tables by index | 8-10 | 8 | 2.1-2.5 |
-| a sum over 219,000 rows | 157-168 | 190 | 47-50 |
+## Scans
 
-The last two have PostgreSQL's plans, and are three to four times slower. The profile of the first is flat, and nearly all in RocksDB's
-seeks and look-ups; that of the second is shared between decoding and iterating. A better planner cannot close that gap. Scanning
-on several threads, or a cache of decoded rows, might; neither was tried.
+With reads cached, whole-table reports were still at 0.2 to 0.4 of PostgreSQL, which runs them in three processes. Decoding a row's wanted
+columns in one pass and fetching wide columns late helped, but one thread could not make up for three. In milliseconds, over 800,000 rows on
+8 cores, one run of a second each:
+
+| | one thread | helpers filter and compute | helpers also join and group | PostgreSQL 15 |
+| --- | --- | --- | --- | --- |
+| a filtered count | 138 | 23 | 21 | 27 to 35 |
+| sums in six groups | not measured warm | 120 | 40 | 57 to 65 |
+| the same after a join to 280,000 rows | 540 | 406 | 153 | 144 to 179 |
+
+The middle design is simple and works for every aggregate, since the statement's thread adds the rows up in their order. But that thread was
+then the limit. So helpers now share the hash tables, and group each portion themselves where the parts combine exactly: counts, sums and
+averages of integers and numerics, least and greatest. Floats still go the middle way, so their sums are the same on any number of cores.
+
+`siding-lab compare` has tables too small for any of this, so it was also run on builds whose thresholds were zero: 18,000 statements, with
+no difference. One of them took over 20 s, on a machine at a load of about 100, and we did not find out which.
 
 ## What went wrong
 

@@ -30,3 +30,14 @@ over would have been as much code as reading it: `request.rs` and `reply.rs` are
   milliseconds, so silent sockets push out each other and not real clients.
 - **TLS is offered by default**, with a generated certificate, and SCRAM binds the login to it. libpq takes TLS whenever
   it is offered, so a default client pays for it even on loopback; `sslmode=disable` or `--tls off` avoids that.
+
+## Staying awake for a brisk client
+
+A prepared look-up took about 100 µs, of which the node's own code was 5. The rest was the two processes waking each other. So a
+connection whose last message came within 150 µs of our answer now watches its socket for that long before it sleeps. With one
+client on 8 cores, pgbench's prepared select-only went from 8,700 to 23,400 statements a second (one run of 2 s each).
+
+At first any two connections could do so at a time. Eight clients then read faster too (178,000 to 274,000), but their TPC-B fell from 5,100
+to 3,400. Runs on these virtual machines differ by nearly that much, but we did not take the chance: now it is done only while no more
+connections are at work than a quarter of the cores. That is never on a two-core tablet, and a client across a network or one that thinks
+between statements never causes it. The price is a busy core while such a client is sending.

@@ -30,7 +30,7 @@ pub(crate) type Version = u64;
 type Prefix = [u8; 5];
 
 /// The size that pages are loaded at.
-const PAGE_BYTES: usize = 6 << 10;
+const PAGE_BYTES: usize = 8 << 10;
 /// Loading a page costs several look-ups, which is wasted if pages do not last. So for each page that is dropped, this
 /// many misses load nothing, up to a limit.
 const MISSES_FOR_EACH_DROP: usize = 16;

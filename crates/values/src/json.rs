@@ -39,9 +39,12 @@ impl Json {
     /// Sorts the keys as `jsonb` does; of two equal keys the last wins.
     pub fn object<K: Into<Text>>(members: impl IntoIterator<Item = (K, Json)>) -> Self {
         let mut members: Vec<(Text, Json)> = members.into_iter().map(|(key, value)| (key.into(), value)).collect();
-        members.reverse();
-        members.sort_by(|left, right| compare_keys(&left.0, &right.0));
-        members.dedup_by(|later, earlier| later.0 == earlier.0);
+        // A stored document's are in order already.
+        if !members.is_sorted_by(|left, right| compare_keys(&left.0, &right.0).is_lt()) {
+            members.reverse();
+            members.sort_by(|left, right| compare_keys(&left.0, &right.0));
+            members.dedup_by(|later, earlier| later.0 == earlier.0);
+        }
         Self::Object(members)
     }
 

@@ -3,7 +3,8 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
@@ -51,7 +52,18 @@ pub(crate) struct Socket {
     stream: Arc<TcpStream>,
     tls: Option<Box<ServerConnection>>,
     waker: Arc<Waker>,
+    /// Whether the client's last message came soon after our answer.
+    is_brisk: bool,
 }
+
+/// Waking a thread takes longer than a small query. So one whose client is brisk stays awake this long for its next message.
+const BRISK: Duration = Duration::from_micros(150);
+
+/// The connections that are not asleep waiting for input, and how many there may be for one to stay awake: the cores must
+/// have nothing better to do. With fewer than four, they always may have.
+static AWAKE: AtomicUsize = AtomicUsize::new(0);
+static AWAKE_MAX: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(0, |cores| cores.get() / 4));
 
 impl Socket {
     pub(crate) fn new(stream: Arc<TcpStream>) -> io::Result<Self> {
@@ -59,7 +71,8 @@ impl Socket {
         // A client whose machine vanished must not hold its row locks for ever.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
         let waker = Waker(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        Ok(Self { stream, tls: None, waker: Arc::new(waker) })
+        AWAKE.fetch_add(1, Ordering::Relaxed);
+        Ok(Self { stream, tls: None, waker: Arc::new(waker), is_brisk: false })
     }
 
     pub(crate) fn waker(&self) -> Arc<Waker> {
@@ -133,7 +146,22 @@ impl Socket {
         processed.map(drop).map_err(io::Error::other)
     }
 
-    fn wait_for_input(&self, wait: Wait) -> Result<(), Interruption> {
+    fn wait_for_input(&mut self, wait: Wait) -> Result<(), Interruption> {
+        let start = Instant::now();
+        while self.is_brisk && AWAKE.load(Ordering::Relaxed) <= *AWAKE_MAX && start.elapsed() < BRISK {
+            match self.sleep_until_input(Wait { deadline: Some(start), ..wait }) {
+                Err(Interruption::TimedOut) => std::thread::yield_now(),
+                outcome => return outcome,
+            }
+        }
+        AWAKE.fetch_sub(1, Ordering::Relaxed);
+        let outcome = self.sleep_until_input(wait);
+        AWAKE.fetch_add(1, Ordering::Relaxed);
+        self.is_brisk = start.elapsed() < BRISK;
+        outcome
+    }
+
+    fn sleep_until_input(&self, wait: Wait) -> Result<(), Interruption> {
         loop {
             let left = wait.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
             let timeout = left.and_then(|left| Timespec::try_from(left).ok());
@@ -154,6 +182,7 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
+        AWAKE.fetch_sub(1, Ordering::Relaxed);
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
             let _ = send_tls_records(tls, Impatient(&self.stream));

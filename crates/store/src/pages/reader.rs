@@ -23,6 +23,7 @@ const SKIPPED_MAX: u64 = 500;
 const STREAK: u8 = 4;
 /// How far ahead a row may be to count as following.
 const NEAR: u128 = 8;
+const ALIGNMENT: u128 = 32;
 
 /// It keeps its last page, so keys that are close are found without a look into the cache.
 pub struct Reader {
@@ -204,6 +205,9 @@ impl Reader {
             Found::Gap(limit) => (limit, self.pages().is_welcoming()),
             Found::Newer(limit) => (limit, false),
         };
+        if is_wanted && let Some(page) = self.aligned_page(row, key, &limit) {
+            return Ok(Some(page));
+        }
         let near = Key::new(&row.0.saturating_sub(NEAR).to_be_bytes());
         let is_streak = self.follows(key, self.missed >= near);
         let count = if is_wanted { usize::MAX } else { 4 * FIRST_BATCH };
@@ -211,6 +215,14 @@ impl Reader {
         // The rows of the page will not miss, and must not end the streak for that.
         self.missed = page.as_ref().map_or(key, |page| &page.end).clone();
         Ok(page)
+    }
+
+    /// Loads from a round id before the row's. Loading from wherever rows are first asked for takes three times as many.
+    fn aligned_page(&mut self, row: RowId, key: &Key, limit: &Key) -> Option<Arc<Page>> {
+        let before = self.space.read().find(key, Direction::Backward, self.snapshot.version());
+        let Found::Gap(earliest) = before else { return None };
+        let start = Key::new(&(row.0 / ALIGNMENT * ALIGNMENT).to_be_bytes()).max(earliest);
+        self.read_ahead(&start, limit, usize::MAX, true).filter(|page| *key < page.end)
     }
 
     /// Takes note of a miss, and says whether it is part of a streak.

@@ -20,10 +20,32 @@ const NOT_A_NUMBER: u16 = 0xc000;
 const INFINITY: u16 = 0xd000;
 const MINUS_INFINITY: u16 = 0xf000;
 
+/// The usual number, in one pass: perhaps a minus sign, and up to 18 digits with perhaps a point among them.
+#[inline]
+fn short_decimal(text: &str) -> Option<Numeric> {
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    let (mut mantissa, mut scale) = (0, None);
+    for (place, byte) in Some(digits)
+        .filter(|digits| digits.len() <= 18 && digits.last().is_some_and(u8::is_ascii_digit))?
+        .iter()
+        .enumerate()
+    {
+        match byte {
+            b'0'..=b'9' => mantissa = mantissa * 10 + i64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some((digits.len() - place - 1) as u16),
+            _ => return None,
+        }
+    }
+    Some(Numeric::new(if digits.len() < text.len() { -mantissa } else { mantissa }, scale.unwrap_or(0)))
+}
+
 impl FromStr for Numeric {
     type Err = Error;
 
     fn from_str(original: &str) -> Result<Self> {
+        if let Some(number) = short_decimal(original) {
+            return Ok(number);
+        }
         let invalid = || invalid_syntax("numeric", original);
         let text = trim(original);
         let negative = text.starts_with('-');
