@@ -16,6 +16,7 @@ use crate::{Result, local, sightings};
 const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
 /// A link that rests and is in sync seldom has anything to do about a change, so it is told of them only this often.
 const RESTING_DELAY: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// How often a node with nothing to do looks for abandoned staging.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -60,7 +61,12 @@ async fn wake_sessions(node: Arc<Node>) {
 /// Runs each publication on a thread of its own, as soon as the replica offers it.
 async fn publish(node: Arc<Node>) {
     loop {
+        let began = Instant::now();
         let Ok(Some(publication)) = briefly(|| Ok::<_, Trouble>(node.replica.next_publication(Instant::now()))) else {
+            // Looking takes a lock that every session needs, so a crowded inbox is looked at only part of the time.
+            if began.elapsed() > Duration::from_millis(1) {
+                sleep((3 * began.elapsed()).min(LONGEST_PAUSE)).await;
+            }
             _ = timeout(IDLE_INTERVAL, node.wakers.publications.notified()).await;
             continue;
         };

@@ -57,7 +57,7 @@ impl Network {
         let local_address = socket.as_ref().map(UdpSocket::local_addr).transpose()?;
         let workers = if socket.is_some() { store.options().threads } else { 1 };
         let runtimes =
-            Runtimes { sessions: runtime("net", workers.min(4))?, packets: runtime("packets", workers.min(2))? };
+            Runtimes { sessions: runtime("net", workers.min(8))?, packets: runtime("packets", workers.min(2))? };
         let collection_interval = config.collection_interval;
         let node = Arc::new(Node::open(store, config)?);
         node.review()?;

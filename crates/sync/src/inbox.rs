@@ -10,8 +10,9 @@ use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
 use crate::piece::{Addition, Fate, Piece, Proof};
+use crate::positions::Positions;
 use crate::relay::Relays;
-use crate::sets::{is_within, position};
+use crate::sets::is_within;
 
 /// The rows of a piece that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
@@ -143,6 +144,7 @@ pub(crate) struct Inbox {
     pub epoch: u64,
     pub is_dropping: bool,
     pub relays: Relays,
+    pub published: Positions,
 }
 
 impl Inbox {
@@ -240,12 +242,18 @@ impl Inbox {
     }
 
     /// The pieces that a peer which shares `scopes` could go on from, and what to tell it of them.
-    pub fn staged(&self, snapshot: &Snapshot, scopes: &Holdings) -> Result<Vec<(Arc<Piece>, Staged)>> {
+    pub fn staged(
+        &self,
+        snapshot: &Snapshot,
+        scopes: &Holdings,
+        is_worth_telling: impl Fn(&Piece) -> bool,
+    ) -> Result<Vec<(Arc<Piece>, Staged)>> {
         let mut staged = Vec::new();
-        'pieces: for entry in self.entries.values().filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0) {
+        let begun = self.entries.values().filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0);
+        'pieces: for entry in begun.filter(|entry| is_worth_telling(&entry.piece)) {
             let mut basis = Vec::new();
             for need in entry.piece.basis() {
-                match position(snapshot, (need.scope, need.writer))? < need.position {
+                match self.published.get(snapshot, (need.scope, need.writer))? < need.position {
                     true if scopes.contains(need.scope) => basis.push(need),
                     true => continue 'pieces,
                     false => {}

@@ -45,6 +45,7 @@ mod cache;
 mod collector;
 mod inbox;
 mod piece;
+mod positions;
 mod publication;
 mod quota;
 mod readiness;

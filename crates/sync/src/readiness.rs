@@ -25,14 +25,13 @@ use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
 use crate::piece::Proof;
 use crate::replica::Replica;
-use crate::sets::{ALL_WRITERS, is_within, position};
+use crate::sets::{ALL_WRITERS, is_within};
 
 pub(crate) struct Judge<'a> {
     node: NodeId,
     inbox: &'a Inbox,
     snapshot: &'a Snapshot,
     authority: &'a dyn Authority,
-    published: HashMap<Lane, Position>,
     heeds_needs: bool,
 }
 
@@ -54,7 +53,7 @@ impl Group<'_> {
 impl<'a> Judge<'a> {
     pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, replica: &'a Replica) -> Self {
         let (node, authority) = (replica.store.node(), &*replica.authority);
-        Self { node, inbox, snapshot, authority, published: HashMap::new(), heeds_needs: true }
+        Self { node, inbox, snapshot, authority, heeds_needs: true }
     }
 
     /// Whether all that the piece's batch has is published already.
@@ -235,10 +234,7 @@ impl<'a> Judge<'a> {
     ) -> Result<Option<Need>> {
         for need in needs {
             let lane = (need.scope, need.writer);
-            let published = match self.published.get(&lane) {
-                Some(published) => *published,
-                None => *self.published.entry(lane).or_insert(position(self.snapshot, lane)?),
-            };
+            let published = self.inbox.published.get(self.snapshot, lane)?;
             if published < need.position
                 && *reaches.entry(lane).or_insert_with(|| reach(lane, published, entries)) < need.position
             {

@@ -18,9 +18,11 @@ use crate::hand_over::{self, HandOver};
 use crate::inflow::Inflow;
 use crate::message::{Body, Terms};
 use crate::outflow::{Opening, Outflow};
+use crate::piece::Piece;
 use crate::questions::{Questions, Ticket};
 use crate::replica::Replica;
 use crate::sets::{HeadSet, Shown, head_point, is_within};
+use crate::sharing::Setbacks;
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
@@ -86,7 +88,7 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    pub fn new(number: u64, setting: Setting, scopes: Holdings) -> Result<Self> {
+    pub fn new(number: u64, setting: Setting, scopes: Holdings, setbacks: Setbacks) -> Result<Self> {
         let Setting { replica, peer, view, follows, is_alone, .. } = &setting;
         let reads = view.reads.intersection(&scopes);
         replica.await_arrivals(*peer);
@@ -94,10 +96,13 @@ impl Round {
         // snapshot's.
         let inbox = replica.inbox.lock();
         let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
-        let (counted_on, staged) = inbox.staged(&snapshot, &reads)?.into_iter().unzip();
+        // A depot's offer will be trimmed of what is on its way to being published, and such a list can be megabytes.
+        let will_trim = !is_alone && view.peer_reads == Holdings::Everything && setbacks.doubted.is_empty();
+        let is_worth_telling = |piece: &Piece| !will_trim || piece.peer == *peer || inbox.has_failed(piece);
+        let (counted_on, staged) = inbox.staged(&snapshot, &reads, is_worth_telling)?.into_iter().unzip();
         drop(inbox);
         let mut inflow = Inflow::new(replica.clone(), *peer, reads.clone(), epoch);
-        inflow.counted_on = counted_on;
+        (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
         Ok(Self {
             number,
             our_terms: Some(Terms { scopes: scopes.clone(), reads, follows: *follows, is_alone: *is_alone, staged }),

@@ -261,8 +261,7 @@ impl State {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
         let setting = Setting { replica, peer, view, follows, is_alone, ticket: self.asked.0, rows_sent };
-        let round = self.round.insert(Round::new(number, setting, scopes)?);
-        round.inflow.setbacks = setbacks.unwrap_or_default();
+        let round = self.round.insert(Round::new(number, setting, scopes, setbacks.unwrap_or_default())?);
         round.audit.due = (self.role == Role::Dialler).then_some(now);
         Ok(round)
     }

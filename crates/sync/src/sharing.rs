@@ -20,7 +20,6 @@ use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::{Manifest, Span};
 use crate::piece::{Fate, Piece};
-use crate::sets::position;
 
 /// A transfer that has brought no frame for this long counts as dead, unless its frames are always as slow.
 const STALL: Duration = Duration::from_secs(4);
@@ -78,7 +77,7 @@ impl Inbox {
         let (sources, mut used) = (Vec::from_iter(sources), BTreeMap::new());
         let untrimmed = manifest.is_relayed.then(|| manifest.spans.clone());
         for span in &mut manifest.spans {
-            span.from = position(snapshot, span.lane)?.clamp(span.from, span.to);
+            span.from = self.published.get(snapshot, span.lane)?.clamp(span.from, span.to);
             let mut parts = Vec::from_iter(sources.iter().filter_map(|entry| Some((entry.promised(span)?, *entry))));
             parts.sort_unstable_by_key(|(part, _)| *part);
             for (part, entry) in parts {
@@ -96,7 +95,7 @@ impl Inbox {
     }
 
     /// Whether a piece will not be published as things stand.
-    fn has_failed(&self, piece: &Piece) -> bool {
+    pub fn has_failed(&self, piece: &Piece) -> bool {
         match self.entries.get(&piece.number) {
             Some(entry) => entry.stage == Stage::Broken || piece.is_held.load(Ordering::Relaxed),
             None => !matches!(piece.fate.get(), Some(Fate::Shown)),
