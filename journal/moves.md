@@ -34,7 +34,7 @@ be renumbered while a child is added under the old number, and the index would t
 
 **In waves.** Children were first followed one at a time, each with look-ups of itself and its parent in RocksDB and in every sorted run of
 the publish. Moving 230,000 rows in three generations took 32 s, and a second depot had not finished after 3 minutes. They are now sorted and
-read 2,048 at a time, so that no block of a run is read twice for one wave: 8 s on the mover and 10 s on the receiver, on a busy machine.
+read 1,024 at a time, so that no block of a run is read twice for one wave: 8 s on the mover and 10 s on the receiver, on a busy machine.
 Spreading the waves over threads was only reasoned about.
 
 **Known limit.** The children that a publish drags are listed in memory, about 50 bytes each.

@@ -33,4 +33,8 @@ half as much CPU again. So the alternative, versions under a hidden tag and a fl
 **A huge value among many moves.** A publish that moved 30,000 children and also brought a 60 MB value never finished: each look-up
 in the staged runs read the block with that value. Runs now know each block's last key, and a huge value has a block to itself. RocksDB
 has the same weakness, since a seek that lands just before such a value reads it, and the cache cannot keep one that large. That made
-the same publish take 88 s on a tablet. Storing huge rows apart would cure it, and is not built.
+the same publish take 88 s on a tablet. Children are now listed with one scan for thousands of parents, and the whole sync takes 3 s.
+
+**Many large rows.** Memory was bounded by the size of the *changes*. Updating, moving and deleting 600 rows of 500 kB on a depot took a tablet with a 256 MB cache
+to 1,516 MB, since a chunk's rows were all read at once, and a merge of runs held a block of each. Rows that turn out to be large are now read one by one,
+and a block only when its turn comes: 397 MB. A transaction on the tablet itself still holds the rows that it writes.

@@ -19,8 +19,9 @@ use crate::staged::{Prepared, Staged};
 use crate::{Document, Holdings, Result, RowId, RowKey, ScopeId, Snapshot};
 
 /// A wave starts small and doubles while its rows turn out to be.
-const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=2048;
+const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
 const WAVE_BYTES: usize = 2 << 20;
+const PARENTS_AT_ONCE: usize = 4096;
 /// What a row takes in memory apart from its values.
 const ROW_OVERHEAD: usize = 512;
 
@@ -38,9 +39,9 @@ impl Follow {
         self.children.extend(may_be_left_behind.then_some(key));
     }
 
-    pub(crate) fn absorb(&mut self, mut other: Self) {
-        self.parents.append(&mut other.parents);
-        self.children.append(&mut other.children);
+    pub(crate) fn absorb(&mut self, other: Self) {
+        self.parents.extend(other.parents);
+        self.children.extend(other.children);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -119,7 +120,9 @@ impl<'a> Round<'a> {
         }
         let (mut len, mut last_table) = (*WAVE_ROWS.start(), None);
         while self.bytes < bytes_max && !self.to_follow.is_empty() {
-            self.list_children()?;
+            while !self.to_follow.parents.is_empty() {
+                self.list_children()?;
+            }
             let Some(table) = self.to_follow.children.first().map(|first| first.table) else { break };
             if last_table.replace(table) != Some(table) {
                 len = *WAVE_ROWS.start();
@@ -142,6 +145,8 @@ impl<'a> Round<'a> {
                 parent_of(child).filter(|_| child.is_visible()).and_then(|parent| drag(child, self.peek(parent)));
             if let Some(cell) = dragged {
                 self.merge(key, Document::from_cells(vec![cell]), placer)?;
+                // It is with its parent now, which looks for it again if it moves on.
+                self.to_follow.children.remove(&key);
             }
         }
         self.wave.clear();
@@ -228,9 +233,9 @@ impl<'a> Round<'a> {
         Ok(bytes)
     }
 
-    /// Turns the parents to follow into every row that may be a child of one. Its own document says whether it still is.
+    /// Turns some of the parents to follow into every row that may be a child of one. Its own document says whether it still is.
     fn list_children(&mut self) -> Result<()> {
-        let parents = Vec::from_iter(std::mem::take(&mut self.to_follow.parents));
+        let parents = Vec::from_iter(std::iter::from_fn(|| self.to_follow.parents.pop_first()).take(PARENTS_AT_ONCE));
         let children = &mut self.to_follow.children;
         for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
             children.extend(stored_children(self.now, of_one_table)?);
