@@ -35,7 +35,7 @@ We found the last two by reading, and took them for the cause until the logs tur
 ## Any harm to any file
 
 The fault run overwrote 8 bytes of a table or of the list of tables. `damage.rs` now overwrites, zeroes, truncates or deletes each kind of file
-in the folder. Reading the code with that in mind found these, and 600 seeds of the test then found nothing more.
+in the folder. Reading the code with that in mind found these, and 984 seeds of the test then found nothing more.
 
 | what happened | now |
 | --- | --- |

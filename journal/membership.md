@@ -62,4 +62,5 @@ their rights out of band.
 
 Ignoring the need would show a torn transaction beside the old scope's rows. Telling the rights in the greeting, reasoned about only, would
 need the chain of signers too. **The held batch already has all that, signed**, so the node reads its own scopes from there, hands the lost one
-over and drops it. The batch then comes again and has nothing to wait for.
+over and drops it. The batch then comes again and has nothing to wait for. The first mend looked only at held batches, and the fault run
+then found the news in a broken transfer that the held one counted on.

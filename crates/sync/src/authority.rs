@@ -31,7 +31,7 @@ pub trait Authority: Send + Sync {
     /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
     fn members(&self) -> Vec<(NodeId, Holdings)>;
 
-    /// Is shown the catalog items of all batches that are held back. If they take a scope from this node, its
+    /// Is shown all unpublished catalog items while a batch is held back. If they take a scope from this node, its
     /// [rights](Self::rights) must say so now: the peers no longer send that scope, so the batch waits for it to be given up.
     /// Tells whether those rights have changed.
     fn foresee(&self, _held_back: &[&Item]) -> bool {

@@ -211,8 +211,10 @@ impl Replica {
 
     /// Dropping a scope empties the inbox, and the node must not take its rights back meanwhile.
     fn foresee(&self, inbox: &Inbox) -> bool {
-        let held = inbox.entries.values().filter(|entry| entry.piece.is_held.load(Ordering::Relaxed));
-        let items = held.flat_map(|entry| entry.catalog.iter().map(|item| (entry.piece.peer, &**item)));
+        // A held batch leaves out what other pieces have brought, broken ones included.
+        let is_any_held = inbox.entries.values().any(|entry| entry.piece.is_held.load(Ordering::Relaxed));
+        let entries = inbox.entries.values().filter(|_| is_any_held);
+        let items = entries.flat_map(|entry| entry.catalog.iter().map(|item| (entry.piece.peer, &**item)));
         let items =
             items.filter(|(peer, item)| !item.key.table.is_schema() && self.authority.check_sender(peer, item).is_ok());
         !inbox.is_dropping && self.authority.foresee(&Vec::from_iter(items.map(|(_, item)| item)))
