@@ -11,8 +11,8 @@ pub use relations::{relation, relations, rows};
 use siding_members::{Rights, Scopes, Terms};
 use siding_store::{Place, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
-use siding_tables::{RowId, Table, TableLock, Wait, from_store};
-use siding_values::{Call, Context, Error, Library, Result, Rows, SqlState, Value, bail, error};
+use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
+use siding_values::{Call, Context, Error, Library, Result, Rows, Value, bail, error};
 
 use crate::functions::{runner, void};
 use crate::names::column_position;
@@ -51,16 +51,8 @@ pub fn declare(library: &mut Library) {
     library.set("siding.check() -> (object text, row_id uuid, problem text)", check).volatile();
 }
 
-fn with_state(code: &str, error: &dyn std::error::Error) -> Error {
-    Error::new(SqlState::from_code(code).unwrap_or(SqlState::SYSTEM_ERROR), error.to_string())
-}
-
-fn from_members(error: siding_members::Error) -> Error {
-    with_state(error.sqlstate(), &error)
-}
-
 fn from_network(error: siding_net::Error) -> Error {
-    with_state(error.sqlstate(), &error)
+    from_coded(error.sqlstate(), error)
 }
 
 /// The session, if it may administer the fleet.

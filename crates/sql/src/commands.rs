@@ -213,19 +213,8 @@ impl Runner {
         }
     }
 
-    fn lock(&self, tables: &[ast::Name], mode: ast::TableLockMode, no_wait: bool) -> Result<()> {
-        use ast::TableLockMode as Written;
+    fn lock(&self, tables: &[ast::Name], mode: TableLock, no_wait: bool) -> Result<()> {
         self.needs_block("LOCK TABLE").map_or(Ok(()), Err)?;
-        let mode = match mode {
-            Written::AccessShare => TableLock::AccessShare,
-            Written::RowShare => TableLock::RowShare,
-            Written::RowExclusive => TableLock::RowExclusive,
-            Written::ShareUpdateExclusive => TableLock::ShareUpdateExclusive,
-            Written::Share => TableLock::Share,
-            Written::ShareRowExclusive => TableLock::ShareRowExclusive,
-            Written::Exclusive => TableLock::Exclusive,
-            Written::AccessExclusive => TableLock::AccessExclusive,
-        };
         if mode != TableLock::AccessShare {
             self.check_role_may_write("LOCK TABLE")?;
         }

@@ -118,8 +118,7 @@ impl Runner {
             error.state = siding_values::SqlState::SUCCESSFUL_COMPLETION;
         }
         error.message += ", skipping";
-        error.position = None;
-        self.notice(error);
+        self.notice(error.without_position());
         Ok(())
     }
 

@@ -225,7 +225,7 @@ impl Runner {
             Body::Sql(script) => script.check(self, &self.signature(function)?),
             Body::Procedural(_) => Ok(()),
         });
-        checked.map_err(without_position)
+        checked.map_err(Error::without_position)
     }
 
     /// Runs users' code one level deeper, under the volatility and settings of its routine if it has one.
@@ -249,7 +249,7 @@ impl Runner {
         if snapshot.is_some() {
             self.current_snapshot.replace(snapshot);
         }
-        let value = outcome.map_err(without_position)?;
+        let value = outcome.map_err(Error::without_position)?;
         settings.iter().zip(outer).try_for_each(|((name, _), value)| self.set(name, value.as_deref(), true))?;
         Ok(value)
     }
@@ -340,10 +340,4 @@ fn given_names(routine: &Routine) -> Vec<Vec<String>> {
         [format!("${}", index + 1)].into_iter().chain(parameter.name.clone()).collect()
     };
     routine.parameters.iter().enumerate().map(names).collect()
-}
-
-/// A position in a body would be taken for one in the statement that called it.
-fn without_position(mut error: Error) -> Error {
-    error.position = None;
-    error
 }

@@ -55,7 +55,7 @@ pub fn parse_statement(text: &str) -> Result<Statement> {
 
 /// Parses a lone expression. Positions in it, and in an error, mean nothing.
 pub fn parse_expression(text: &str) -> Result<Expr> {
-    let statement = parse_statement(&format!("SELECT {text}")).map_err(without_position)?;
+    let statement = parse_statement(&format!("SELECT {text}")).map_err(Error::without_position)?;
     if let Statement::Data(DataStatement::Query(mut query)) = statement
         && let QueryBody::Select(select) = &mut query.body
         && let Some(Target { expr, alias: None }) = select.targets.pop()
@@ -69,11 +69,11 @@ pub fn parse_expression(text: &str) -> Result<Expr> {
 /// Parses a type name, such as `timestamp(3) with time zone[]`.
 pub fn parse_type_name(text: &str) -> Result<TypeName> {
     // After COMMENT ON TYPE the grammar takes a type name and nothing else.
-    let tree = grammar::parse(&format!("COMMENT ON TYPE {text}\nIS NULL")).map_err(without_position)?;
+    let tree = grammar::parse(&format!("COMMENT ON TYPE {text}\nIS NULL")).map_err(Error::without_position)?;
     if let [Node::CommentStmt(comment)] = tree.stmts().collect::<Vec<_>>()[..]
         && let Node::TypeName(name) = comment.object()
     {
-        return convert::type_name(Some(name)).map_err(without_position);
+        return convert::type_name(Some(name)).map_err(Error::without_position);
     }
     bail!(SYNTAX_ERROR, "invalid type name \"{text}\"")
 }
@@ -82,10 +82,5 @@ pub fn parse_type_name(text: &str) -> Result<TypeName> {
 fn count_characters(mut error: Error, text: &str) -> Error {
     let offset = Position(error.position.and_then(|offset| u32::try_from(offset).ok()));
     error.position = offset.in_characters(text).map(|position| position as usize);
-    error
-}
-
-fn without_position(mut error: Error) -> Error {
-    error.position = None;
     error
 }

@@ -7,14 +7,16 @@ use crate::keys::Link;
 
 /// An error of the store as a client sees it.
 pub fn from_store(error: siding_store::Error) -> Error {
-    coded(error.sqlstate(), error)
+    from_coded(error.sqlstate(), error)
 }
 
-pub(crate) fn from_members(error: siding_members::Error) -> Error {
-    coded(error.sqlstate(), error)
+/// The same for an error of the membership.
+pub fn from_members(error: siding_members::Error) -> Error {
+    from_coded(error.sqlstate(), error)
 }
 
-fn coded(code: &str, error: impl ToString) -> Error {
+/// The same for any error that knows its SQLSTATE.
+pub fn from_coded(code: &str, error: impl ToString) -> Error {
     Error::new(SqlState::from_code(code).unwrap_or(SqlState::INTERNAL_ERROR), error.to_string())
 }
 

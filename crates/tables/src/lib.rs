@@ -34,7 +34,7 @@ pub use catalog::{Catalog, Oid, Table};
 pub use conflicts::Conflict;
 pub use connection::Connection;
 pub use database::Database;
-pub use errors::from_store;
+pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use keys::KeyRange;

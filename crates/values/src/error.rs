@@ -115,6 +115,12 @@ impl Error {
         self
     }
 
+    /// For an error in SQL that is not the client's statement, such as a view's or a function's. Its position would mislead.
+    pub fn without_position(mut self) -> Self {
+        self.position = None;
+        self
+    }
+
     /// Adds a line that says what was running.
     pub fn with_context(mut self, line: impl Into<String>) -> Self {
         let line = line.into();

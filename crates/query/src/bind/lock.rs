@@ -1,6 +1,6 @@
 //! Binding FOR UPDATE and its kin, and noting what must be checked again when a locked row turns out to have changed.
 
-use siding_syntax::ast::{self, LockStrength, LockWait};
+use siding_syntax::ast::{self, LockWait};
 use siding_tables::{RowLock, TableLock, Wait};
 use siding_values::{Result, bail, error};
 
@@ -11,11 +11,12 @@ impl Binder<'_> {
     pub(super) fn lock(&mut self, node: Node, clauses: &[ast::Locking]) -> Result<Node> {
         let mut tables: Vec<(TableSlots, RowLock, Wait)> = Vec::new();
         for clause in clauses {
-            let (mode, name) = match clause.strength {
-                LockStrength::KeyShare => (RowLock::KeyShare, "FOR KEY SHARE"),
-                LockStrength::Share => (RowLock::Share, "FOR SHARE"),
-                LockStrength::NoKeyUpdate => (RowLock::NoKeyUpdate, "FOR NO KEY UPDATE"),
-                LockStrength::Update => (RowLock::Update, "FOR UPDATE"),
+            let mode = clause.strength;
+            let name = match mode {
+                RowLock::KeyShare => "FOR KEY SHARE",
+                RowLock::Share => "FOR SHARE",
+                RowLock::NoKeyUpdate => "FOR NO KEY UPDATE",
+                RowLock::Update => "FOR UPDATE",
             };
             let wait = match clause.wait {
                 LockWait::Wait => Wait::Block,

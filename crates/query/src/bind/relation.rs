@@ -116,7 +116,7 @@ impl Binder<'_> {
         };
         let levels = std::mem::take(&mut self.levels);
         self.views.push(view.clone());
-        let bound = bind(self, &query).map_err(without_position)?;
+        let bound = bind(self, &query).map_err(Error::without_position)?;
         self.views.pop();
         self.levels = levels;
         Ok(bound)
@@ -135,12 +135,6 @@ impl Binder<'_> {
         }
         Ok(Output { node: output.node, columns })
     }
-}
-
-/// For an error in stored SQL, whose positions are not the statement's.
-pub fn without_position(mut error: Error) -> Error {
-    error.position = None;
-    error
 }
 
 /// The composite type of a table's or view's rows.

@@ -10,7 +10,6 @@ use siding_tables::catalog::{Timing, View};
 use siding_tables::{Table, TableLock};
 use siding_values::{Coercion, Error, Expr, ExprKind, Result, Text, Type, bail, error};
 
-use super::relation::without_position;
 use super::scope::{Column, Item, Level, Place, WholeRow};
 use super::{Binder, Output, at};
 use crate::plan::{Action, Node, Slot, Step, WriteTarget};
@@ -206,7 +205,7 @@ impl Binder<'_> {
             }
         };
         (self.levels, self.used) = (levels, used);
-        match value.map_err(without_position)? {
+        match value.map_err(Error::without_position)? {
             Some(value) => value.assign_to(&column.name, ty, self),
             None => Ok(Expr::null(ty.clone())),
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_tables::catalog::{Action, Constraint, ForeignKey, Timing, Trigger};
+use siding_tables::catalog::{Constraint, ForeignKey, ReferentialAction, Timing, Trigger};
 use siding_tables::{Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait};
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
@@ -218,7 +218,9 @@ impl Effects {
         for constraint in self.catalog.references_to(writer.target.oid()) {
             let Some(key) = constraint.foreign_key() else { continue };
             let is_kept = new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
-            if is_kept || matches!(action_of(key, new.is_some()), Action::NoAction | Action::Restrict) {
+            if is_kept
+                || matches!(action_of(key, new.is_some()), ReferentialAction::NoAction | ReferentialAction::Restrict)
+            {
                 continue;
             }
             if host.transaction().ignores_foreign_keys(writer.table()?) {
@@ -285,12 +287,14 @@ impl Effects {
         let action = action_of(key, new_key.is_some());
         let value = |(index, position): (usize, &usize)| {
             let value = match (action, &new_key) {
-                (Action::Cascade, None) => return None,
-                (Action::Cascade, Some(new)) => {
+                (ReferentialAction::Cascade, None) => return None,
+                (ReferentialAction::Cascade, Some(new)) => {
                     Expr::constant(new[index].clone(), parent.columns[key.parent_columns[index]].data_type.clone())
                         .coerce(&child.columns[*position].data_type, Coercion::Assignment, host)
                 }
-                (Action::SetDefault, _) => Binder::new(host, &Parameters::default()).default_of(child, *position),
+                (ReferentialAction::SetDefault, _) => {
+                    Binder::new(host, &Parameters::default()).default_of(child, *position)
+                }
                 _ => Expr::null(Type::UNKNOWN).coerce(&child.columns[*position].data_type, Coercion::Assignment, host),
             };
             Some(value.map(|value| (*position, value)))
@@ -329,7 +333,7 @@ fn written_by_trigger() -> Error {
         .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 }
 
-fn action_of(key: &ForeignKey, is_update: bool) -> Action {
+fn action_of(key: &ForeignKey, is_update: bool) -> ReferentialAction {
     if is_update { key.on_update } else { key.on_delete }
 }
 

@@ -8,10 +8,10 @@ use siding_net::Transfer;
 use siding_query::{Relation, VirtualRelation};
 use siding_store::Reached;
 use siding_tables::catalog::ScopeRule;
-use siding_tables::{Oid, Snapshot};
+use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{from_members, from_network, row_id};
+use super::{from_network, row_id};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 

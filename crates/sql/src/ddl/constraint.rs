@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast::{self, ReferentialAction};
 use siding_tables::catalog::{
-    Action, Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Index, IndexKey, ObjectKind, Relation,
+    Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Index, IndexKey, ObjectKind, Relation,
 };
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Coercion, Result, bail, can_coerce, error};
@@ -60,16 +60,6 @@ pub fn key_kind(primary: bool, index: Oid) -> ConstraintKind {
 pub fn named<'a>(table: &'a Table, name: &str) -> Result<&'a Constraint> {
     let found = table.constraints.iter().find(|constraint| constraint.name == name).map(Arc::as_ref);
     found.ok_or_else(|| error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name))
-}
-
-fn action(written: ReferentialAction) -> Action {
-    match written {
-        ReferentialAction::NoAction => Action::NoAction,
-        ReferentialAction::Restrict => Action::Restrict,
-        ReferentialAction::Cascade => Action::Cascade,
-        ReferentialAction::SetNull => Action::SetNull,
-        ReferentialAction::SetDefault => Action::SetDefault,
-    }
 }
 
 fn referenced_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
@@ -230,8 +220,8 @@ impl Runner {
             parent_columns,
             parent_index,
             match_full: written.match_full,
-            on_update: action(written.on_update),
-            on_delete: action(written.on_delete),
+            on_update: written.on_update,
+            on_delete: written.on_delete,
             on_delete_columns,
         })
     }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use siding_query::{Parameters, Prepared, Variable};
-use siding_syntax::ast::{self, FunctionBody, RoutineKind, TriggerTiming};
+use siding_syntax::ast::{self, FunctionBody, RoutineKind};
 use siding_syntax::parse_expression;
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
-    Definition, Enabled, Events, Function, ObjectKind, Parameter, ParameterMode, Relation, Routine, Timing, Trigger,
+    Definition, Enabled, Events, Function, ObjectKind, Parameter, Relation, Routine, Timing, Trigger,
 };
 use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, Type, Volatility, bail, error};
@@ -145,17 +145,10 @@ impl Runner {
 
     fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
         let data_type = self.signature_type(&written.type_name)?.without_typmod();
-        let mode = match written.mode {
-            ast::ParameterMode::In => ParameterMode::In,
-            ast::ParameterMode::Out => ParameterMode::Out,
-            ast::ParameterMode::InOut => ParameterMode::InOut,
-            ast::ParameterMode::Variadic => ParameterMode::Variadic,
-            ast::ParameterMode::Table => ParameterMode::Table,
-        };
         let bind = |expr: &_| self.bind_default(expr, written.name.as_deref().unwrap_or_default(), &data_type);
         let default = written.default.as_ref().map(|expr| bind(expr).map(|_| self.pinned(expr, bind).to_string()));
         let default = default.transpose()?;
-        Ok(Parameter { name: written.name.clone(), data_type, mode, default })
+        Ok(Parameter { name: written.name.clone(), data_type, mode: written.mode, default })
     }
 
     fn apply_function_options(&self, routine: &mut Routine, options: &ast::FunctionOptions) -> Result<()> {
@@ -245,11 +238,7 @@ impl Runner {
             name,
             function: function.oid,
             arguments: create.arguments.clone(),
-            timing: match create.timing {
-                TriggerTiming::Before => Timing::Before,
-                TriggerTiming::After => Timing::After,
-                TriggerTiming::InsteadOf => Timing::InsteadOf,
-            },
+            timing: create.timing,
             events: Events {
                 insert: create.on_insert,
                 update: create.on_update,
@@ -283,7 +272,7 @@ impl Runner {
                 );
             }
         }
-        if let Some(table) = self.catalog().table(table).filter(|_| create.timing == TriggerTiming::Before) {
+        if let Some(table) = self.catalog().table(table).filter(|_| create.timing == Timing::Before) {
             let mut search = ReadsGenerated { table, found: false };
             search.expression(&mut condition.clone());
             if search.found {
@@ -348,7 +337,7 @@ fn check_transition_tables(create: &ast::CreateTrigger, relation: &Relation) -> 
         Ok(())
     } else if !matches!(relation, Relation::Table(_)) {
         bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", relation.name())
-    } else if create.timing != TriggerTiming::After {
+    } else if create.timing != Timing::After {
         bail!(INVALID_OBJECT_DEFINITION, "transition table name can only be specified for an AFTER trigger")
     } else if create.for_each_row || create.on_truncate || events != 1 || !create.update_columns.is_empty() {
         Err(Error::unsupported("a transition table, unless for each statement of one kind and with no column list,"))
@@ -360,7 +349,7 @@ fn check_transition_tables(create: &ast::CreateTrigger, relation: &Relation) -> 
 }
 
 fn check_trigger_fits(create: &ast::CreateTrigger, relation: &Relation) -> Result<()> {
-    let instead = create.timing == TriggerTiming::InsteadOf;
+    let instead = create.timing == Timing::InsteadOf;
     match relation {
         Relation::Table(_) if instead => bail!(WRONG_OBJECT_TYPE, "\"{}\" is a table", relation.name()),
         Relation::View(_) if create.on_truncate || (create.for_each_row && !instead) => {

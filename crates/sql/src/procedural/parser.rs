@@ -180,10 +180,7 @@ impl Parser<'_> {
     }
 
     fn sql(&self, text: String) -> Result<Sql> {
-        let statement = siding_syntax::parse_statement(&text).map_err(|mut error| {
-            error.position = None;
-            error
-        })?;
+        let statement = siding_syntax::parse_statement(&text).map_err(Error::without_position)?;
         Ok(Sql { text, statement, names: self.names.clone(), plan: Default::default() })
     }
 

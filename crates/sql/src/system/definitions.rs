@@ -2,8 +2,8 @@
 
 use siding_syntax::Brackets;
 use siding_tables::catalog::{
-    Action, Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, ForeignKey, Index, IndexKey,
-    KeySource, Parameter, ParameterMode, Routine, Timing, Trigger, UserType,
+    Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, ForeignKey, Index, IndexKey,
+    KeySource, Parameter, ParameterMode, ReferentialAction, Routine, Timing, Trigger, UserType,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{ExprKind, Volatility, quote_identifier, quote_literal};
@@ -45,13 +45,13 @@ fn column_names<'a>(table: &Table, positions: impl IntoIterator<Item = &'a usize
 }
 
 /// The words for a foreign key's action.
-pub fn action_name(action: Action) -> &'static str {
+pub fn action_name(action: ReferentialAction) -> &'static str {
     match action {
-        Action::NoAction => "NO ACTION",
-        Action::Restrict => "RESTRICT",
-        Action::Cascade => "CASCADE",
-        Action::SetNull => "SET NULL",
-        Action::SetDefault => "SET DEFAULT",
+        ReferentialAction::NoAction => "NO ACTION",
+        ReferentialAction::Restrict => "RESTRICT",
+        ReferentialAction::Cascade => "CASCADE",
+        ReferentialAction::SetNull => "SET NULL",
+        ReferentialAction::SetDefault => "SET DEFAULT",
     }
 }
 
@@ -174,8 +174,8 @@ impl Reader<'_> {
             .add(format!(" REFERENCES {}", self.relation_name(key.parent)?))
             .add_list("", &column_names(self.catalog.table(key.parent)?, &key.parent_columns))
             .add_if(key.match_full, " MATCH FULL")
-            .add_if(key.on_update != Action::NoAction, format!(" ON UPDATE {}", action_name(key.on_update)))
-            .add_if(key.on_delete != Action::NoAction, format!(" ON DELETE {}", action_name(key.on_delete)))
+            .add_if(key.on_update != ReferentialAction::NoAction, format!(" ON UPDATE {}", action_name(key.on_update)))
+            .add_if(key.on_delete != ReferentialAction::NoAction, format!(" ON DELETE {}", action_name(key.on_delete)))
             .add_list(" ", &column_names(table, &key.on_delete_columns));
         Some(text.0)
     }

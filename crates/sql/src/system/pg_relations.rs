@@ -1,8 +1,8 @@
 //! The catalogs that describe relations and their parts.
 
 use siding_tables::catalog::{
-    Action, Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, Relation, ReplicaIdentity, Timing,
-    Trigger,
+    Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, ReferentialAction, Relation, ReplicaIdentity,
+    Timing, Trigger,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{Type, Value};
@@ -301,12 +301,12 @@ fn replica_identity_letter(identity: ReplicaIdentity) -> char {
     }
 }
 
-fn action_letter(action: Action) -> char {
+fn action_letter(action: ReferentialAction) -> char {
     match action {
-        Action::NoAction => 'a',
-        Action::Restrict => 'r',
-        Action::Cascade => 'c',
-        Action::SetNull => 'n',
-        Action::SetDefault => 'd',
+        ReferentialAction::NoAction => 'a',
+        ReferentialAction::Restrict => 'r',
+        ReferentialAction::Cascade => 'c',
+        ReferentialAction::SetNull => 'n',
+        ReferentialAction::SetDefault => 'd',
     }
 }

@@ -261,7 +261,7 @@ pub enum SignatureType {
     LikeColumn(Name, String),
 }
 
-/// Which way a parameter goes.
+/// Which way a parameter goes. The catalog stores this, so the order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ParameterMode {
     In,
@@ -300,7 +300,7 @@ pub struct CreateTrigger {
     pub name: String,
     pub table: Name,
     pub or_replace: bool,
-    pub timing: TriggerTiming,
+    pub timing: Timing,
     pub on_insert: bool,
     pub on_update: bool,
     pub on_delete: bool,
@@ -318,9 +318,9 @@ pub struct CreateTrigger {
     pub constraint: Option<(bool, bool)>,
 }
 
-/// When a trigger fires.
+/// When a trigger fires. The catalog stores this, so the order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TriggerTiming {
+pub enum Timing {
     Before,
     After,
     InsteadOf,

@@ -98,14 +98,14 @@ pub struct OrderBy {
 /// `FOR UPDATE [OF ..] [NOWAIT | SKIP LOCKED]` and its kin.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Locking {
-    pub strength: LockStrength,
+    pub strength: RowLock,
     pub of: Vec<Name>,
     pub wait: LockWait,
 }
 
-/// Row locks, weakest first.
+/// A lock on a row, weakest first. An UPDATE takes `NoKeyUpdate` (and is upgraded if it changes a key), a DELETE takes `Update`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum LockStrength {
+pub enum RowLock {
     KeyShare,
     Share,
     NoKeyUpdate,

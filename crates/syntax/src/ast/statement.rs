@@ -68,7 +68,7 @@ pub enum Statement {
     },
     Lock {
         tables: Vec<Name>,
-        mode: TableLockMode,
+        mode: TableLock,
         no_wait: bool,
     },
     Truncate {
@@ -204,9 +204,9 @@ pub enum FetchDirection {
     Relative(i64),
 }
 
-/// Table locks, weakest first.
+/// A lock on a table, view or sequence, weakest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum TableLockMode {
+pub enum TableLock {
     AccessShare,
     RowShare,
     RowExclusive,

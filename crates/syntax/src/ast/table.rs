@@ -136,6 +136,7 @@ pub struct ForeignKey {
 }
 
 /// What happens to children when their parent goes or changes its key.
+/// The catalog stores this, so the order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReferentialAction {
     NoAction,

@@ -158,9 +158,9 @@ pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTri
         table: relation(create.relation())?,
         or_replace: create.replace,
         timing: match create.timing {
-            trigger::BEFORE => TriggerTiming::Before,
-            trigger::INSTEAD => TriggerTiming::InsteadOf,
-            _ => TriggerTiming::After,
+            trigger::BEFORE => Timing::Before,
+            trigger::INSTEAD => Timing::InsteadOf,
+            _ => Timing::After,
         },
         on_insert: create.events & trigger::INSERT != 0,
         on_update: create.events & trigger::UPDATE != 0,

@@ -248,10 +248,10 @@ fn alias(alias: Option<&nodes::Alias>) -> Result<Option<Alias>> {
 
 fn locking(clause: &nodes::LockingClause) -> Result<Locking> {
     let strength = match clause.strength {
-        LockClauseStrength::LCS_FORKEYSHARE => LockStrength::KeyShare,
-        LockClauseStrength::LCS_FORSHARE => LockStrength::Share,
-        LockClauseStrength::LCS_FORNOKEYUPDATE => LockStrength::NoKeyUpdate,
-        _ => LockStrength::Update,
+        LockClauseStrength::LCS_FORKEYSHARE => RowLock::KeyShare,
+        LockClauseStrength::LCS_FORSHARE => RowLock::Share,
+        LockClauseStrength::LCS_FORNOKEYUPDATE => RowLock::NoKeyUpdate,
+        _ => RowLock::Update,
     };
     let wait = match clause.wait_policy {
         LockWaitPolicy::LockWaitSkip => LockWait::SkipLocked,

@@ -204,14 +204,14 @@ fn do_block(block: &nodes::DoStmt) -> Result<Statement> {
 
 fn lock(lock: &nodes::LockStmt) -> Result<Statement> {
     let mode = match lock.mode {
-        1 => TableLockMode::AccessShare,
-        2 => TableLockMode::RowShare,
-        3 => TableLockMode::RowExclusive,
-        4 => TableLockMode::ShareUpdateExclusive,
-        5 => TableLockMode::Share,
-        6 => TableLockMode::ShareRowExclusive,
-        7 => TableLockMode::Exclusive,
-        _ => TableLockMode::AccessExclusive,
+        1 => TableLock::AccessShare,
+        2 => TableLock::RowShare,
+        3 => TableLock::RowExclusive,
+        4 => TableLock::ShareUpdateExclusive,
+        5 => TableLock::Share,
+        6 => TableLock::ShareRowExclusive,
+        7 => TableLock::Exclusive,
+        _ => TableLock::AccessExclusive,
     };
     Ok(Statement::Lock { tables: relations(lock.relations())?, mode, no_wait: lock.nowait })
 }

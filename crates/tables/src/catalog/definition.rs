@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
+pub use siding_syntax::ast::{ParameterMode, ReferentialAction, Timing};
 use siding_values::{Expr, Type, Volatility};
 
 use super::identity::cell_id;
@@ -272,21 +273,10 @@ pub struct ForeignKey {
     /// The parent's unique index on exactly those columns, in any order.
     pub parent_index: Oid,
     pub match_full: bool,
-    pub on_update: Action,
-    pub on_delete: Action,
+    pub on_update: ReferentialAction,
+    pub on_delete: ReferentialAction,
     /// The columns of `ON DELETE SET NULL (...)` or `SET DEFAULT (...)`. Empty for all.
     pub on_delete_columns: Vec<usize>,
-}
-
-/// What happens to the children when a parent's key goes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Action {
-    #[default]
-    NoAction,
-    Restrict,
-    Cascade,
-    SetNull,
-    SetDefault,
 }
 
 /// A trigger of a table or view.
@@ -318,14 +308,6 @@ pub enum Enabled {
     AtOrigin,
     AtReplica,
     Always,
-}
-
-/// When a trigger fires.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Timing {
-    Before,
-    After,
-    InsteadOf,
 }
 
 /// What fires a trigger.
@@ -495,16 +477,6 @@ pub struct Parameter {
     pub mode: ParameterMode,
     /// The default, as SQL.
     pub default: Option<String>,
-}
-
-/// Which way a parameter goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ParameterMode {
-    In,
-    Out,
-    InOut,
-    Variadic,
-    Table,
 }
 
 /// The comment on an object.

@@ -1,26 +1,6 @@
 //! PostgreSQL's lock modes, and which of them conflict.
 
-/// A lock on a table, view or sequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum TableLock {
-    AccessShare,
-    RowShare,
-    RowExclusive,
-    ShareUpdateExclusive,
-    Share,
-    ShareRowExclusive,
-    Exclusive,
-    AccessExclusive,
-}
-
-/// A lock on a row. An UPDATE takes `NoKeyUpdate` (and is upgraded if it changes a key), a DELETE takes `Update`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RowLock {
-    KeyShare,
-    Share,
-    NoKeyUpdate,
-    Update,
-}
+pub use siding_syntax::ast::{RowLock, TableLock};
 
 /// What to do about a lock that another transaction holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

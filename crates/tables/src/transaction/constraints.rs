@@ -15,7 +15,7 @@ use siding_values::{NoSession, Result, Value};
 
 use super::rows::Change;
 use super::{Locked, LockedRow, Transaction};
-use crate::catalog::{Action, Catalog, Constraint, Deferral, Enabled, Oid, Table, Trigger};
+use crate::catalog::{Catalog, Constraint, Deferral, Enabled, Oid, ReferentialAction, Table, Trigger};
 use crate::errors::schema_moved;
 use crate::keys::{Link, Membership, Reference};
 use crate::layout::Decoder;
@@ -194,8 +194,8 @@ impl Transaction {
             };
             self.forget_parents();
             let referenced = link.referenced(old);
-            let restrict =
-                if change.new.is_some() { link.key.on_update } else { link.key.on_delete } == Action::Restrict;
+            let restrict = if change.new.is_some() { link.key.on_update } else { link.key.on_delete }
+                == ReferentialAction::Restrict;
             let is_free =
                 referenced.iter().any(Value::is_null) || restrict && self.has_other_parent(&link, &referenced)?;
             if !is_free && self.enforces(table, link.child, constraint.oid) {

@@ -123,10 +123,8 @@ builtin_types! {
 }
 
 impl Type {
-    pub const INT2_ARRAY: Type = Type::builtin(1005);
     pub const INT4_ARRAY: Type = Type::builtin(1007);
     pub const TEXT_ARRAY: Type = Type::builtin(1009);
-    pub const OID_ARRAY: Type = Type::builtin(1028);
 }
 
 pub(super) fn find(oid: u32) -> Option<&'static BuiltinType> {
