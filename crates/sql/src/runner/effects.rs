@@ -1,0 +1,105 @@
+//! What a transaction does outside the tables.
+//!
+//! Each such [`Effect`] goes on one list, so a savepoint need only note its length, and a rollback cuts it back.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+
+use siding_tables::Oid;
+use siding_tables::catalog::TEMPORARY_SCHEMA;
+use siding_values::{Result, Value};
+
+use super::Runner;
+use crate::Notification;
+use crate::logins::RoleChange;
+use crate::procedural::Postponed;
+use crate::statement::Budget;
+
+/// Something that happens outside the tables, if and when the transaction commits.
+pub enum Effect {
+    Notify(Notification),
+    Listen(String),
+    /// With no channel, all of them.
+    Unlisten(Option<String>),
+    Role(Box<RoleChange>),
+    /// A constraint trigger is to fire before the commit.
+    Postponed(Rc<Postponed>),
+    /// It has fired, and a rollback of its work makes it due again.
+    Fired(Rc<Postponed>),
+    /// A temporary sequence was restarted. That has happened already, and a rollback puts back this position.
+    Restarted {
+        sequence: Oid,
+        last_value: i64,
+        is_called: bool,
+    },
+}
+
+impl Runner {
+    pub fn defer(&self, effect: Effect) {
+        self.effects.borrow_mut().push(effect);
+    }
+
+    /// As [`Self::defer`], for an effect that holds these values and of which there can be any number.
+    pub fn defer_holding(&self, effect: Effect, values: &[Value]) -> Result<()> {
+        self.effects_memory.borrow_mut().get_or_insert_with(|| Budget::new(self)).spend(values)?;
+        self.defer(effect);
+        Ok(())
+    }
+
+    /// The roles that this transaction has defined or dropped, in order.
+    pub fn role_changes(&self) -> Vec<RoleChange> {
+        let change = |effect: &Effect| match effect {
+            Effect::Role(change) => Some(RoleChange::clone(change)),
+            _ => None,
+        };
+        self.effects.borrow().iter().filter_map(change).collect()
+    }
+
+    /// The constraint triggers that were postponed and have not fired, in order.
+    pub fn postponed(&self) -> Vec<Rc<Postponed>> {
+        let waiting = |effect: &Effect| match effect {
+            Effect::Postponed(postponed) if !postponed.has_fired.get() => Some(Rc::clone(postponed)),
+            _ => None,
+        };
+        self.effects.borrow().iter().filter_map(waiting).collect()
+    }
+
+    /// RESTART, which unlike `setval` is undone by a rollback.
+    pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
+        if self.catalog().sequence(sequence).is_some_and(|sequence| sequence.schema == TEMPORARY_SCHEMA) {
+            let (last_value, is_called) = self.transaction.sequence_position(sequence)?;
+            self.defer(Effect::Restarted { sequence, last_value, is_called });
+        }
+        self.transaction.restart_sequence(sequence, value)
+    }
+
+    pub(super) fn undo_effects_since(&self, first: usize) {
+        for effect in self.effects.borrow_mut().drain(first..).rev() {
+            if let Effect::Fired(postponed) = effect {
+                postponed.has_fired.set(false);
+            } else if let Effect::Restarted { sequence, last_value, is_called } = effect
+                && self.catalog().sequence(sequence).is_some()
+                && let Err(error) = self.transaction.set_value(sequence, last_value, is_called)
+            {
+                self.warn(error.with_hint("The sequence stays restarted. Use setval to put it back."));
+            }
+        }
+    }
+
+    pub(super) fn apply_effects(&self) {
+        let channels = &self.session.activity.channels;
+        let (mut notifications, mut seen) = (Vec::new(), HashSet::new());
+        for effect in self.effects.take() {
+            match effect {
+                Effect::Notify(sent) if seen.insert(sent.clone()) => notifications.push(sent),
+                Effect::Listen(channel) => _ = channels.lock().insert(channel),
+                Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(&channel),
+                Effect::Unlisten(None) => channels.lock().clear(),
+                _ => {}
+            }
+        }
+        if !notifications.is_empty() {
+            self.engine().notify(&notifications);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Savepoints, commit and rollback, which take the settings, cursors and effects along with the tables.
+
+use std::rc::Rc;
+
+use siding_syntax::ast::OnCommit;
+use siding_values::{Result, bail};
+
+use super::Runner;
+use crate::settings::{Modes, Values};
+
+/// A point in a transaction to roll back to.
+pub struct Mark {
+    savepoint: siding_tables::Savepoint,
+    values: Rc<Values>,
+    lasting_values: Rc<Values>,
+    modes: Modes,
+    effects: usize,
+    first_portal: u64,
+}
+
+impl Runner {
+    pub fn mark(&self) -> Mark {
+        Mark {
+            savepoint: self.transaction.savepoint(),
+            values: self.values(),
+            lasting_values: Rc::clone(&self.lasting_values.borrow()),
+            modes: self.modes(),
+            effects: self.effects.borrow().len(),
+            first_portal: self.session.portals_opened.get(),
+        }
+    }
+
+    /// RELEASE. All that was done since the mark stays, except that READ ONLY ends with the savepoint that it was set in.
+    pub fn release(&self, mark: &Mark) {
+        self.modes.set(Modes { read_only: mark.modes.read_only, ..self.modes() });
+    }
+
+    pub fn roll_back_to(&self, mark: &Mark) {
+        self.close_portals_since(mark.first_portal);
+        self.undo_effects_since(mark.effects);
+        self.transaction.roll_back_to(&mark.savepoint);
+        self.put_in_force(Rc::clone(&mark.values));
+        self.lasting_values.replace(Rc::clone(&mark.lasting_values));
+        self.modes.set(mark.modes);
+    }
+
+    fn close_portals_since(&self, first: u64) {
+        self.session.portals.borrow_mut().retain(|_, portal| portal.number < first);
+    }
+
+    /// Returns once the transaction is durable.
+    pub fn commit(self) -> Result<()> {
+        // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
+        self.session.connection.interrupt().forget();
+        self.session.connection.interrupt().set_limits(None, self.values().lock_timeout);
+        self.commit_in_place()
+    }
+
+    /// Whether only procedures and DO blocks are running, in a transaction that is theirs alone.
+    pub fn may_end_within(&self) -> bool {
+        !self.in_block.get() && !self.is_atomic.get()
+    }
+
+    /// COMMIT or ROLLBACK in PL/pgSQL. The runner goes on as the next transaction.
+    pub fn end_within(&self, commit: bool, chain: bool) -> Result<()> {
+        if !self.may_end_within() {
+            bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+        } else if commit {
+            self.commit_in_place()?;
+        }
+        self.undo();
+        let values = Rc::clone(&self.session.values.borrow());
+        self.modes.set(if chain { self.modes() } else { values.default_modes });
+        self.transaction.begin_again(self.modes().isolation());
+        self.lasting_values.replace(Rc::clone(&values));
+        self.put_in_force(values);
+        self.current_snapshot.take();
+        self.id.take();
+        self.new_labels.take();
+        self.effects_memory.take();
+        self.started_at.set(siding_values::timestamp_now());
+        self.first_portal.set(self.session.portals_opened.get());
+        Ok(())
+    }
+
+    /// Takes back what the transaction did outside the tables, unless it has committed.
+    fn undo(&self) {
+        self.close_portals_since(self.first_portal.get());
+        self.undo_effects_since(0);
+    }
+
+    fn commit_in_place(&self) -> Result<()> {
+        self.session.activity.check_alive()?;
+        self.fire_postponed(true)?;
+        self.relay_warnings();
+        self.hold_cursors()?;
+        self.clear_temporary_tables()?;
+        self.current_snapshot.take();
+        self.engine().logins.commit(&self.transaction, self.role_changes())?;
+        self.first_portal.set(u64::MAX);
+        self.session.values.replace(Rc::clone(&self.lasting_values.borrow()));
+        self.apply_effects();
+        Ok(())
+    }
+
+    fn clear_temporary_tables(&self) -> Result<()> {
+        let mut tables = self.session.on_commit.borrow_mut();
+        tables.retain(|table, _| self.catalog().table(*table).is_some());
+        let keeps_rows = |table| tables.get(&table) != Some(&OnCommit::DeleteRows);
+        tables.iter().try_for_each(|(&table, action)| match action {
+            OnCommit::PreserveRows => Ok(()),
+            OnCommit::DeleteRows if self.catalog().references_to(table).iter().any(|key| keeps_rows(key.table)) => {
+                bail!(FEATURE_NOT_SUPPORTED, "unsupported ON COMMIT and foreign key combination")
+            }
+            OnCommit::DeleteRows => self.transaction.truncate(table),
+            OnCommit::Drop => self.drop_quietly(vec![table]),
+        })
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.undo();
+    }
+}

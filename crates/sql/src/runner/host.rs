@@ -1,0 +1,109 @@
+//! What functions and queries may ask of the transaction that they run in.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use siding_query::{Firing, Host, Relation};
+use siding_syntax::ast;
+use siding_tables::{Oid, Snapshot, Transaction};
+use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
+
+use super::Runner;
+use crate::unattended::Confinement;
+
+impl Context for Runner {
+    fn settings(&self) -> &Settings {
+        self.formats.last().expect("a transaction begins with settings")
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.started_at.get()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.statement_started_at.get()
+    }
+
+    fn check_interrupt(&self) -> Result<()> {
+        self.confinement.as_ref().map_or(self.session.connection.interrupt(), |it| &it.interrupt).check()
+    }
+
+    fn note_literal(&self, text: &str, ty: &Type) {
+        self.literals.borrow_mut().iter_mut().for_each(|literals| literals.push((text.to_owned(), ty.clone())));
+    }
+
+    fn check_label(&self, label: &EnumLabel, ty: &Type) -> Result<()> {
+        if self.new_labels.borrow().contains(&label.oid) {
+            let error =
+                error!(UNSAFE_NEW_ENUM_VALUE_USAGE, "unsafe use of new value \"{}\" of enum type {ty}", label.text);
+            return Err(error.with_hint("New enum values must be committed before they can be used."));
+        }
+        Ok(())
+    }
+
+    fn call_host(&self, call: &Call) -> Result<Value> {
+        self.call_function(call)
+    }
+
+    fn host(&self) -> Option<&dyn Any> {
+        Some(self)
+    }
+
+    fn object_oid(&self, ty: &Type, name: &str) -> Result<u32> {
+        crate::system::object_oid(self, ty, name)
+    }
+
+    fn object_name(&self, ty: &Type, oid: u32) -> Option<String> {
+        crate::system::object_name(self, ty, oid)
+    }
+}
+
+impl Host for Runner {
+    fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    fn relation(&self, name: &ast::Name) -> Result<Relation> {
+        self.confinement.iter().try_for_each(Confinement::refuse)?;
+        self.triggers.transition_table(name).map_or_else(|| self.readable_relation(name), Ok)
+    }
+
+    fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
+        self.resolve_type(name)
+    }
+
+    fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
+        let found = self.functions_named(name)?;
+        if let Some(confinement) = &self.confinement {
+            found.iter().try_for_each(|function| confinement.admit(function))?;
+        }
+        let of_extension = || crate::extensions::missing_function(&self.catalog(), &name.name);
+        found.is_empty().then(|| crate::missing::function(name).or_else(of_extension)).flatten().map_or(Ok(found), Err)
+    }
+
+    fn inline_functions(&self, expr: &mut siding_values::Expr) {
+        self.inline(expr);
+    }
+
+    fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>> {
+        let rows = if let Some(rows) = self.triggers.transition_rows(relation) {
+            return Ok(rows);
+        } else if self.catalog().sequence(relation).is_some() {
+            let (last_value, is_called) = self.transaction.sequence_position(relation)?;
+            vec![vec![last_value.into(), 0.into(), is_called.into()]]
+        } else if let Some(rows) = crate::administration::rows(self, relation, snapshot) {
+            rows?
+        } else {
+            return crate::system::rows(self, relation);
+        };
+        Ok(Arc::new(rows))
+    }
+
+    fn memory_pool(&self) -> &Arc<siding_query::MemoryPool> {
+        &self.engine().memory
+    }
+
+    fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
+        self.fire(firing)
+    }
+}

@@ -1,0 +1,116 @@
+//! The definitions of a table and of its columns.
+
+use serde::{Deserialize, Serialize};
+use siding_store::ColumnId;
+use siding_values::Type;
+
+use super::{Expression, Oid, ViewQuery};
+use crate::catalog::identity::cell_id;
+use crate::catalog::{ColumnAdvice, TableAdvice};
+
+/// A table without its columns, indexes, constraints and triggers, which are objects of their own.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableDefinition {
+    pub oid: Oid,
+    /// A table in [`TEMPORARY_SCHEMA`](crate::catalog::TEMPORARY_SCHEMA) is temporary.
+    pub schema: Oid,
+    pub name: String,
+    /// Set through [`Transaction::set_scope`](crate::Transaction::set_scope).
+    pub scope: ScopeRule,
+    /// Storage parameters, which are kept only to be shown.
+    pub options: Vec<(String, String)>,
+    /// Set if this table is a materialized view.
+    pub materialized: Option<Materialized>,
+    /// After `DISABLE TRIGGER ALL`: writes to it are not held to foreign keys, and set off no referential action.
+    pub ignores_foreign_keys: bool,
+    pub advice: TableAdvice,
+}
+
+/// Where the rows of a materialized view come from. In all else it is a table, and replicates as one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    pub query: ViewQuery,
+    /// False after `WITH NO DATA`, when it may not be read.
+    pub populated: bool,
+}
+
+/// Which scope a table's rows are in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScopeRule {
+    /// Every node holds them.
+    #[default]
+    Global,
+    /// The scope is this column's value as text.
+    Column(usize),
+    /// The scope is that of the row which this foreign key points to.
+    Parent(Oid),
+}
+
+/// A column of a table.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Column {
+    pub oid: Oid,
+    pub table: Oid,
+    pub name: String,
+    /// PostgreSQL's `attnum`: from 1, with gaps where columns were dropped. Assigned when the column is created.
+    pub number: i16,
+    /// Changed through [`Transaction::change_column_type`](crate::Transaction::change_column_type).
+    pub data_type: Type,
+    pub collation: Option<String>,
+    pub not_null: bool,
+    /// The default, as SQL.
+    pub default: Option<String>,
+    pub identity: Option<Identity>,
+    /// The expression of a generated column, cast to its type. It is computed when a row is read.
+    pub generated: Option<Expression>,
+    pub advice: ColumnAdvice,
+    pub(crate) storage: Storage,
+}
+
+/// Where and how a column's values are in the rows' documents.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Storage {
+    pub cell: ColumnId,
+    /// How often it has moved to a new cell, for a change of type that could not be applied to late writes.
+    pub rewrites: u32,
+    /// Whether cells may have been written under another type. It follows from the rest of the document.
+    #[serde(skip)]
+    pub retyped: bool,
+    /// The encoded value of a row that was written without knowing this column. Empty for NULL.
+    pub missing: Vec<u8>,
+    /// Whether such a row is to be given the column's default instead, which differs for each row.
+    pub needs_filling: bool,
+}
+
+impl Column {
+    /// A nullable column with no default.
+    pub fn new(oid: Oid, table: Oid, name: impl Into<String>, data_type: Type) -> Self {
+        Self {
+            oid,
+            table,
+            name: name.into(),
+            number: 0,
+            data_type,
+            collation: None,
+            not_null: false,
+            default: None,
+            identity: None,
+            generated: None,
+            advice: ColumnAdvice::default(),
+            storage: Storage {
+                cell: cell_id(oid, 0),
+                rewrites: 0,
+                retyped: false,
+                missing: Vec::new(),
+                needs_filling: false,
+            },
+        }
+    }
+}
+
+/// `GENERATED ... AS IDENTITY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub always: bool,
+    pub sequence: Oid,
+}
