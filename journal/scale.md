@@ -1,6 +1,6 @@
 # What Harrowgate's full size showed
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md). Each is a single run on borrowed virtual machines, so differences of a
+The figures are in [docs/benchmarks.md](../docs/benchmarks.md). Each is a single run on virtual machines, so differences of a
 few seconds mean little.
 
 ## One depot, 75 tablets

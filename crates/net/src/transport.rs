@@ -1,4 +1,4 @@
-//! QUIC, fitted to poor links. This is the only part of Siding that knows s2n-quic and rustls.
+//! QUIC, fitted to poor links. This is the only part of Siding that knows s2n-quic.
 //!
 //! It knows nothing of fleets or sync: it connects two keys, carries frames between them, and notices silence.
 

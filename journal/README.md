@@ -1,0 +1,58 @@
+# The journal
+
+Why Siding is built as it is. Each page takes one subject: the problem, the options that were tried or only reasoned about, and what went
+wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones. Start with the first page.
+
+## The goal
+
+- [The main job, and the number to watch](main-job.md)
+- [Benchmarks that cannot flatter us](benchmarks.md)
+- [What Harrowgate's full size showed](scale.md)
+- [What a row costs a depot](depot-throughput.md)
+
+## Rows and storage
+
+- [What identifies a row](row-identity.md)
+- [Stamps: versions, places and wrong clocks](stamps.md)
+- [The storage engine](storage-engine.md)
+- [Publishing without a stall](publishing.md)
+- [A cache of key ranges above RocksDB](page-cache.md)
+- [A row that changes scope](moves.md)
+- [Collecting tombstones](collection.md)
+- [A damaged file](damage.md)
+
+## Sync
+
+- [One rule for publishing, and one way to recover](sync-rounds.md)
+- [The transfer format](transfer-format.md)
+- [The transport: filling a poor link](transport.md)
+- [A mesh that does not drown](mesh.md)
+- [Passing a crew's work on before merging it](relays.md)
+- [Membership without agreement](membership.md)
+- [Strict mode](strict-mode.md)
+- [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)
+
+## Tables
+
+- [Transactions on one node](transactions.md)
+- [A schema that merges](schema-changes.md)
+- [Finding conflicts without slowing a resync](conflicts.md)
+- [Serial keys on 3,040 offline nodes](sequences.md)
+
+## SQL
+
+- [The SQL engine](sql-engine.md)
+- [The syntax tree](parser.md)
+- [Values, functions and their encodings](values.md)
+- [The planner and the executor](query-engine.md)
+- [Limits on memory](memory-limits.md)
+- [Sessions, DDL and procedural code](sessions.md)
+- [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
+- [The system catalogs](system-catalogs.md)
+- [The PostgreSQL port: a thread for each connection, and our own codecs](wire-protocol.md)
+
+## Operating and checking
+
+- [Moving in, watching and backing up](operating.md)
+- [The simulation](simulation.md)
+- [Fault runs](fault-runs.md)
