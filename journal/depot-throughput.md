@@ -43,8 +43,8 @@ took 306 s rather than 204. With 20% and 8 tiers it is as before.
 ## Snappy was built slow
 
 Decompressing was a fifth of a tablet's CPU. The binding compiles Snappy without any of its configuration, so it has no fast paths. We had
-ruled LZ4 out because its xxhash symbols clashed with those of PostgreSQL's parser. Tried again, every binary links, and we do not know
-what changed. Its files are the same size, 4.9 GB for the depot. On the tablets' host, decompressing for the conflict checker fell from 28 s
+ruled LZ4 out because its xxhash symbols clashed with those of PostgreSQL's parser. Tried again, every binary linked, but only by luck:
+it depends on the order of the two libraries, which a new `use` can change. `syntax/src/lib.rs` now fixes that order. LZ4's files are the same size, 4.9 GB for the depot. On the tablets' host, decompressing for the conflict checker fell from 28 s
 to 7.
 
 ## Smaller things

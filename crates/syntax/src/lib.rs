@@ -3,6 +3,11 @@
 //! `pg_raw_parse` runs the grammar and leaves a tree of C structs. `convert` copies that into the [`ast`], which is
 //! plain Rust, and refuses whatever Siding does not support. `print` is the way back to text.
 
+// RocksDB's LZ4 and PostgreSQL's parser each bring a copy of xxHash, and only the parser's has all that the parser needs. If the
+// linker meets LZ4's first, it takes both and fails. Crates are linked in the reverse of the order in which they are loaded,
+// so naming LZ4 here, before any use of the parser, settles it for every program that has the two.
+extern crate lz4_sys as _;
+
 pub mod ast;
 mod convert;
 mod grammar;
