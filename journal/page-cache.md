@@ -19,7 +19,7 @@ of any snapshot, older or newer, fetches just the listed keys that changed in be
 and a page that nobody reads gives up the part that keeps changing. A publish drops what lies between its first and last key in each table
 and index. Empty pages join, which is what makes a million deleted rows one step.
 
-Pages and RocksDB's blocks share one budget. Blocks have it all until queries come, so merging on a node that is not queried loses nothing.
+A cached row keeps only its values, not the stamps that merging needs. Pages and RocksDB's blocks share one budget. Blocks have it all until queries come, so merging on a node that is not queried loses nothing.
 
 **A miss must not cost much more than before.** Loading a page costs several look-ups. Each page that is dropped therefore makes the next 16
 misses read only what they need, so a working set that does not fit turns over slowly instead of thrashing. Checks of unique keys never

@@ -73,12 +73,30 @@ impl Document {
 pub struct Record<'a>(pub &'a [u8]);
 
 impl<'a> Record<'a> {
+    /// Two pieces that together are a shorter record with the same values, but no stamps and no location.
+    pub(crate) fn abridged(self) -> [&'a [u8]; 2] {
+        const NO_STAMPS: &[u8] = &[0, 1, 0];
+        let Some(mut cells) = self.plain_cells() else { return [&[], self.0] };
+        loop {
+            let rest = cells.0;
+            if RawCell::read(&mut cells).is_none_or(|cell| cell.column >= ColumnId::FIRST_USER) {
+                return [NO_STAMPS, rest];
+            }
+        }
+    }
+
+    /// Unless the row has moved between scopes, or is damaged.
+    #[inline]
+    fn plain_cells(self) -> Option<Reader<'a>> {
+        let (_, stamps, cells) = split(self.0)?;
+        (stamps.first()? & HAS_FRAGMENTS == 0).then_some(cells)
+    }
+
     /// Each cell's column and value, in the order of their ids, and then `None` if the rest is damaged. A row that has
     /// moved between scopes must be [visited](Self::visit) instead.
     #[inline]
     pub fn cells(self) -> Option<impl Iterator<Item = Option<(ColumnId, &'a [u8])>>> {
-        let (_, _, mut cells) =
-            split(self.0).filter(|(_, stamps, _)| stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS == 0))?;
+        let mut cells = self.plain_cells()?;
         Some(std::iter::from_fn(move || {
             (!cells.is_empty()).then(|| RawCell::read(&mut cells).map(|cell| (cell.column, cell.value)))
         }))

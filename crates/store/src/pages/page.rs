@@ -117,11 +117,11 @@ impl Page {
         })
     }
 
-    pub fn push(&mut self, key: &[u8], value: &[u8]) {
+    pub fn push(&mut self, key: &[u8], value: [&[u8]; 2]) {
         let key_at = u32::try_from(self.bytes.len()).expect("only the last entry of a page is ever large");
         self.entries.push(Entry { head: 0, key_at, value_at: key_at + key.len() as u32 });
         self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value);
+        value.into_iter().for_each(|piece| self.bytes.extend_from_slice(piece));
     }
 
     /// Appends some of another page's entries.

@@ -65,7 +65,8 @@ enum Demand {
 }
 
 impl Snapshot {
-    /// For the visible rows of a table. Their keys are their ids.
+    /// For the visible rows of a table. Their keys are their ids. The records may have nothing but the values: they cannot
+    /// be made into documents.
     pub fn row_reader(&self, table: TableId) -> Reader {
         Reader::new(self, keys::table(keys::DOCUMENT, table))
     }
@@ -318,6 +319,11 @@ impl Reader {
         }
     }
 
+    /// A third of a short row is of no use to queries.
+    fn kept_part<'a>(&self, value: &'a [u8]) -> [&'a [u8]; 2] {
+        if self.prefix[0] == keys::DOCUMENT { Record(value).abridged() } else { [&[], value] }
+    }
+
     fn stored_key(&self, key: &Key) -> Vec<u8> {
         let end = || prefix_end(&self.prefix).expect("a prefix starts with a letter");
         key.bytes().map_or_else(end, |bytes| [&self.prefix[..], bytes].concat())
@@ -334,7 +340,7 @@ impl Reader {
         let (mut page, is_forward) = (Page::with_room(count.saturating_mul(64).min(PAGE_BYTES)), from <= limit);
         while let Some((key, value)) = cursor.advance()? {
             let key = &key[self.prefix.len() - 1..];
-            page.push(key, value);
+            page.push(key, self.kept_part(value));
             if page.len() >= count || page.memory_size() >= PAGE_BYTES {
                 limit = if is_forward { Key::after(key) } else { Key::new(key) };
                 break;
@@ -356,7 +362,7 @@ impl Reader {
             let (place, bytes) = (old.rank(key), key.bytes().unwrap_or_default());
             page.extend(&old, copied..place);
             copied = place + usize::from(place < old.len() && old.entry(place).0 == bytes);
-            self.snapshot.read(&self.stored_key(key), |value| page.push(bytes, value))?;
+            self.snapshot.read(&self.stored_key(key), |value| page.push(bytes, self.kept_part(value)))?;
             if page.memory_size() > 2 * CACHED_BYTES_MAX {
                 self.pages().change(&self.space, |space| space.discard(&old));
                 return Ok(None);

@@ -29,17 +29,28 @@ fn entries_agree(snapshot: &Snapshot, reader: &mut Reader, random: &mut StdRng) 
     }
 }
 
+fn values(record: Record) -> Vec<(ColumnId, Vec<u8>)> {
+    let mut values = Vec::new();
+    let keep = |column, value: &[u8]| {
+        values.push((column, value.to_vec()));
+        Ok::<_, Error>(())
+    };
+    record.visit(RIGHT, keep).unwrap();
+    assert_eq!(values.len(), 2);
+    values
+}
+
 fn rows_agree(snapshot: &Snapshot, keys: &[RowKey], random: &mut StdRng) {
     let (mut reader, first) = (snapshot.row_reader(TABLE), random.random_range(0..keys.len()));
     for key in keys[first..].iter().step_by(random.random_range(1..12)).take(20) {
-        let stored = snapshot.with_row(*key, |record| record.0.to_vec()).unwrap();
-        assert_eq!(reader.with_row(key.row, |record| record.0.to_vec()).unwrap(), stored);
+        let stored = snapshot.with_row(*key, values).unwrap();
+        assert_eq!(reader.with_row(key.row, values).unwrap(), stored);
     }
     if random.random_ratio(1, 30) {
         reader.seek(&[], None, Direction::Forward);
         let mut stored = snapshot.rows(TABLE);
         while let Some((id, record)) = stored.advance().unwrap() {
-            assert_eq!(reader.next_row().unwrap().map(|(id, record)| (id, record.0)), Some((id, record.0)));
+            assert_eq!(reader.next_row().unwrap().map(|(id, record)| (id, values(record))), Some((id, values(record))));
         }
         assert!(reader.next_row().unwrap().is_none());
     }
