@@ -32,7 +32,7 @@ use tempfile::TempDir;
 
 pub use check::Verdict;
 use clients::Clients;
-use machines::Machines;
+use machines::{Machines, Style};
 use record::{Event, Member, REGIONS, Recorder};
 pub use trouble::Fault;
 
@@ -92,7 +92,7 @@ pub fn check_record(path: &Path) -> Result<Verdict> {
 }
 
 fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder) -> Result<()> {
-    let fleet = Machines::start(&options.binary, folder, options.nodes, seed)?;
+    let fleet = Machines::start(&options.binary, folder, options.nodes, Style::of(seed), seed)?;
     let urls = fleet.machines.iter().map(|machine| machine.lock().node.url()).collect();
     let clients = Clients::new(recorder, fleet.members.clone(), urls);
     prepare(&clients, fleet.clone_index(), Duration::from_millis(1))?;
@@ -108,7 +108,7 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
             Ok(())
         });
         let outcome = trouble::cause(&fleet, &clients, faults, seed, Duration::from_secs(options.seconds));
-        clients.finish(threads, Duration::from_secs(options.limit_seconds));
+        clients.finish(threads, Duration::from_secs(options.limit_seconds), fleet.style.collects_promptly);
         is_over.store(true, Ordering::Relaxed);
         outcome.and(supervisor.join().expect("the supervisor panicked"))
     })?;
@@ -128,14 +128,14 @@ fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<(
             Some((url, scopes)) => (url, scopes.split(',').map(str::parse).collect::<Result<_, _>>()?),
             None => (text.as_str(), (0..REGIONS).collect()),
         };
-        members.push(Member { name: format!("url-{index}"), regions, guarantors: Vec::new() });
+        members.push(Member { name: format!("url-{index}"), regions, ..Member::default() });
         urls.push(url.to_owned());
     }
     let clients = Clients::new(recorder, members, urls);
     prepare(&clients, options.urls.len(), Duration::from_millis(200))?;
     let threads = clients.start(seed);
     thread::sleep(Duration::from_secs(options.seconds));
-    clients.finish(threads, Duration::from_secs(options.limit_seconds));
+    clients.finish(threads, Duration::from_secs(options.limit_seconds), false);
     clients.recorder.flush()
 }
 

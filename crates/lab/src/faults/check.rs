@@ -1,8 +1,10 @@
 //! Tests a record against the promises. It uses no code of the node's, and knows nothing of versions or of sync.
 //!
 //! Each module is one kind of evidence: [`snapshots`] looks at each read alone, [`durability`] at a node's reads and
-//! writes in turn, [`order`] at who overwrote whom anywhere, and [`ending`] at the last reads.
+//! writes in turn, [`copies`] at what a node says that others have, [`order`] at who overwrote whom anywhere, and
+//! [`ending`] at the last reads.
 
+mod copies;
 mod durability;
 mod ending;
 mod order;
@@ -15,7 +17,7 @@ use anyhow::{Context, Result};
 
 pub use ending::disagreement;
 
-use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Write};
+use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Region, Write};
 
 /// How many violations of each promise are shown.
 const EXAMPLES: usize = 4;
@@ -29,6 +31,7 @@ enum Promise {
     WholeTransactions,
     Refusals,
     StrictCopies,
+    ReachedDepot,
     MergeRule,
     ConflictsListed,
     Indexes,
@@ -110,6 +113,10 @@ impl Read {
         self.marks.iter().for_each(|marks| visible.add_all(marks));
         visible
     }
+
+    fn shows(&self, id: Id) -> bool {
+        self.marks.iter().any(|marks| marks.contains(id))
+    }
 }
 
 /// The record, arranged for looking things up.
@@ -119,6 +126,11 @@ struct History<'a> {
     clock_error: Micros,
     /// When each was made, and how far out it put the clock.
     clock_steps: Vec<(Micros, i64)>,
+    /// Each node that was given a region for a while, that region, and when.
+    rescopes: Vec<(usize, Region, Micros)>,
+    /// Each node whose folder went back, and the time that it lost.
+    rewinds: Vec<(usize, Span)>,
+    released_at: Micros,
     writes: HashMap<Id, &'a Write>,
     /// Each node's, in the order in which they were made.
     reads: Vec<Vec<&'a Read>>,
@@ -146,6 +158,22 @@ impl History<'_> {
         first.end + self.clock_error + ahead.abs_diff(behind) < second.start
     }
 
+    /// The reader's node as it then was. A region that comes and goes must be there entirely if it is there at all.
+    fn member_at(&self, read: &Read) -> Member {
+        let mut member = self.members[read.node].clone();
+        for &(_, region, _) in self.rescopes.iter().filter(|(node, _, at)| *node == read.node && *at < read.end) {
+            if !member.holds(region) && read.cells.iter().any(|cell| cell.1 == region) {
+                member.regions.push(region);
+            }
+        }
+        member
+    }
+
+    /// Whether the node may have lost with its folder what it got in this time.
+    fn has_forgotten(&self, node: usize, (start, end): Span) -> bool {
+        self.rewinds.iter().any(|&(rewound, (to, at))| rewound == node && to <= end && start <= at)
+    }
+
     fn has_bad_disk(&self, node: usize, (start, end): Span) -> bool {
         self.events.iter().any(|event| match *event {
             Event::BadDisk { node: bad, at, until } => bad == node && at <= end && start < until,
@@ -162,6 +190,8 @@ impl History<'_> {
             Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
             // A write may lose a race for a row, a code, a parent or the dropping of a column.
             Some("40001" | "40P01" | "23503") => is_write,
+            Some("42501") => is_write && self.rescopes.iter().any(|&(given, _, at)| given == node && at < span.1),
+            Some("2200H") => failure.message.contains("tickets_number_seq"),
             Some("23505") => failure.message.contains("sites_code_key"),
             Some("42703" | "42704") => is_write && failure.message.contains("added_"),
             Some(_) => false,
@@ -175,13 +205,18 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
         _ => None,
     });
     let (members, clock_error) = start.context("the record has no start")?;
-    let reads = vec![Vec::new(); members.len()];
-    let mut history = History { events, members, clock_error, clock_steps: Vec::new(), writes: HashMap::new(), reads };
+    let (clock_steps, rescopes, rewinds, writes) = Default::default();
+    let (reads, released_at) = (vec![Vec::new(); members.len()], Micros::MAX);
+    let mut history =
+        History { events, members, clock_error, clock_steps, rescopes, rewinds, released_at, writes, reads };
     for event in events {
         match event {
             Event::Write(write) => _ = history.writes.insert(write.id, write),
             Event::Read(read) => history.reads[read.node].push(read),
             Event::ClockStep { at, offset } => history.clock_steps.push((*at, *offset)),
+            Event::Rescope { node, region, at } => history.rescopes.push((*node, *region, *at)),
+            Event::Rewind { node, to, at, .. } => history.rewinds.push((*node, (*to, *at))),
+            Event::Release { at } => history.released_at = history.released_at.min(*at),
             _ => {}
         }
     }
@@ -191,6 +226,7 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
         snapshots::check(&history, node, &mut verdict);
         durability::check(&history, node, &mut verdict);
     }
+    copies::check(&history, &mut verdict);
     order::check(&history, &mut verdict);
     ending::check(&history, &mut verdict);
     Ok(verdict)
@@ -198,6 +234,10 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
 
 /// Counts what happened, and finds the errors, exits and panics that no fault explains.
 fn check_health(history: &History<'_>, verdict: &mut Verdict) {
+    let is_during_faults = |read: &Read| history.writes.values().any(|write| write.start > read.end);
+    let falls =
+        history.reads[0].windows(2).filter(|two| two[1].tombstones < two[0].tombstones && is_during_faults(two[1]));
+    verdict.tally("collections", falls.count() as u64);
     for event in history.events {
         let failed = match event {
             Event::Write(write) => {
@@ -225,7 +265,7 @@ fn check_health(history: &History<'_>, verdict: &mut Verdict) {
             Event::Panic { node, line } => {
                 verdict.violate(Promise::KeepsRunning, format!("{}: {line}", history.members[*node].name));
             }
-            Event::Stuck(what) => verdict.violate(Promise::KeepsRunning, format!("after the faults, {what}")),
+            Event::Stuck(what) => verdict.violate(Promise::KeepsRunning, what.clone()),
             _ => {}
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! They know nothing of the faults. One that loses its connection makes another.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use postgres::{Client, NoTls};
 use rand::prelude::*;
 
 use super::check::disagreement;
+use super::machines::DEPOTS;
 use super::reader;
 use super::record::{Event, Member, Read, Recorder, Write, micros};
 use super::writer::{Transaction, Work};
@@ -32,6 +33,8 @@ type Step = Box<dyn FnMut(&Clients, &mut StdRng) + Send>;
 pub struct Clients {
     pub recorder: Recorder,
     pub members: Vec<Member>,
+    /// The tablet that was left with half of a transaction, if one was.
+    pub carrier: OnceLock<usize>,
     urls: Vec<String>,
     /// A writer holds its node's lock for reading.
     turnstiles: Vec<RwLock<()>>,
@@ -42,7 +45,15 @@ pub struct Clients {
 impl Clients {
     pub fn new(recorder: Recorder, members: Vec<Member>, urls: Vec<String>) -> Arc<Self> {
         let turnstiles = urls.iter().map(|_| RwLock::new(())).collect();
-        Arc::new(Self { recorder, members, urls, turnstiles, last_id: 0.into(), is_over: false.into() })
+        Arc::new(Self {
+            recorder,
+            members,
+            carrier: OnceLock::new(),
+            urls,
+            turnstiles,
+            last_id: 0.into(),
+            is_over: false.into(),
+        })
     }
 
     /// Starts them all. Their threads are not scoped, so that a node which hangs cannot hang the run.
@@ -63,7 +74,7 @@ impl Clients {
                 repeat(WRITER_PAUSE_PER_NODE * count, Box::new(step));
             }
             let mut client = None;
-            repeat(READER_PAUSE_PER_NODE * count, Box::new(move |all, _| all.read_and_record(node, &mut client)));
+            repeat(READER_PAUSE_PER_NODE * count, Box::new(move |all, _| _ = all.read_and_record(node, &mut client)));
         }
         repeat(HEAVY_PAUSE, Box::new(Self::load));
         repeat(HEAVY_PAUSE, Box::new(Self::change_schema));
@@ -85,17 +96,36 @@ impl Clients {
         Client::connect(&self.urls[node], NoTls).ok()
     }
 
+    /// Whether the node ran the statement.
+    pub fn run(&self, node: usize, sql: &str) -> bool {
+        self.connect(node).is_some_and(|mut client| client.batch_execute(sql).is_ok())
+    }
+
+    /// Whether the node answers, and with true.
+    pub fn confirms(&self, node: usize, sql: &str) -> bool {
+        self.connect(node).and_then(|mut client| client.query_one(sql, &[]).ok()).is_some_and(|row| row.get(0))
+    }
+
+    /// Whether the node soon shows all that its peers have, and they all that it has.
+    pub fn syncs(&self, node: usize) -> bool {
+        self.confirms(node, "SELECT siding.wait_for_sync('3 s')")
+    }
+
     /// Stops the clients, has every node take one more write, and reads them all until they agree or `limit` has passed.
-    pub fn finish(self: &Arc<Self>, threads: Vec<JoinHandle<()>>, limit: Duration) {
+    /// If it awaits collection, they then have as long again to be rid of their tombstones.
+    pub fn finish(self: &Arc<Self>, threads: Vec<JoinHandle<()>>, limit: Duration, awaits_collection: bool) {
         self.is_over.store(true, Relaxed);
         let (clients, started) = (self.clone(), Instant::now());
         let ending = thread::spawn(move || {
             threads.into_iter().for_each(|thread| thread.join().expect("a client panicked"));
             clients.on_every_node(|node| clients.write_at_last(node, limit));
             clients.converge(limit);
+            if awaits_collection {
+                clients.on_every_node(|node| clients.await_collection(node, limit));
+            }
         });
         while !ending.is_finished() {
-            if started.elapsed() > 3 * limit {
+            if started.elapsed() > 4 * limit {
                 return self.recorder.add(&Event::Stuck("a client is still waiting for an answer".into()));
             }
             thread::sleep(RETRY_PAUSE);
@@ -113,6 +143,24 @@ impl Clients {
         }
     }
 
+    /// The rows must stay as they are meanwhile, which the checker sees in the reads.
+    fn await_collection(&self, node: usize, limit: Duration) {
+        let (started, mut connection) = (Instant::now(), None);
+        while self.read_and_record(node, &mut connection) != Some(0) {
+            if started.elapsed() > limit {
+                return self.recorder.add(&Event::Stuck(format!("{} keeps tombstones", self.members[node].name)));
+            }
+            thread::sleep(10 * RETRY_PAUSE);
+        }
+    }
+
+    /// Only once the depots have all that there is, or the release would also cover what is merely late.
+    fn release_lost_half(&self) {
+        let Some(carrier) = self.carrier.get().filter(|_| (0..DEPOTS).all(|depot| self.syncs(depot))) else { return };
+        self.recorder.add(&Event::Release { at: self.recorder.now() });
+        self.run(0, &format!("SELECT siding.release('{}')", self.members[*carrier].name));
+    }
+
     fn converge(&self, limit: Duration) {
         let started = Instant::now();
         loop {
@@ -123,6 +171,7 @@ impl Clients {
                 reads.into_iter().for_each(|read| self.recorder.add(&Event::Read(read)));
                 return self.recorder.add(&Event::End { after: micros(after), limit: micros(limit) });
             }
+            self.release_lost_half();
             thread::sleep(5 * RETRY_PAUSE);
         }
     }
@@ -132,19 +181,20 @@ impl Clients {
     }
 
     fn change_schema(&self, random: &mut StdRng) {
-        let may = |node: &usize| self.members[*node].holds_everything();
+        let may = |node: &usize| self.members[*node].holds_everything() && !self.members[*node].keeps_to_one_region;
         if let Some(node) = (0..self.members.len()).filter(may).choose(random) {
             self.write(node, &mut None, random, Work::SchemaChange);
         }
     }
 
     /// Returns whether the node acknowledged a commit.
-    fn write(&self, node: usize, connection: &mut Option<Client>, random: &mut StdRng, work: Work) -> bool {
+    pub fn write(&self, node: usize, connection: &mut Option<Client>, random: &mut StdRng, work: Work) -> bool {
         let Some(mut client) = connection.take().or_else(|| self.connect(node)) else { return false };
         let _turn = self.turnstiles[node].read();
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let mut write = Write { id, node, start: self.recorder.now(), ..Write::default() };
-        let transaction = Transaction { client: &mut client, member: &self.members[node], random, write: &mut write };
+        let (member, regions) = (&self.members[node], self.members[node].regions.clone());
+        let transaction = Transaction { client: &mut client, member, random, write: &mut write, regions };
         write.failure = transaction.run(work).err();
         write.end = self.recorder.now();
         if write.failure.is_none() || client.batch_execute("ROLLBACK").is_ok() {
@@ -155,10 +205,12 @@ impl Clients {
         is_committed
     }
 
-    fn read_and_record(&self, node: usize, connection: &mut Option<Client>) {
-        if let Some(read) = self.read(node, connection, false) {
-            self.recorder.add(&Event::Read(read));
-        }
+    /// Returns how many tombstones the node has.
+    fn read_and_record(&self, node: usize, connection: &mut Option<Client>) -> Option<i64> {
+        let read = self.read(node, connection, false)?;
+        let tombstones = read.tombstones;
+        self.recorder.add(&Event::Read(read));
+        Some(tombstones)
     }
 
     fn read(&self, node: usize, connection: &mut Option<Client>, is_closing: bool) -> Option<Read> {

@@ -77,11 +77,21 @@ int statvfs(const char *path, struct statvfs *status) {
     return result;
 }
 
-// Tables and the list of them are synced in the course of a large publish, a flush or a compaction.
-static int is_table_or_list(int file) {
+static int is_named(int file, const char *part) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) > 0 && (strstr(path, ".sst") || strstr(path, "MANIFEST"));
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(strrchr(path, '/') ?: path, part);
+}
+
+// Tables and the list of them are synced in the course of a large publish, a flush or a compaction.
+static int is_table_or_list(int file) { return is_named(file, ".sst") || is_named(file, "MANIFEST"); }
+
+// How far a file has more than the zeros that are laid ahead of a log. Only the log's writer knows that. One who has it open
+// for reading syncs what an earlier run left, and one who appends the zeros is given no credit.
+static uint64_t filled(int file, uint64_t length) {
+    int flags = fcntl(file, F_GETFL);
+    if (!is_named(file, ".log") || (flags & O_ACCMODE) == O_RDONLY) return length;
+    return flags & O_APPEND ? 0 : lseek(file, 0, SEEK_CUR);
 }
 
 static int sync_file(long call, int file) {
@@ -89,8 +99,9 @@ static int sync_file(long call, int file) {
     if (switches[FSYNC_FAILS]) return fail(switches[FSYNC_FAILS]);
     struct statx status = {0};
     statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_SIZE | STATX_BTIME, &status);
+    uint64_t birth = status.stx_btime.tv_sec * 1000000000 + status.stx_btime.tv_nsec;
+    uint64_t entry[] = {status.stx_ino, birth, status.stx_size, filled(file, status.stx_size)};
     if (syscall(call, file) != 0) return -1;
-    uint64_t entry[] = {status.stx_ino, status.stx_btime.tv_sec * 1000000000 + status.stx_btime.tv_nsec, status.stx_size};
     if (syscall(SYS_write, synced_lengths, entry, sizeof entry) != sizeof entry) abort();
     return 0;
 }

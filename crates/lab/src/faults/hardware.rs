@@ -1,11 +1,19 @@
 //! A node's clock and disk, which fail when they are told to.
 //!
 //! `hardware.c` stands between the unchanged binary and the C library. It obeys switches in a file that both sides share,
-//! and logs how long each file was when it was synced. That log makes a power cut possible: a node only ever appends to
-//! its files, so cutting them back to those lengths loses what a real one could. Renames and deletions are not undone.
+//! and logs how long each file was when it was synced. That makes a power cut possible. A node appends to its files, or
+//! fills in the zeros that it has laid ahead of its log, so this is what a real cut could lose:
+//!
+//! ```text
+//! | safe | any of these pages may be zeros again | any end of this may go |
+//!        ^ filled when last synced               ^ the length then
+//! ```
+//!
+//! Renames and deletions are not undone.
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,6 +22,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use siding_fleet::NodeBuilder;
+
+const PAGE_BYTES: u64 = 4096;
 
 /// Each is a 64-bit number, and 0 is off.
 #[derive(Clone, Copy)]
@@ -40,7 +50,7 @@ pub fn build_library(folder: &Path) -> Result<PathBuf> {
 /// One node's.
 pub struct Hardware {
     switches: File,
-    /// Entries of three 64-bit numbers: a file's inode, its time of birth in nanoseconds, and its length.
+    /// Entries of four 64-bit numbers: a file's inode, its time of birth in nanoseconds, its length, and how far it was filled.
     synced: PathBuf,
 }
 
@@ -65,7 +75,7 @@ impl Hardware {
         for path in files(data)? {
             let metadata = fs::metadata(path)?;
             let (inode, birth) = identity(&metadata);
-            log.extend([inode, birth, metadata.len()].into_iter().flat_map(u64::to_ne_bytes));
+            log.extend([inode, birth, metadata.len(), metadata.len()].into_iter().flat_map(u64::to_ne_bytes));
         }
         Ok(fs::write(&self.synced, log)?)
     }
@@ -74,13 +84,14 @@ impl Hardware {
     pub fn cut_power(&self, data: &Path, random: &mut StdRng) -> Result<()> {
         let log = Vec::from_iter(fs::read(&self.synced)?.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
         let mut lengths = HashMap::new();
-        for &[inode, birth, length] in log.as_chunks().0 {
-            let longest = lengths.entry((inode, birth)).or_insert(0);
-            *longest = length.max(*longest);
+        for &[inode, birth, length, filled] in log.as_chunks().0 {
+            let longest = lengths.entry((inode, birth)).or_insert((0, 0));
+            *longest = (length.max(longest.0), filled.max(longest.1));
         }
         for path in files(data)? {
             let metadata = fs::metadata(&path)?;
-            let synced = lengths.get(&identity(&metadata)).copied().unwrap_or(0);
+            let (synced, filled) = lengths.get(&identity(&metadata)).copied().unwrap_or_default();
+            lose_pages(&path, filled..synced.min(metadata.len()), random)?;
             if synced < metadata.len() {
                 let kept = if random.random() { synced } else { random.random_range(synced..metadata.len()) };
                 File::options().write(true).open(path)?.set_len(kept)?;
@@ -88,6 +99,19 @@ impl Hardware {
         }
         self.settle(data)
     }
+}
+
+/// Makes all of the pages in `unsynced` zeros again, or some of them.
+fn lose_pages(path: &Path, unsynced: Range<u64>, random: &mut StdRng) -> Result<()> {
+    let (share, mut at) = (if random.random() { 1.0 } else { 0.5 }, unsynced.start);
+    while at < unsynced.end {
+        let end = (at + 1).next_multiple_of(PAGE_BYTES).min(unsynced.end);
+        if random.random_bool(share) {
+            File::options().write(true).open(path)?.write_all_at(&vec![0; (end - at) as usize], at)?;
+        }
+        at = end;
+    }
+    Ok(())
 }
 
 /// Inodes are soon used again, so the time of birth goes with them.

@@ -8,7 +8,7 @@
 //!                   depot-2 -- tablets
 //! ```
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -17,13 +17,32 @@ use siding_fleet::{Fleet, Link, Node, Profile};
 use super::hardware::{self, Hardware};
 use super::record::{Member, REGIONS};
 
-const DEPOTS: usize = 3;
+pub const DEPOTS: usize = 3;
 pub const LOSABLE_DEPOT: usize = 2;
 pub const STRICT: usize = DEPOTS;
 /// The tablet that is cloned.
 pub const ORIGINAL: usize = STRICT + 1;
 /// The depots, the strict node, two tablets and the clone.
 pub const NODES_MIN: usize = ORIGINAL + 3;
+
+/// What differs between runs, apart from chance.
+#[derive(Clone, Copy)]
+pub struct Style {
+    /// Tombstones go within seconds, if every node answers.
+    pub collects_promptly: bool,
+    /// The strict node needs any two of the three depots, and not the first two.
+    has_quorum: bool,
+    /// Depot 2 loses its folder without warning. So that no part of a transaction can be lost with it, which only
+    /// `siding.release` would get over, its clients keep to one region, and those who call it lose nothing of their own.
+    pub is_reckless: bool,
+}
+
+impl Style {
+    pub fn of(seed: u64) -> Self {
+        let (has_quorum, is_reckless) = (seed.is_multiple_of(2), seed.is_multiple_of(3));
+        Self { collects_promptly: !seed.is_multiple_of(5), has_quorum, is_reckless }
+    }
+}
 
 pub struct Machine {
     pub node: Node,
@@ -37,26 +56,33 @@ pub struct Route {
     pub from: usize,
     pub to: usize,
     pub link: Link,
-    /// While this is true the link stays cut, whatever faults end at its other side.
-    is_barred: Mutex<bool>,
+    /// While there are any the link stays cut, whatever faults end at its other side.
+    bars: Mutex<u32>,
 }
 
 impl Route {
     pub fn heal(&self) {
-        let is_barred = self.is_barred.lock();
-        if !*is_barred {
+        let bars = self.bars.lock();
+        if *bars == 0 {
             self.link.heal();
         }
     }
 
-    pub fn set_barred(&self, is_barred: bool) {
-        let mut state = self.is_barred.lock();
-        *state = is_barred;
-        if is_barred { self.link.cut() } else { self.link.heal() }
+    pub fn bar(&self) {
+        let mut bars = self.bars.lock();
+        *bars += 1;
+        self.link.cut();
+    }
+
+    pub fn unbar(&self) {
+        *self.bars.lock() -= 1;
+        self.heal();
     }
 }
 
 pub struct Machines {
+    pub binary: PathBuf,
+    pub style: Style,
     pub members: Vec<Member>,
     /// Whoever holds a machine's lock is hurting it, and leaves it running.
     pub machines: Vec<Mutex<Machine>>,
@@ -65,23 +91,30 @@ pub struct Machines {
 
 impl Machines {
     /// Starts all but the clone.
-    pub fn start(binary: &Path, folder: &Path, count: usize, seed: u64) -> Result<Self> {
+    pub fn start(binary: &Path, folder: &Path, count: usize, style: Style, seed: u64) -> Result<Self> {
         ensure!(count >= NODES_MIN, "a run needs at least {NODES_MIN} nodes");
         let (fleet, library) = (Fleet::at(binary, folder)?, hardware::build_library(folder)?);
-        let mut all = Self { members: Vec::new(), machines: Vec::new(), routes: Vec::new() };
+        let mut all =
+            Self { binary: binary.into(), style, members: Vec::new(), machines: Vec::new(), routes: Vec::new() };
         for index in 0..count {
             let is_clone = index == count - 1;
-            let (mut member, peers) = plan(if is_clone { ORIGINAL } else { index });
+            let (mut member, peers) = plan(if is_clone { ORIGINAL } else { index }, style);
             if is_clone {
                 member.name = "clone".into();
             }
-            let node = fleet.node(&member.name).arguments(["--cache-mb", "32"]);
+            let mut node = fleet.node(&member.name).arguments(["--cache-mb", "32"]);
+            if style.collects_promptly {
+                node = node.environment("SIDING_COLLECT_EVERY_MS", "200");
+            }
+            if index == STRICT && style.has_quorum {
+                node = node.arguments(["--strict-quorum", "2"]);
+            }
             let (hardware, mut node) = Hardware::install(&library, &folder.join(&member.name), node)?;
             for to in peers {
                 let address = all.machines[to].lock().node.sync_address();
                 let link = Link::start(address, Profile::PERFECT, seed ^ all.routes.len() as u64)?;
                 node = node.peer(link.address());
-                all.routes.push(Route { from: index, to, link, is_barred: false.into() });
+                all.routes.push(Route { from: index, to, link, bars: 0.into() });
             }
             if index >= STRICT && (is_clone || !has_mate(index)) {
                 node = node.dial_only().arguments((index == STRICT).then_some("--strict"));
@@ -107,31 +140,46 @@ impl Machines {
     }
 
     /// Not the strict node's peers, nor a tablet whose mate may have the only other part of one of its transactions.
-    pub fn may_lose_folder(node: usize) -> bool {
-        node >= LOSABLE_DEPOT && !has_mate(node)
+    pub fn may_lose_folder(&self, node: usize) -> bool {
+        node >= LOSABLE_DEPOT && !has_mate(node) && self.has_safe_peers(node)
+    }
+
+    /// Whether what the node has handed to its peers is sure to last.
+    pub fn has_safe_peers(&self, node: usize) -> bool {
+        !self.style.is_reckless || !self.calls(node, LOSABLE_DEPOT)
+    }
+
+    pub fn calls(&self, from: usize, to: usize) -> bool {
+        self.routes.iter().any(|route| (route.from, route.to) == (from, to))
     }
 }
 
 /// A node, and the peers that it dials.
-fn plan(index: usize) -> (Member, Vec<usize>) {
-    let member = |name| Member { name, regions: (0..REGIONS).collect(), guarantors: Vec::new() };
+fn plan(index: usize, style: Style) -> (Member, Vec<usize>) {
+    let member = |name| Member { name, regions: (0..REGIONS).collect(), ..Member::default() };
     match index {
-        0..DEPOTS => (member(format!("depot-{index}")), (0..index).collect()),
-        STRICT => (Member { guarantors: vec![0, 1], ..member("strict".into()) }, vec![0, 1]),
+        0..DEPOTS => {
+            let keeps_to_one_region = index == LOSABLE_DEPOT && style.is_reckless;
+            (Member { keeps_to_one_region, ..member(format!("depot-{index}")) }, (0..index).collect())
+        }
+        STRICT => {
+            let peers = Vec::from_iter(0..if style.has_quorum { DEPOTS } else { 2 });
+            (Member { guarantors: peers.clone(), quorum: 2, ..member("strict".into()) }, peers)
+        }
         _ => {
             let number = index - ORIGINAL;
             let (regions, depots) = ([1, 2, 1][number % 3], [2, 1][number % 2]);
             let regions = (0..regions).map(|step| (number / 2 + step) as u32 % REGIONS).collect();
             let mut peers = Vec::from_iter((0..depots).map(|step| (number + step + 1) % DEPOTS));
             peers.extend(has_mate(index - 1).then_some(index - 1));
-            (Member { regions, ..member(format!("tablet-{number}")) }, peers)
+            (Member { regions, depots: peers.clone(), ..member(format!("tablet-{number}")) }, peers)
         }
     }
 }
 
 /// Whether the next tablet dials this one. That has only one of its two regions, and so carries halves of transactions
 /// to the depots.
-fn has_mate(index: usize) -> bool {
+pub fn has_mate(index: usize) -> bool {
     index > ORIGINAL && (index - ORIGINAL) % 6 == 1
 }
 

@@ -4,14 +4,18 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use postgres::Client;
 
-use super::record::{Cell, Closing, Conflict, Failure, Id, Ids, REGIONS, Read, Thing};
+use super::record::{Cell, Closing, Conflict, Failure, Id, Ids, Read, Thing, UNSCOPED};
 use super::sql::{number, numbers, texts};
 
 pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
     WHERE attrelid = 'sites'::regclass AND attname LIKE 'added%' AND NOT attisdropped";
 
+const TOMBSTONES: &str =
+    "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
+
 /// Each is asked twice. With nothing for `?` an index answers, and with `+ 0` the table does.
-const PROBES: [&str; 5] = [
+const PROBES: [&str; 6] = [
+    "SELECT count(*), sum(a::bigint * id + b) FROM cells WHERE id ? IN (0, 1, 81, 82, 160, 162, 241, 320, 321, 322, 323)",
     "SELECT count(*), sum(a::bigint * id) FROM cells WHERE a ? BETWEEN 0 AND 2000000000",
     "SELECT count(*), sum(a::bigint * b) FROM cells WHERE b ? BETWEEN 0 AND 2000000000",
     "SELECT count(*), sum(made::bigint * code) FROM sites WHERE code ? BETWEEN 0 AND 2000000000",
@@ -20,13 +24,16 @@ const PROBES: [&str; 5] = [
 ];
 
 /// Nodes that hold the same regions must answer these alike, the order of rows included.
-const CLOSING_QUERIES: [&str; 10] = [
+const CLOSING_QUERIES: [&str; 13] = [
     "SELECT _row_id, * FROM marks",
     "SELECT _row_id, * FROM cells",
     "SELECT _row_id, * FROM tags",
     "SELECT _row_id, * FROM sites",
     "SELECT _row_id, * FROM visits",
     "SELECT _row_id, * FROM loads",
+    "SELECT _row_id, * FROM notices",
+    "SELECT _row_id, * FROM tickets",
+    "SELECT _row_id, * FROM halves",
     "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
     "SELECT * FROM siding.conflicts",
     "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",
@@ -46,9 +53,14 @@ pub fn check_plans(client: &mut Client) -> anyhow::Result<()> {
 
 /// The caller fills in the node and the times.
 pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
-    let mut read = Read { marks: vec![Ids::default(); REGIONS as usize], ..Read::default() };
+    let mut read = Read { marks: vec![Ids::default(); UNSCOPED as usize + 1], ..Read::default() };
+    read.has_reached_depot = texts(client, "SELECT siding.reached_depot()")? == [["t"]];
+    read.tombstones = numbers(client, TOMBSTONES)?[0][0];
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
-    let sql = "SELECT region, string_agg(made::text, ' ') FROM marks GROUP BY region";
+    let sql = &format!(
+        "SELECT region, string_agg(made::text, ' ')
+         FROM (SELECT region, made FROM marks UNION ALL SELECT {UNSCOPED}, made FROM notices) AS marks GROUP BY region"
+    );
     for row in texts(client, sql)? {
         let marks = &mut read.marks[number(&row[0], sql)? as usize];
         for id in row[1].split(' ') {
@@ -59,6 +71,8 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
     let cells = small_numbers(client, "SELECT id, region, a, b, mover FROM cells")?;
     read.cells = cells.iter().map(|row| Cell(row[0], row[1], [row[2], row[3], row[4]])).collect();
     read.things = things(client, is_closing)?;
+    read.halves =
+        small_numbers(client, "SELECT region, other FROM halves")?.iter().map(|row| (row[0], row[1])).collect();
     let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
         read.conflicts.push(Conflict {

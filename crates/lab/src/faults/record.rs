@@ -20,6 +20,8 @@ pub type Region = u32;
 pub type Micros = u64;
 
 pub const REGIONS: Region = 4;
+/// Stands for the rows that have no scope, which every node holds.
+pub const UNSCOPED: Region = REGIONS;
 /// Each region has this many rows of `cells` that stay in it, with consecutive ids.
 pub const SETTLED_PER_REGION: u32 = 80;
 /// The rows of `cells` from here on move between regions.
@@ -49,10 +51,21 @@ pub enum Event {
         at: Micros,
         name: String,
     },
-    /// The node's folder was replaced with what it was at time `to`.
+    /// The node's folder was replaced with what it was at time `to`. Only a copy may repeat 32-bit serial values.
     Rewind {
         node: usize,
         to: Micros,
+        at: Micros,
+        is_copy: bool,
+    },
+    /// From now on the node may or may not hold this region besides its own, until the end.
+    Rescope {
+        node: usize,
+        region: Region,
+        at: Micros,
+    },
+    /// From now on the half of a transaction that is left may be shown.
+    Release {
         at: Micros,
     },
     /// The node starts from a copy of another's folder, so the two can repeat each other's 32-bit serial values.
@@ -70,6 +83,12 @@ pub enum Event {
         at: Micros,
         until: Micros,
     },
+    /// What was done to which file, for whoever looks into a violation.
+    Spoilt {
+        node: usize,
+        at: Micros,
+        how: String,
+    },
     /// The node's process ended of its own accord.
     Exit {
         node: usize,
@@ -80,7 +99,7 @@ pub enum Event {
         node: usize,
         line: String,
     },
-    /// Something that should have happened once the faults were over did not.
+    /// Something that should have happened did not.
     Stuck(String),
     /// The nodes were last read this long after the last write.
     End {
@@ -90,17 +109,26 @@ pub enum Event {
 }
 
 /// A node, as its clients know it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
     pub regions: Vec<Region>,
-    /// For a strict node, the peers that must have each write.
+    /// For a strict node, the peers of which `quorum` must have each write.
     pub guarantors: Vec<usize>,
+    pub quorum: usize,
+    /// The nodes that `siding.reached_depot` may count here.
+    pub depots: Vec<usize>,
+    /// Whether its clients commit nothing that touches two regions.
+    pub keeps_to_one_region: bool,
 }
 
 impl Member {
     pub fn holds_everything(&self) -> bool {
         self.regions.len() == REGIONS as usize
+    }
+
+    pub fn holds(&self, region: Region) -> bool {
+        region == UNSCOPED || self.regions.contains(&region)
     }
 }
 
@@ -130,6 +158,7 @@ pub struct Write {
     pub marks: Vec<Region>,
     /// The `bigserial` and the `serial` value of each mark.
     pub serials: Vec<(i64, i64)>,
+    pub tickets: Vec<i64>,
     pub updates: Vec<Update>,
     pub moved_to: Option<Region>,
     pub inserted: Vec<Thing>,
@@ -179,12 +208,18 @@ pub struct Read {
     pub node: usize,
     pub start: Micros,
     pub end: Micros,
-    /// For each region, the transactions that have their mark there.
+    /// What `siding.reached_depot()` said first.
+    pub has_reached_depot: bool,
+    /// For each region and for [`UNSCOPED`], the transactions that have their mark there.
     pub marks: Vec<Ids>,
     pub mark_rows: u64,
     pub cells: Vec<Cell>,
     pub things: Vec<Thing>,
+    /// The region of each row of `halves`, and that of its partner.
+    pub halves: Vec<(Region, Region)>,
     pub conflicts: Vec<Conflict>,
+    /// By `siding.collection`.
+    pub tombstones: i64,
     /// The answers to one question, through an index and from the table.
     pub probes: Vec<(String, String)>,
     /// Only in each node's last read.

@@ -1,5 +1,7 @@
 -- One row for each transaction and region that it touches.
 CREATE TABLE marks (id bigserial PRIMARY KEY, small serial, made int NOT NULL, region int NOT NULL);
+-- The marks of the rows that have no scope.
+CREATE TABLE notices (made int PRIMARY KEY);
 -- A fixed set of rows, which everyone overwrites.
 CREATE TABLE cells (id int PRIMARY KEY, region int NOT NULL, a int DEFAULT 0, b int DEFAULT 0, mover int DEFAULT 0);
 CREATE TABLE tags (made int PRIMARY KEY, cell int NOT NULL REFERENCES cells);
@@ -8,6 +10,10 @@ CREATE TABLE sites (made int PRIMARY KEY, region int NOT NULL, code int UNIQUE, 
 CREATE TABLE visits (made int PRIMARY KEY, region int NOT NULL, site int REFERENCES sites);
 -- Large transactions.
 CREATE TABLE loads (made int NOT NULL, region int NOT NULL, number int NOT NULL, filling text);
+-- A node's share of these numbers is soon used up, so that it has to borrow.
+CREATE TABLE tickets (number smallserial, region int NOT NULL);
+-- Transactions of two rows, one of which is lost on purpose.
+CREATE TABLE halves (region int NOT NULL, other int NOT NULL);
 
 CREATE INDEX ON cells (a);
 CREATE INDEX ON cells (b, a);
@@ -20,3 +26,5 @@ SELECT siding.set_scope_parent('tags', 'cell');
 SELECT siding.set_scope_column('sites', 'region');
 SELECT siding.set_scope_column('visits', 'region');
 SELECT siding.set_scope_column('loads', 'region');
+SELECT siding.set_scope_column('tickets', 'region');
+SELECT siding.set_scope_column('halves', 'region');

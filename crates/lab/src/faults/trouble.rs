@@ -1,8 +1,10 @@
 //! The faults. Several are under way at once, each on a node of its own, and each ends with that node running.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+mod disks;
+mod folders;
+mod links;
+mod members;
+
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,19 +12,20 @@ use anyhow::Result;
 use clap::ValueEnum;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use siding_fleet::{Direction, Profile};
+use siding_fleet::wait_until;
 
 use super::clients::Clients;
-use super::hardware::{Switch, files};
-use super::machines::{LOSABLE_DEPOT, Machine, Machines, ORIGINAL, STRICT, invite};
+use super::hardware::Switch;
+use super::machines::{Machine, Machines, ORIGINAL, STRICT, has_mate};
 use super::record::{Event, Micros};
 use crate::parallel;
+use folders::copy_folder;
 
 /// One fault at a time for every so many nodes.
 const NODES_PER_FAULT: usize = 4;
+/// How long a fault waits for what must happen. It only bounds a failure.
+const PATIENCE: Duration = Duration::from_secs(90);
 const DAY: i64 = 86_400;
-const EIO: i64 = 5;
-const ENOSPC: i64 = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Fault {
@@ -58,6 +61,24 @@ pub enum Fault {
     FailingFsync,
     /// Bytes of a table, or of the list of tables, are overwritten, while the node has commits that no peer has.
     Damage,
+    /// The same for the part of the log that the peers have.
+    DamagedLog,
+    /// A table, the list of tables or the log is cut short or deleted.
+    LostFile,
+    /// The node is started offline on a full disk, and must serve reads.
+    FullAtStart,
+    /// Syncs fail for a while, and the node is left to get over it.
+    PassingFsync,
+    /// The folder is replaced with a backup that the running node made a few seconds before.
+    Restore,
+    /// The folder is replaced with a depot's seed from a few seconds before, and the node joins again under its name.
+    Seed,
+    /// A tablet is given another scope for a few seconds.
+    Rescope,
+    /// The tablets of one scope are cut off, commit a large load each, and return together.
+    CrewReturns,
+    /// A tablet is lost when only its mate has half of a transaction. That is released at the end of the run.
+    LostHalf,
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
@@ -68,8 +89,14 @@ pub fn cause(fleet: &Machines, clients: &Clients, faults: &[Fault], seed: u64, d
     let deal = |random: &mut StdRng| {
         let mut pack = pack.lock();
         if pack.is_empty() {
-            // The rule of the latest write can be checked closely only until the first step of a clock.
-            pack.extend(faults.iter().filter(|&&fault| fault != Fault::ClockStep || started.elapsed() > duration / 3));
+            // The rule of the latest write can be checked closely only until the first step of a clock, and a lost half
+            // keeps a tablet's work from the depots for the rest of the run.
+            let is_due = |fault: &&Fault| match fault {
+                Fault::ClockStep => started.elapsed() > duration / 3,
+                Fault::LostHalf => started.elapsed() > duration / 2,
+                _ => true,
+            };
+            pack.extend(faults.iter().filter(is_due));
             pack.shuffle(random);
         }
         pack.pop()
@@ -115,11 +142,18 @@ fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<
 
 fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool {
     match fault {
-        Fault::OldFolder | Fault::EmptyFolder => Machines::may_lose_folder(node),
+        Fault::OldFolder | Fault::EmptyFolder | Fault::Restore | Fault::Seed => fleet.may_lose_folder(node),
         Fault::StrictAlone => node == STRICT,
         // The twins have one key, and would be shut out together.
         Fault::Revoke => node > ORIGINAL && node != fleet.clone_index(),
-        Fault::Damage => !machine.is_damaged,
+        // A tablet that has more than the mate whom it calls may not lose its folder.
+        Fault::Rescope => {
+            suits(Fault::Revoke, fleet, node, machine) && !has_mate(node - 1) && fleet.has_safe_peers(node)
+        }
+        Fault::Damage | Fault::DamagedLog | Fault::LostFile => !machine.is_damaged && fleet.has_safe_peers(node),
+        Fault::FullAtStart => !machine.is_damaged && node != STRICT,
+        Fault::CrewReturns => node >= ORIGINAL,
+        Fault::LostHalf => has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node),
         _ => true,
     }
 }
@@ -158,7 +192,14 @@ impl Victim<'_> {
             Fault::Revoke => self.revoke()?,
             Fault::FullDisk => self.fill_disk().map(|()| true)?,
             Fault::FailingFsync => self.fail_fsync().map(|()| true)?,
-            Fault::Damage => self.damage()?,
+            Fault::Damage | Fault::DamagedLog | Fault::LostFile => self.damage(fault)?,
+            Fault::FullAtStart => self.start_on_full_disk()?,
+            Fault::PassingFsync => self.fail_fsync_for_a_while().map(|()| true)?,
+            Fault::Restore => self.restore_backup()?,
+            Fault::Seed => self.restore_seed()?,
+            Fault::Rescope => self.rescope(),
+            Fault::CrewReturns => self.return_with_crew()?,
+            Fault::LostHalf => self.lose_half()?,
         };
         if let Some(name) = fault.to_possible_value().filter(|_| has_happened) {
             self.record(Event::Fault { node: self.node, at, name: name.get_name().into() });
@@ -201,36 +242,6 @@ impl Victim<'_> {
         self.machine.node.resume()
     }
 
-    fn spoil_links(&mut self, fault: Fault) -> bool {
-        let share = if self.random.random() { 1.0 } else { 0.6 };
-        let routes = Vec::from_iter(self.fleet.routes_of(self.node).filter(|_| self.random.random_bool(share)));
-        let profile = [Profile::POOR, Profile::AWFUL, Profile::FLAPPING][self.random.random_range(0..3)];
-        for route in &routes {
-            match fault {
-                Fault::Partition => route.link.cut(),
-                Fault::OneWay => {
-                    route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down })
-                }
-                _ => route.link.set_profile(profile),
-            }
-        }
-        self.wait(1.0, 8.0);
-        for route in &routes {
-            route.heal();
-            route.link.set_profile(Profile::PERFECT);
-        }
-        !routes.is_empty()
-    }
-
-    fn cut_one_link(&mut self) -> bool {
-        let Some(route) = self.fleet.routes_of(self.node).choose(self.random) else { return false };
-        // The peer may well store the transactions that are about to be refused.
-        route.link.cut_one_way(if self.random.random() { Direction::Up } else { Direction::Down });
-        self.wait(4.0, 6.0);
-        route.heal();
-        true
-    }
-
     fn step_clock(&mut self) -> Result<()> {
         // A node that admits others would rightly turn their invites down if it were years ahead.
         let admits_none = self.fleet.routes.iter().all(|route| route.to != self.node);
@@ -244,140 +255,6 @@ impl Victim<'_> {
             self.wait(1.0, 3.0);
         }
         self.machine.hardware.set(Switch::ClockOffset, 0)
-    }
-
-    fn put_back_old_folder(&mut self) -> Result<bool> {
-        // A copy from before the node had made its key would be a second node with the same invite.
-        if self.clients.connect(self.node).is_none() {
-            return Ok(false);
-        }
-        let data = self.machine.node.data().to_owned();
-        let (copy, to) = (data.with_extension("copy"), self.now());
-        self.kill()?;
-        copy_folder(&data, &copy)?;
-        self.machine.node.respawn()?;
-        self.wait(2.0, 5.0);
-        if !self.discard_folder(to)? {
-            return Ok(fs::remove_dir_all(copy).map(|()| false)?);
-        }
-        fs::rename(copy, &data)?;
-        self.machine.hardware.settle(&data)?;
-        // Half of the time it cannot be told that it is old, and works on.
-        let is_offline = self.random.random();
-        self.set_offline(is_offline);
-        self.machine.node.respawn()?;
-        self.wait(2.0, 4.0);
-        self.set_offline(false);
-        Ok(true)
-    }
-
-    fn empty_folder(&mut self) -> Result<bool> {
-        let Some(invite) = self.new_invite() else { return Ok(false) };
-        if !self.discard_folder(0)? {
-            return Ok(false);
-        }
-        self.machine.node.reconfigure(|node| node.join(invite));
-        self.machine.node.respawn()?;
-        self.wait(0.0, 2.0);
-        Ok(true)
-    }
-
-    fn revoke(&mut self) -> Result<bool> {
-        let Some(invite) = self.clients.connect(self.node).and_then(|_| self.new_invite()) else { return Ok(false) };
-        let sql = format!("SELECT siding.revoke('{}')", self.fleet.members[self.node].name);
-        let is_revoked = self.clients.connect(0).is_some_and(|mut depot| depot.batch_execute(&sql).is_ok());
-        self.wait(0.5, 4.0);
-        self.machine.node.reconfigure(|node| node.join(invite));
-        self.crash(false).map(|()| is_revoked)
-    }
-
-    fn new_invite(&self) -> Option<String> {
-        invite(&mut self.clients.connect(0)?, &self.fleet.members[self.node]).ok()
-    }
-
-    /// A depot that took with it the rest of a transaction which some tablet has a part of would leave that tablet to
-    /// `siding.release`, which shows the part on purpose. So a depot first hands such things on to the others.
-    fn discard_folder(&mut self, to: Micros) -> Result<bool> {
-        let routes = Vec::from_iter(self.fleet.routes_of(self.node).filter(|_| self.node == LOSABLE_DEPOT));
-        routes.iter().filter(|route| route.to == self.node).for_each(|route| route.set_barred(true));
-        let is_safe = routes.is_empty() || self.syncs();
-        if is_safe {
-            routes.iter().for_each(|route| route.set_barred(true));
-            self.wait(0.0, 1.0);
-            self.kill()?;
-            self.record(Event::Rewind { node: self.node, to, at: self.now() });
-            if self.machine.node.data().exists() {
-                fs::remove_dir_all(self.machine.node.data())?;
-            }
-        }
-        routes.iter().for_each(|route| route.set_barred(false));
-        Ok(is_safe)
-    }
-
-    /// Whether the node soon shows all that its peers have, and they all that it has.
-    fn syncs(&self) -> bool {
-        let sync = |mut client: postgres::Client| client.query_one("SELECT siding.wait_for_sync('3 s')", &[]).ok();
-        self.clients.connect(self.node).and_then(sync).is_some_and(|row| row.get(0))
-    }
-
-    fn fill_disk(&mut self) -> Result<()> {
-        // A node that is starting may give up on a full disk. One that has started may not.
-        let (at, is_starting) = (self.now(), self.clients.connect(self.node).is_none());
-        self.machine.hardware.set(Switch::DiskFull, 1)?;
-        self.wait(1.0, 4.0);
-        self.machine.hardware.set(Switch::DiskFull, 0)?;
-        if is_starting {
-            self.record(Event::BadDisk { node: self.node, at, until: self.now() + 5_000_000 });
-        }
-        Ok(())
-    }
-
-    fn fail_fsync(&mut self) -> Result<()> {
-        let at = self.now();
-        self.machine.hardware.set(Switch::FsyncFails, if self.random.random() { EIO } else { ENOSPC })?;
-        self.wait(0.1, 1.0);
-        if self.random.random() {
-            self.machine.hardware.set(Switch::FsyncFails, 0)?;
-            self.wait(0.5, 2.0);
-        }
-        self.kill()?;
-        self.machine.hardware.set(Switch::FsyncFails, 0)?;
-        let loses_power = self.random.random();
-        self.crash(loses_power)?;
-        self.record(Event::BadDisk { node: self.node, at, until: self.now() });
-        Ok(())
-    }
-
-    /// A commit that exists only in a damaged block cannot be saved, so the file is one that holds only what the peers have.
-    fn damage(&mut self) -> Result<bool> {
-        let Some(held) = self.clients.hold_writers(self.node) else { return Ok(false) };
-        let mut tables =
-            Vec::from_iter(fs::read_dir(self.machine.node.data().join("rows")).into_iter().flatten().flatten());
-        let kind = if self.random.random_bool(0.75) { ".sst" } else { "MANIFEST" };
-        tables.retain(|entry| entry.file_name().to_string_lossy().contains(kind));
-        tables.retain(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() > 0));
-        if !self.syncs() {
-            return Ok(false);
-        }
-        self.set_offline(true);
-        drop(held);
-        self.wait(0.5, 1.5);
-        self.kill()?;
-        let table = tables.iter().map(|entry| entry.path()).filter(|path| path.exists()).choose(self.random);
-        if let Some(path) = &table {
-            self.record(Event::BadDisk { node: self.node, at: self.now(), until: Micros::MAX });
-            let file = File::options().write(true).open(path)?;
-            file.write_all_at(&self.random.random::<[u8; 8]>(), self.random.random_range(0..file.metadata()?.len()))?;
-            self.machine.is_damaged = true;
-        }
-        self.machine.node.respawn()?;
-        self.wait(0.0, 3.0);
-        self.set_offline(false);
-        Ok(table.is_some())
-    }
-
-    fn set_offline(&self, is_offline: bool) {
-        self.fleet.routes_of(self.node).for_each(|route| if is_offline { route.link.cut() } else { route.heal() });
     }
 
     /// Killing must not hide that the node had already ended.
@@ -398,6 +275,13 @@ impl Victim<'_> {
         Ok(true)
     }
 
+    /// Records it if `what` is not soon true of the node.
+    fn insist(&self, what: &str, has_happened: impl Fn() -> bool) {
+        if wait_until(what, PATIENCE, || Ok(has_happened())).is_err() {
+            self.record(Event::Stuck(format!("it is not so that {} {what}", self.fleet.members[self.node].name)));
+        }
+    }
+
     fn wait(&mut self, least_seconds: f64, most_seconds: f64) {
         thread::sleep(Duration::from_secs_f64(self.random.random_range(least_seconds..most_seconds)));
     }
@@ -409,14 +293,4 @@ impl Victim<'_> {
     fn record(&self, event: Event) {
         self.clients.recorder.add(&event);
     }
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir_all(to)?;
-    for file in files(from)? {
-        let copy = to.join(file.strip_prefix(from)?);
-        fs::create_dir_all(copy.parent().unwrap_or(to))?;
-        fs::copy(file, copy)?;
-    }
-    Ok(())
 }

@@ -3,7 +3,7 @@
 use postgres::Client;
 use rand::prelude::*;
 
-use super::record::{CELLS, COLUMNS, FIRST_ROAMER, MOVER, REGIONS, SETTLED_PER_REGION};
+use super::record::{CELLS, COLUMNS, FIRST_ROAMER, MOVER, REGIONS, SETTLED_PER_REGION, UNSCOPED};
 use super::record::{Failure, Id, Member, Region, Thing, Update, Write};
 use super::sql::numbers;
 
@@ -25,6 +25,8 @@ pub enum Work {
     Everyday,
     /// Replace the last bulk load with one of this many rows.
     Load(u32),
+    /// The same in this region alone.
+    Backlog(Region, u32),
     SchemaChange,
 }
 
@@ -44,6 +46,8 @@ pub struct Transaction<'a> {
     pub member: &'a Member,
     pub random: &'a mut StdRng,
     pub write: &'a mut Write,
+    /// Those that it may choose from.
+    pub regions: Vec<Region>,
 }
 
 impl Transaction<'_> {
@@ -51,19 +55,45 @@ impl Transaction<'_> {
     pub fn run(mut self, work: Work) -> Outcome {
         let isolation = if self.random.random_bool(0.2) { "REPEATABLE READ" } else { "READ COMMITTED" };
         self.send(format!("BEGIN ISOLATION LEVEL {isolation}"))?;
+        self.choose_regions()?;
         match work {
             Work::Everyday => self.everyday()?,
             Work::Load(rows) => self.load(rows)?,
+            Work::Backlog(region, rows) => {
+                self.regions = vec![region];
+                self.load(rows)?;
+            }
             Work::SchemaChange => self.change_schema()?,
         }
         self.mark()?;
-        let end = if self.random.random_bool(0.02) { "ROLLBACK" } else { "COMMIT" };
+        let is_too_wide = self.member.keeps_to_one_region && self.write.marks.len() > 1;
+        let end = if self.random.random_bool(0.02) || is_too_wide { "ROLLBACK" } else { "COMMIT" };
         self.send(end.to_owned()).map(drop)
+    }
+
+    /// A tablet may have been given another region for a while.
+    fn choose_regions(&mut self) -> Outcome {
+        if self.member.keeps_to_one_region {
+            self.regions = vec![self.any_region()];
+        } else if !self.member.holds_everything() {
+            let firsts = list((0..REGIONS).map(|region| region * SETTLED_PER_REGION));
+            let held = self.send(format!("SELECT region FROM cells WHERE id IN ({firsts})"))?;
+            self.regions.extend(held.iter().map(|row| row[0] as Region).filter(|region| !self.member.holds(*region)));
+        }
+        Ok(())
     }
 
     fn everyday(&mut self) -> Outcome {
         let region = self.any_region();
         self.write.marks.push(region);
+        if self.random.random_bool(0.05) {
+            self.write.marks.push(UNSCOPED);
+        }
+        if self.random.random_bool(0.04) {
+            let sql =
+                format!("INSERT INTO tickets (region) SELECT {region} FROM generate_series(1, 4) RETURNING number");
+            self.write.tickets = self.send(sql)?.concat();
+        }
         let settled = region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION;
         match self.random.random_range(0..100) {
             0..25 => self.overwrite(settled, 50),
@@ -166,7 +196,7 @@ impl Transaction<'_> {
     }
 
     fn load(&mut self, rows: u32) -> Outcome {
-        let regions = Vec::from_iter(self.member.regions.choose_multiple(self.random, 2).copied());
+        let regions = Vec::from_iter(self.regions.choose_multiple(self.random, 2).copied());
         let (made, rows) = (self.write.id, rows / regions.len() as u32);
         for region in regions {
             let gone = self.send(format!(
@@ -206,14 +236,18 @@ impl Transaction<'_> {
     fn mark(&mut self) -> Outcome {
         self.write.marks.sort_unstable();
         self.write.marks.dedup();
-        let rows = list(self.write.marks.iter().map(|region| format!("({}, {region})", self.write.id)));
+        if self.write.marks.contains(&UNSCOPED) {
+            self.send(format!("INSERT INTO notices VALUES ({})", self.write.id))?;
+        }
+        let regions = self.write.marks.iter().filter(|region| **region != UNSCOPED);
+        let rows = list(regions.map(|region| format!("({}, {region})", self.write.id)));
         let serials = self.send(format!("INSERT INTO marks (made, region) VALUES {rows} RETURNING id, small"))?;
         self.write.serials = serials.iter().map(|row| (row[0], row[1])).collect();
         Ok(())
     }
 
     fn any_region(&mut self) -> Region {
-        *self.member.regions.choose(self.random).expect("a node holds some region")
+        *self.regions.choose(self.random).expect("a node holds some region")
     }
 
     fn any_site(&mut self, region: Region) -> Outcome<Option<Id>> {

@@ -4,7 +4,7 @@
 //! With convergence, this means that an acknowledged commit ends up on every node, unless all of its copies were thrown away.
 
 use super::{Fate, History, Promise, Verdict};
-use crate::faults::record::{Event, Id, Ids, Micros, Read};
+use crate::faults::record::{Event, Id, Ids, Member, Micros, Read};
 
 enum Step<'a> {
     /// The node is known to have these, from an exchange that began at `since`.
@@ -20,6 +20,10 @@ enum Step<'a> {
 }
 
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
+    // What it had only in a region that it was given for a while goes with that region.
+    let member = &history.members[node];
+    let stays =
+        |id: &Id| history.writes.get(id).is_none_or(|write| write.marks.iter().any(|region| member.holds(*region)));
     let mut steps = steps(history, node);
     steps.sort_by_key(|(at, _)| *at);
     // In the order in which they became known.
@@ -44,7 +48,7 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
             }
         };
         // An answer can reach its client after the folder that it came from has been thrown away.
-        for id in ids.into_iter().filter(|_| since > last_rewind) {
+        for id in ids.into_iter().filter(|id| since > last_rewind && stays(id)) {
             known.insert(id);
             learnt.push((at, id));
         }
@@ -57,7 +61,8 @@ fn steps<'a>(history: &History<'a>, node: usize) -> Vec<(Micros, Step<'a>)> {
         match event {
             Event::Write(write) => {
                 let is_own = write.node == node && matches!(write.fate(), Fate::Acknowledged | Fate::Unconfirmed);
-                let is_vouched = history.members[write.node].guarantors.contains(&node);
+                let Member { guarantors, quorum, .. } = &history.members[write.node];
+                let is_vouched = guarantors.contains(&node) && *quorum == guarantors.len();
                 if is_own || (is_vouched && write.fate() == Fate::Acknowledged) {
                     steps.push((write.end, Step::Has { ids: vec![write.id], since: write.start }));
                 }
@@ -65,7 +70,9 @@ fn steps<'a>(history: &History<'a>, node: usize) -> Vec<(Micros, Step<'a>)> {
             Event::Read(read) if read.node == node => {
                 steps.extend([(read.start, Step::Reads(read)), (read.end, Step::Showed(read))]);
             }
-            Event::Rewind { node: rewound, to, at } if *rewound == node => steps.push((*at, Step::Rewinds { to: *to })),
+            Event::Rewind { node: rewound, to, at, .. } if *rewound == node => {
+                steps.push((*at, Step::Rewinds { to: *to }))
+            }
             _ => {}
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::{History, Promise, Verdict};
-use crate::faults::record::{Event, Id, Member, Read, Thing, Write};
+use crate::faults::record::{Event, Id, Member, Read, Thing, UNSCOPED, Write};
 
 pub fn check(history: &History<'_>, verdict: &mut Verdict) {
     let reads = Vec::from_iter(history.reads.iter().flatten().copied().filter(|read| read.closing.is_some()));
@@ -25,6 +25,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
         let visible = depot.visible();
         let mut writes = Vec::from_iter(history.writes.values().copied().filter(|write| visible.contains(write.id)));
         writes.sort_by_key(|write| write.id);
+        verdict.tally("halves-released", u64::from(depot.halves.len() == 1));
         check_serial_keys(history, &writes, verdict);
         check_lost_updates(history, &writes, depot, verdict);
         depot.conflicts.iter().for_each(|conflict| verdict.tally(format!("conflict-{}", conflict.kind), 1));
@@ -49,7 +50,7 @@ pub fn disagreement(members: &[Member], reads: &[&Read]) -> Option<String> {
 /// A node must have exactly the depot's rows of its regions.
 fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
     let holds = |region: &u32| member.regions.contains(region);
-    for &region in &member.regions {
+    for &region in member.regions.iter().chain(&[UNSCOPED]) {
         let (own, other) = (&read.marks[region as usize], &depot.marks[region as usize]);
         if own != other {
             let (more, fewer) = (own.without(other), other.without(own));
@@ -70,18 +71,19 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
     things.symmetric_difference(&read.things.iter().collect()).next().map(|thing| format!("{thing:?}"))
 }
 
-/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits.
+/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer.
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
     let copied = BTreeSet::from_iter(history.events.iter().flat_map(|event| match *event {
-        Event::Rewind { node, to, .. } if to > 0 => vec![node],
+        Event::Rewind { node, is_copy: true, .. } => vec![node],
         Event::Clone { node, original } => vec![node, original],
         _ => Vec::new(),
     }));
     let mut takers = HashMap::new();
     for write in writes {
-        for key in write.serials.iter().flat_map(|&(large, small)| [(64, large), (32, small)]) {
+        let serials = write.serials.iter().flat_map(|&(large, small)| [(64, large), (32, small)]);
+        for key in serials.chain(write.tickets.iter().map(|ticket| (16, *ticket))) {
             if let Some(other) = takers.insert(key, write)
-                && !(key.0 == 32 && copied.contains(&write.node) && copied.contains(&other.node))
+                && !(key.0 <= 32 && copied.contains(&write.node) && copied.contains(&other.node))
             {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
                 verdict.violate(Promise::SerialKeys, format!("{first} and {second} both got {}", key.1));

@@ -22,10 +22,10 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
             facts.entry((row, column)).or_default().insert((saw, write.id));
         }
     }
-    for (member, reads) in history.members.iter().zip(&history.reads) {
+    for reads in &history.reads {
         let (mut before, mut shown_before) = (Ids::default(), HashMap::new());
         for read in reads {
-            let (visible, mut shown) = (read.visible(), shown(read));
+            let (member, visible, mut shown) = (history.member_at(read), read.visible(), shown(read));
             shown.retain(|slot, _| member.is_sure_of(slot.0));
             if !before.without(&visible).is_empty() {
                 (before, shown_before) = Default::default();

@@ -3,22 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::{Fate, History, Promise, Verdict};
-use crate::faults::record::{CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, SETTLED_PER_REGION};
-use crate::faults::record::{Member, Micros, Read, Thing, Update, Write};
+use crate::faults::record::{CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, REGIONS, SETTLED_PER_REGION};
+use crate::faults::record::{Member, Micros, Read, Region, Thing, Update, Write};
 
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
     let mut expected = Expected::default();
     for &read in &history.reads[node] {
         let (visible, place) = (read.visible(), history.place(node, read.start));
         let mut violate = |promise, how: String| verdict.violate(promise, format!("{place}: {how}"));
-        let mut snapshot = Snapshot { history, member: &history.members[node], read, visible, violate: &mut violate };
+        let member = &history.member_at(read);
+        let mut snapshot = Snapshot { history, member, read, visible, violate: &mut violate };
         // Only what is new is looked at, unless something has gone. Whether it may go is a question of durability.
-        if expected.marks.iter().zip(&read.marks).any(|(before, now)| !before.without(now).is_empty()) {
-            expected = Expected::default();
+        let has_shrunk = expected.marks.iter().zip(&read.marks).any(|(before, now)| !before.without(now).is_empty());
+        if has_shrunk || expected.regions != member.regions {
+            expected = Expected { regions: member.regions.clone(), ..Expected::default() };
         }
         snapshot.check_arrivals(&mut expected);
         snapshot.check_cells();
         snapshot.check_things(&expected);
+        snapshot.check_halves();
         snapshot.check_conflicts();
         snapshot.check_late_writes(&expected);
         for (by_index, by_table) in read.probes.iter().filter(|(by_index, by_table)| by_index != by_table) {
@@ -30,6 +33,7 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
 /// What follows from the node's last read.
 #[derive(Default)]
 struct Expected {
+    regions: Vec<Region>,
     marks: Vec<Ids>,
     visible: Ids,
     things: BTreeSet<Thing>,
@@ -72,7 +76,7 @@ impl Snapshot<'_> {
             (self.violate)(Promise::Refusals, format!("{} is visible", name()));
         }
         for (region, marks) in (0..).zip(&self.read.marks) {
-            if marks.contains(write.id) != (write.marks.contains(&region) && self.member.regions.contains(&region)) {
+            if marks.contains(write.id) != (write.marks.contains(&region) && self.member.holds(region)) {
                 (self.violate)(Promise::WholeTransactions, format!("{} is wrong in region {region}", name()));
             }
         }
@@ -94,7 +98,7 @@ impl Snapshot<'_> {
             (self.violate)(Promise::WholeTransactions, format!("row {row} is missing, or there twice"));
         }
         for &Cell(row, region, values) in &self.read.cells {
-            let start = if row < FIRST_ROAMER { row / SETTLED_PER_REGION } else { row % self.read.marks.len() as u32 };
+            let start = if row < FIRST_ROAMER { row / SETTLED_PER_REGION } else { row % REGIONS };
             let home = self.history.writes.get(&values[MOVER]).and_then(|write| write.moved_to).unwrap_or(start);
             if region != home || !self.member.regions.contains(&region) {
                 (self.violate)(Promise::MergeRule, format!("row {row} is in region {region}, and was put in {home}"));
@@ -130,6 +134,18 @@ impl Snapshot<'_> {
         }
     }
 
+    /// A node that holds both regions shows one half alone only after a release, which is then listed.
+    fn check_halves(&mut self) {
+        let is_alone = |&(region, other): &_| self.member.holds(other) && !self.read.halves.contains(&(other, region));
+        let is_listed = self.read.conflicts.iter().any(|entry| entry.kind == "incomplete");
+        let is_torn = self.read.halves.iter().any(is_alone);
+        if (is_torn || is_listed) && self.read.end < self.history.released_at {
+            (self.violate)(Promise::WholeTransactions, "half of a transaction is released, and nobody asked".into());
+        } else if is_torn && !is_listed {
+            (self.violate)(Promise::ConflictsListed, "half of a transaction is shown, and is not listed".into());
+        }
+    }
+
     /// The list must be exactly what the snapshot's own rows call for.
     fn check_conflicts(&mut self) {
         let (mut codes, mut sites) = (HashMap::<u32, u32>::new(), HashSet::new());
@@ -148,8 +164,9 @@ impl Snapshot<'_> {
             }
             _ => None,
         }));
-        let is_checked_elsewhere =
-            |it: &Conflict| it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind);
+        let is_checked_elsewhere = |it: &Conflict| {
+            it.kind == "incomplete" || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
+        };
         let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| !is_checked_elsewhere(it)).cloned());
         wanted.sort();
         found.sort();

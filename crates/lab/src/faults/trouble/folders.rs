@@ -1,0 +1,158 @@
+//! Folders that are lost, and what takes their place.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use siding_fleet::wait_until;
+
+use super::Victim;
+use crate::faults::hardware::files;
+use crate::faults::machines::{LOSABLE_DEPOT, Route};
+use crate::faults::record::{Event, Micros};
+
+impl Victim<'_> {
+    pub(super) fn put_back_old_folder(&mut self) -> Result<bool> {
+        // A copy from before the node had made its key would be a second node with the same invite.
+        if self.clients.connect(self.node).is_none() {
+            return Ok(false);
+        }
+        let data = self.machine.node.data().to_owned();
+        let (copy, to) = (data.with_extension("copy"), self.now());
+        self.kill()?;
+        copy_folder(&data, &copy)?;
+        self.machine.node.respawn()?;
+        self.wait(2.0, 5.0);
+        if !self.discard_folder(to)? {
+            return Ok(fs::remove_dir_all(copy).map(|()| false)?);
+        }
+        fs::rename(copy, &data)?;
+        self.start_old().map(|()| true)
+    }
+
+    pub(super) fn restore_backup(&mut self) -> Result<bool> {
+        let (data, to) = (self.machine.node.data().to_owned(), self.now());
+        let file = data.with_extension("backup");
+        if self.command("backup", &data, &[], &file).is_err() {
+            return Ok(false);
+        }
+        self.wait(2.0, 8.0);
+        let is_discarded = self.discard_folder(to)?;
+        if is_discarded {
+            self.restore(&file);
+            self.start_old()?;
+        }
+        Ok(fs::remove_file(file).map(|()| is_discarded)?)
+    }
+
+    pub(super) fn empty_folder(&mut self) -> Result<bool> {
+        self.join_again(None)
+    }
+
+    pub(super) fn restore_seed(&mut self) -> Result<bool> {
+        let (member, data) = (&self.fleet.members[self.node], self.machine.node.data());
+        let depot = data.with_file_name(&self.fleet.members[self.random.random_range(0..LOSABLE_DEPOT)].name);
+        let scopes = Vec::from_iter(member.regions.iter().map(u32::to_string)).join(",");
+        let (file, arguments) = (data.with_extension("seed"), ["--scopes", &scopes]);
+        if self.command("seed", &depot, if member.holds_everything() { &[] } else { &arguments }, &file).is_err() {
+            return Ok(false);
+        }
+        self.wait(1.0, 8.0);
+        let has_joined = self.join_again(Some(&file))?;
+        Ok(fs::remove_file(file).map(|()| has_joined)?)
+    }
+
+    /// The tablet has two regions, and its mate one of them.
+    pub(super) fn lose_half(&mut self) -> Result<bool> {
+        let (clients, mate) = (self.clients, self.node + 1);
+        let (Some(_held), Some(invite)) = (clients.hold_writers(self.node), self.new_invite()) else {
+            return Ok(false);
+        };
+        if !clients.syncs(self.node) || clients.carrier.set(mate).is_err() {
+            return Ok(false);
+        }
+        let routes = Vec::from_iter(self.fleet.routes_of(self.node).filter(|route| route.from == self.node));
+        routes.iter().for_each(|route| route.bar());
+        let [first, second] = self.fleet.members[self.node].regions[..] else { unreachable!("it has two regions") };
+        clients.run(self.node, &format!("INSERT INTO halves VALUES ({first}, {second}), ({second}, {first})"));
+        let is_carried = || Ok(clients.confirms(mate, "SELECT count(*) > 0 FROM halves"));
+        let is_carried = wait_until("the mate has its half", Duration::from_secs(3), is_carried).is_ok();
+        self.discard_folder(0)?;
+        routes.iter().for_each(|route| route.unbar());
+        self.machine.node.reconfigure(|node| node.join(invite));
+        self.machine.node.respawn().map(|()| is_carried)
+    }
+
+    fn join_again(&mut self, seed: Option<&Path>) -> Result<bool> {
+        let Some(invite) = self.new_invite() else { return Ok(false) };
+        if !self.discard_folder(0)? {
+            return Ok(false);
+        }
+        seed.into_iter().for_each(|seed| self.restore(seed));
+        self.machine.node.reconfigure(|node| node.join(invite));
+        self.machine.hardware.settle(self.machine.node.data())?;
+        self.machine.node.respawn()?;
+        self.wait(0.0, 2.0);
+        Ok(true)
+    }
+
+    /// Half of the time it cannot be told that it is old, and works on.
+    fn start_old(&mut self) -> Result<()> {
+        self.machine.hardware.settle(self.machine.node.data())?;
+        let is_offline = self.random.random();
+        self.set_offline(is_offline);
+        self.machine.node.respawn()?;
+        self.wait(2.0, 4.0);
+        self.set_offline(false);
+        Ok(())
+    }
+
+    /// A depot that took with it the rest of a transaction which some tablet has a part of would leave that tablet to
+    /// `siding.release`, which shows the part on purpose. So unless the run's style rules such transactions out, a depot
+    /// first hands them on to the others.
+    fn discard_folder(&mut self, to: Micros) -> Result<bool> {
+        let is_careful = self.node == LOSABLE_DEPOT && !self.fleet.style.is_reckless;
+        let routes = self.fleet.routes_of(self.node).filter(|_| is_careful);
+        let (callers, mut depots): (Vec<&Route>, Vec<&Route>) = routes.partition(|route| route.to == self.node);
+        callers.iter().for_each(|route| route.bar());
+        let is_safe = !is_careful || self.clients.syncs(self.node);
+        depots.retain(|_| is_safe);
+        if is_safe {
+            depots.iter().for_each(|route| route.bar());
+            self.wait(0.0, 1.0);
+            self.kill()?;
+            self.record(Event::Rewind { node: self.node, to, at: self.now(), is_copy: to > 0 });
+            if self.machine.node.data().exists() {
+                fs::remove_dir_all(self.machine.node.data())?;
+            }
+        }
+        callers.iter().chain(&depots).for_each(|route| route.unbar());
+        Ok(is_safe)
+    }
+
+    fn restore(&self, file: &Path) {
+        if let Err(error) = self.command("restore", self.machine.node.data(), &[], file) {
+            self.record(Event::Stuck(format!("{} cannot be restored: {error:#}", file.display())));
+        }
+    }
+
+    fn command(&self, name: &str, data: &Path, arguments: &[&str], file: &Path) -> Result<()> {
+        let output =
+            Command::new(&self.fleet.binary).args([name, "--data"]).arg(data).args(arguments).arg(file).output()?;
+        anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+}
+
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for file in files(from)? {
+        let copy = to.join(file.strip_prefix(from)?);
+        fs::create_dir_all(copy.parent().unwrap_or(to))?;
+        fs::copy(file, copy)?;
+    }
+    Ok(())
+}
