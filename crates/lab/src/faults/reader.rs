@@ -115,8 +115,10 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     for sql in CLOSING_QUERIES {
         digests.push((sql.to_owned(), BuildHasherDefault::<DefaultHasher>::new().hash_one(texts(client, sql)?)));
     }
-    let disagreements = texts(client, "SELECT * FROM siding.check()")?.iter().map(|row| row.join(" ")).collect();
-    Ok(Closing { digests, disagreements })
+    let mut lines = |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
+    let disagreements = lines("SELECT * FROM siding.check()")?;
+    let state = lines("SELECT to_json(peers) FROM siding.peers; TABLE siding.collection")?;
+    Ok(Closing { digests, disagreements, state })
 }
 
 fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {

@@ -233,6 +233,8 @@ pub struct Closing {
     pub digests: Vec<(String, u64)>,
     /// The rows of `siding.check()`.
     pub disagreements: Vec<String>,
+    /// Those of `siding.peers` and `siding.collection`, for whoever looks into a violation.
+    pub state: Vec<String>,
 }
 
 /// A set of transactions, as one bit for each.
