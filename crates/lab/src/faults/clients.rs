@@ -156,7 +156,10 @@ impl Clients {
 
     /// Only once the depots have all that there is, or the release would also cover what is merely late.
     fn release_lost_half(&self) {
-        let Some(carrier) = self.carrier.get().filter(|_| (0..DEPOTS).all(|depot| self.syncs(depot))) else { return };
+        // The first depot calls nobody, and so would wait for the carrier too.
+        let is_due =
+            |carrier: &&usize| [*carrier - 1].into_iter().chain((1..DEPOTS).rev()).all(|node| self.syncs(node));
+        let Some(carrier) = self.carrier.get().filter(is_due) else { return };
         self.recorder.add(&Event::Release { at: self.recorder.now() });
         self.run(0, &format!("SELECT siding.release('{}')", self.members[*carrier].name));
     }

@@ -13,6 +13,9 @@ pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribut
 const TOMBSTONES: &str =
     "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
+const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
+    SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND (table_name <> 'sites' OR NOT row_data ? 'made')";
+
 /// Each is asked twice. With nothing for `?` an index answers, and with `+ 0` the table does.
 const PROBES: [&str; 6] = [
     "SELECT count(*), sum(a::bigint * id + b) FROM cells WHERE id ? IN (0, 1, 81, 82, 160, 162, 241, 320, 321, 322, 323)",
@@ -117,7 +120,7 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     }
     let mut lines = |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
-    let state = lines("SELECT to_json(peers) FROM siding.peers; TABLE siding.collection")?;
+    let state = lines(STATE)?;
     Ok(Closing { digests, disagreements, state })
 }
 

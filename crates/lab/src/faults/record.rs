@@ -233,7 +233,7 @@ pub struct Closing {
     pub digests: Vec<(String, u64)>,
     /// The rows of `siding.check()`.
     pub disagreements: Vec<String>,
-    /// Those of `siding.peers` and `siding.collection`, for whoever looks into a violation.
+    /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.
     pub state: Vec<String>,
 }
 
