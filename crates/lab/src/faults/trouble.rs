@@ -180,7 +180,8 @@ impl Victim<'_> {
     fn suffer(&mut self, fault: Fault) -> Result<()> {
         let at = self.now();
         let has_happened = match fault {
-            Fault::Kill | Fault::PowerCut => self.crash(fault == Fault::PowerCut).map(|()| true)?,
+            Fault::Kill => self.crash(false).map(|()| true)?,
+            Fault::PowerCut => self.cut_power().map(|()| true)?,
             Fault::CutInPublish => self.cut_in_publish()?,
             Fault::Restart => self.restart()?,
             Fault::Pause => self.pause().map(|()| true)?,
@@ -214,6 +215,19 @@ impl Victim<'_> {
         }
         self.wait(0.0, 1.5);
         self.machine.node.respawn()
+    }
+
+    /// Half of the time it comes back offline, so that its peers cannot hide a loss by making it good.
+    fn cut_power(&mut self) -> Result<()> {
+        self.kill()?;
+        let is_offline = self.random.random();
+        self.set_offline(is_offline);
+        self.crash(true)?;
+        if is_offline {
+            self.wait(3.0, 4.0);
+            self.set_offline(false);
+        }
+        Ok(())
     }
 
     fn cut_in_publish(&mut self) -> Result<bool> {
