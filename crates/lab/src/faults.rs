@@ -32,7 +32,7 @@ use tempfile::TempDir;
 
 pub use check::Verdict;
 use clients::Clients;
-use machines::{Machines, Style};
+use machines::{DEPOTS, Machines, Style};
 use record::{Event, Member, REGIONS, Recorder};
 pub use trouble::Fault;
 
@@ -63,7 +63,8 @@ pub struct Options {
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// Start and hurt no nodes, but use these, which something else hurts for --seconds. They are a new fleet whose
-    /// clocks agree within 0.2 s. The first is a depot. A tablet's URL ends with its scopes, from 0 to 3: `#0,1`.
+    /// clocks agree within 0.2 s. The first three are depots. A tablet calls only those, and its URL ends with its
+    /// scopes, from 0 to 3: `#0,1`. That of a strict node whose peers are the first two ends with `#strict`.
     #[arg(long = "url")]
     pub urls: Vec<String>,
 }
@@ -124,11 +125,16 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
 fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<()> {
     let (mut members, mut urls) = (Vec::new(), Vec::new());
     for (index, text) in options.urls.iter().enumerate() {
-        let (url, regions) = match text.split_once('#') {
-            Some((url, scopes)) => (url, scopes.split(',').map(str::parse).collect::<Result<_, _>>()?),
-            None => (text.as_str(), (0..REGIONS).collect()),
-        };
-        members.push(Member { name: format!("url-{index}"), regions, ..Member::default() });
+        let (url, role) = text.split_once('#').unwrap_or((text, ""));
+        let depot = Member { name: format!("url-{index}"), regions: (0..REGIONS).collect(), ..Member::default() };
+        members.push(match role {
+            "" => depot,
+            "strict" => Member { guarantors: vec![0, 1], quorum: 2, ..depot },
+            scopes => {
+                let regions = scopes.split(',').map(str::parse).collect::<Result<_, _>>()?;
+                Member { regions, depots: (0..DEPOTS).collect(), ..depot }
+            }
+        });
         urls.push(url.to_owned());
     }
     let clients = Clients::new(recorder, members, urls);
