@@ -21,7 +21,8 @@ contains two writes and shows one has ordered them, and all such facts, from all
 
 A tmpfs needs root, libfaketime is one more package, and neither can fail an fsync. One preloaded C file of 100 lines does all three
 to the binary that ships. It also logs each file's length at each fsync, so that a kill can be followed by the loss of everything else.
-That does not undo renames, or reorder writes within a file. Virtual machines whose unsynced writes are really dropped are the check on it.
+Once the node laid zeros ahead of its log, a length no longer said what was safe. So the library also logs the writer's offset, and the cut
+zeroes all or any of the pages after it. That does not undo renames. Virtual machines whose unsynced writes are really dropped are the check on it.
 
 ## Can it fail?
 
@@ -47,11 +48,31 @@ The node was broken on purpose, one way at a time, in a patch that was never com
 The miss was the run's fault: no strict write happened to be refused in it. There is now a fault that sees to that.
 
 The node that does not sync was also run on the virtual machines. There it was caught only by its repeated serial values, presumably because its
-peers gave the lost commits back before it answered again. So those runs say less about fsync than they would with the links cut as well.
+peers gave the lost commits back before it answered again. So a node now comes back offline from half of its power cuts, and on the virtual
+machines from all of them.
+
+The same was done for each promise that came later. These runs had only the faults that bear on the break, and seed 2 for the quorum.
+
+| broken | reported as |
+| --- | --- |
+| commits are not synced, with zeros ahead of the log | `Durability`, `SerialKeys` and three more |
+| only every fourth write is synced | `Durability`, `ReachedDepot` |
+| damage to the log is not looked for | `Durability`, `ReachedDepot` |
+| the cache of key ranges misses one change in 300 | `Indexes`, `WholeTransactions` and three more |
+| a backup leaves out one row in 500 | `Durability`, `WholeTransactions`, `ConflictsListed` |
+| a census is ignored | `WholeTransactions`, `ConflictsListed`, `Convergence` |
+| tombstones are never collected | `KeepsRunning` |
+| a quorum is one peer short | `StrictCopies` |
+| `siding.reached_depot` is always true | `ReachedDepot` |
+| a lender does not skip the values that it lends | `SerialKeys` |
+| every need counts as released | `WholeTransactions`, `MergeRule`, `ConflictsListed` |
+| a node cannot start on a full disk | `KeepsRunning` |
+| a node does not restart after a failed fsync | `KeepsRunning`, `Convergence`, `Durability` |
+| relaying a staged batch panics, to show that the run gets there | `KeepsRunning` |
 
 ## Bugs that it found
 
-All were in what happens after a disk goes wrong. Kills, power cuts, partitions, clocks, revocations and copied folders found none.
+At first all were in what happens after a disk goes wrong. Kills, power cuts, partitions, clocks, revocations and copied folders found none.
 
 - **Salvage lost acknowledged commits that were whole in the log** (5 of the first 5 runs with 20 nodes). RocksDB reads all of its files
   together, and the one block of a small table, or any table's footer, spans nearly every key. So every scan failed, and the salvage reported
@@ -77,12 +98,20 @@ All were in what happens after a disk goes wrong. Kills, power cuts, partitions,
 
 Runs with all faults seldom met the later ones. They came quickly from runs of damage and a few other faults, on 2-core machines.
 
+When the run was widened to scopes, backups, collection and lost files, it found these:
+
+- **A tablet that lost a scope never received anything again** (6 of the first 6 runs). The depot no longer sent that scope. The tablet still
+  held it, so it held back a batch with a transaction that spanned it, and the news of its own change was in that batch. The simulation had
+  missed this because it tells nodes of their scopes directly. The tablet now reads its scopes from the batch that it is holding.
+- **`siding.reached_depot` was true after a salvage**, while the salvaged commits were on no other node. The count of unsynced commits had
+  started again with the new copy.
+
 ## Where the check was wrong
 
 - It took a depot's folder away at any moment, and kept that depot's clients to one scope so that no transaction could be left in part. One run
   still ended with tablets held back. By elimination, the part was the depot's own forwarding of a late edit to a moved row, which writes two
-  scopes. Waiting for `siding.release` is then the documented outcome, and the guarantees now name the case. The depot now syncs with the other
-  depots before it loses its folder, so a depot that gets its writes back from tablets alone is left to the simulation and `net/catching_up.rs`.
+  scopes. Waiting for `siding.release` is then the documented outcome, though hardly a fair one. The run was narrowed for a time.
+  Now that [lost forwarding holds nobody back](moves.md#forwarding-that-is-lost-with-its-depot), a third of the runs again take the folder without warning.
 - It first allowed no `schema` conflicts. But a row that is inserted offline gets the default of a column that is being dropped, and is rightly
   listed. It now demands the entry where the row came after the drop, and forbids it where the row never had a dropped column.
 - Its bulk loads compressed to almost nothing, so that few transfers were long enough to be interrupted.

@@ -13,8 +13,11 @@ pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribut
 const TOMBSTONES: &str =
     "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
+const KEYLESS: &str = "SELECT row_data->>'note' FROM siding.conflicts
+    WHERE kind = 'update_delete' AND table_name = 'sites' AND row_data->>'made' IS NULL";
+
 const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
-    SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND (table_name <> 'sites' OR NOT row_data ? 'made')";
+    SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND table_name <> 'sites'";
 
 /// Each is asked twice. With nothing for `?` an index answers, and with `+ 0` the table does.
 const PROBES: [&str; 6] = [
@@ -121,7 +124,8 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     let mut lines = |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
     let state = lines(STATE)?;
-    Ok(Closing { digests, disagreements, state })
+    let keyless = small_numbers(client, KEYLESS)?.concat();
+    Ok(Closing { digests, disagreements, keyless, state })
 }
 
 fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {

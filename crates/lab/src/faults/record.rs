@@ -233,6 +233,8 @@ pub struct Closing {
     pub digests: Vec<(String, u64)>,
     /// The rows of `siding.check()`.
     pub disagreements: Vec<String>,
+    /// The notes that are listed as `update_delete` without the key of their site.
+    pub keyless: Vec<Id>,
     /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.
     pub state: Vec<String>,
 }

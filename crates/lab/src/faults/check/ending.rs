@@ -92,6 +92,12 @@ fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Ver
     }
 }
 
+/// Only the writer still has the key of a collected row, and it may lose its folder or the scope before it is asked.
+fn may_lose_key(history: &History<'_>, write: &Write) -> bool {
+    let is_rewound = history.rewinds.iter().any(|&(node, (_, at))| node == write.node && at > write.start);
+    is_rewound || write.marks.iter().any(|region| !history.members[write.node].holds(*region))
+}
+
 /// A deleted site is listed if its latest note is one that no deleter saw, and is not if all of them saw it.
 fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, verdict: &mut Verdict) {
     let (mut notes, mut seen) = (BTreeMap::<Id, Vec<&Write>>::new(), BTreeMap::<Id, Vec<Id>>::new());
@@ -104,7 +110,15 @@ fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, ve
         }
     }
     let listed = depot.conflicts.iter().filter(|entry| entry.kind == "update_delete" && entry.table == "sites");
-    let listed = BTreeSet::from_iter(listed.map(|entry| entry.made));
+    let mut listed = BTreeSet::from_iter(listed.map(|entry| entry.made).filter(|made| *made != 0));
+    for &note in depot.closing.iter().flat_map(|closing| &closing.keyless) {
+        let write = history.writes.get(&note);
+        listed.extend(write.and_then(|write| write.noted));
+        verdict.tally("conflict-without-key", 1);
+        if !write.is_some_and(|write| may_lose_key(history, write)) {
+            verdict.violate(Promise::ConflictsListed, format!("{} is listed without a key", history.describe(note)));
+        }
+    }
     for site in listed.iter().filter(|site| !seen.contains_key(site)) {
         verdict.violate(Promise::ConflictsListed, format!("site {site} is listed as deleted, and is not"));
     }
