@@ -6,6 +6,10 @@ use rand::prelude::*;
 use super::Victim;
 use crate::faults::machines::invite;
 use crate::faults::record::{Event, REGIONS, Region};
+use crate::faults::writer::Work;
+
+/// So many that the tablet hears that it has lost the region before it has delivered them.
+const HAND_OVER_ROWS: u32 = 20_000;
 
 impl Victim<'_> {
     pub(super) fn revoke(&mut self) -> Result<bool> {
@@ -32,9 +36,9 @@ impl Victim<'_> {
         self.wait(1.0, 5.0);
         let is_offline = self.random.random();
         self.set_offline(is_offline);
-        self.wait(0.0, 1.5);
+        self.clients.write(self.node, &mut None, self.random, Work::Backlog(region, HAND_OVER_ROWS));
         self.insist("can be given its own scopes again", || self.set_scopes(None));
-        self.wait(0.0, 1.5);
+        self.wait(0.0, 7.0);
         self.set_offline(false);
         is_given
     }
