@@ -49,7 +49,7 @@ The miss was the run's fault: no strict write happened to be refused in it. Ther
 
 The node that does not sync was also run on the virtual machines. There it was caught only by its repeated serial values, presumably because its
 peers gave the lost commits back before it answered again. So a node now comes back offline from half of its power cuts, and on the virtual
-machines from all of them.
+machines from all of them. There a node that syncs only every fourth write is now caught by `Durability`, within three cuts.
 
 The same was done for each promise that came later. These runs had only the faults that bear on the break, and seed 2 for the quorum.
 
