@@ -62,6 +62,7 @@ The same was done for each promise that came later. These runs had only the faul
 | a backup leaves out one row in 500 | `Durability`, `WholeTransactions`, `ConflictsListed` |
 | a census is ignored | `WholeTransactions`, `ConflictsListed`, `Convergence` |
 | tombstones are never collected | `KeepsRunning` |
+| a scope is dropped without being handed over | **nothing**, and then `Durability` and two more |
 | a quorum is one peer short | `StrictCopies` |
 | `siding.reached_depot` is always true | `ReachedDepot` |
 | a lender does not skip the values that it lends | `SerialKeys` |
@@ -69,6 +70,8 @@ The same was done for each promise that came later. These runs had only the faul
 | a node cannot start on a full disk | `KeepsRunning` |
 | a node does not restart after a failed fsync | `KeepsRunning`, `Convergence`, `Durability` |
 | relaying a staged batch panics, to show that the run gets there | `KeepsRunning` |
+
+In that miss the tablet had always delivered its few rows before it heard that the scope was gone. It now has a backlog there.
 
 ## Bugs that it found
 
@@ -103,6 +106,10 @@ When the run was widened to scopes, backups, collection and lost files, it found
 - **A tablet that lost a scope never received anything again** (6 of the first 6 runs). The depot no longer sent that scope. The tablet still
   held it, so it held back a batch with a transaction that spanned it, and the news of its own change was in that batch. The simulation had
   missed this because it tells nodes of their scopes directly. The tablet now reads its scopes from the batch that it is holding.
+- **The same, if the news was in a transfer that had broken off** (1 run). The next batch left out what was staged, and the first fix had looked
+  only at whole batches.
+- **Wrong `update_delete` entries for collected rows.** One that came from a salvage lacked its key, and the copy that a late move makes of a
+  child row was listed as an update.
 - **`siding.reached_depot` was true after a salvage**, while the salvaged commits were on no other node. The count of unsynced commits had
   started again with the new copy.
 
