@@ -26,7 +26,7 @@ zeroes all or any of the pages after it. That does not undo renames. Virtual mac
 
 ## Can it fail?
 
-The node was broken on purpose, one way at a time, in a patch that was never committed. Each run had CI's size: 9 nodes for 25 s, with seed 1.
+The node was broken on purpose, one way at a time, in a patch that was never committed. Each run had 9 nodes for 25 s, with seed 1.
 
 | broken | reported as |
 | --- | --- |

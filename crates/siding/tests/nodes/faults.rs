@@ -11,7 +11,7 @@ fn every_promise_holds_while_nodes_fail() {
         seed: 1,
         runs: 1,
         nodes: 9,
-        seconds: 25,
+        seconds: 40,
         faults: Vec::new(),
         // This only bounds a failure. The 60 seconds are for runs that have the machine to themselves.
         limit_seconds: 300,
