@@ -120,4 +120,7 @@ to every depot, and each later commit in one of those scopes carried 3,000.
   `placer.rs` knows. Such a transaction is always written by the large publishes' writer, so small commits never carry the hub's needs.
 
 **What it costs.** A tablet that has heard of such a transaction is held back at a depot that lacks it, even if none of its own scopes was
-written, just as if the transaction had written to an unscoped table. A merge that forwards rows of that many scopes is placed like a transaction.
+written, just as if the transaction had written to an unscoped table.
+
+**Wide merges** were given the hub too at first. With the limit set to one scope, the simulation then showed tablets held back by forwarding that
+a depot had lost. Each head of a wide merge now names only the sources and links of its own rows.

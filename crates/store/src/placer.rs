@@ -8,8 +8,9 @@
 //! needs only the places that it copied from, since any node that has those can forward the rest again. If it wrote links, its
 //! scopes name each other as *proofs*, which a peer can give up on.
 //!
-//! A *wide* change would give each of thousands of heads thousands of needs. It counts as writing to the global scope, which every
-//! node holds. That head alone needs all of the others, and each of them needs only it.
+//! A *wide* change would give each of thousands of heads thousands of needs. A wide transaction counts as writing to the global
+//! scope, which every node holds. That head alone needs all of the others, and each of them needs only it. In a wide merge, each
+//! head names only what its own rows call for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,10 +45,25 @@ struct Transaction {
     is_merge: bool,
     /// Its scopes, and the first position that it has taken in each.
     touched: BTreeMap<ScopeId, Option<Position>>,
-    /// The scopes of the rows that it forwarded.
+    /// For each scope, of the rows that have a fragment there.
+    forwarded: BTreeMap<ScopeId, Forwarded>,
+}
+
+/// What forwarding some rows came to.
+#[derive(Default)]
+struct Forwarded {
     fragments: BTreeSet<ScopeId>,
     copied_from: Vec<Need>,
     has_linked: bool,
+}
+
+impl Forwarded {
+    fn together(by_scope: &BTreeMap<ScopeId, Self>) -> Self {
+        let mut copied_from = Vec::new();
+        by_scope.values().flat_map(|part| &part.copied_from).for_each(|need| require(&mut copied_from, *need));
+        let has_linked = by_scope.values().any(|part| part.has_linked);
+        Self { fragments: by_scope.keys().copied().collect(), copied_from, has_linked }
+    }
 }
 
 impl Placer {
@@ -69,15 +85,7 @@ impl Placer {
     /// Places the cells of `document` that have no place. `sources` says where any of them were copied from.
     pub(crate) fn place(&mut self, document: &mut Document, sources: &Sources) -> Result<()> {
         if !sources.is_empty() {
-            self.open.fragments.extend(document.fragments().map(|fragment| fragment[0].scope));
-        }
-        for &(scope, place) in sources {
-            let first_own = self.open.touched.get(&scope).copied().flatten().filter(|_| place.writer == self.writer);
-            if place == Place::PENDING {
-                self.open.has_linked = true;
-            } else if first_own.is_none_or(|first| place.position < first) {
-                require(&mut self.open.copied_from, Need { scope, writer: place.writer, position: place.position });
-            }
+            self.note_forwarding(document, sources);
         }
         // The item that is being filled, and its size. A row that grew by many writes may need several when it moves.
         let mut item: Option<(ScopeId, Position, usize)> = None;
@@ -92,6 +100,23 @@ impl Placer {
             cell.place = Place::new(self.writer, position);
         }
         Ok(())
+    }
+
+    fn note_forwarding(&mut self, document: &Document, sources: &Sources) {
+        let fragments = || document.fragments().map(|fragment| fragment[0].scope);
+        for fragment in fragments() {
+            let forwarded = self.open.forwarded.entry(fragment).or_default();
+            forwarded.fragments.extend(fragments());
+            for &(scope, place) in sources {
+                let first_own =
+                    self.open.touched.get(&scope).copied().flatten().filter(|_| place.writer == self.writer);
+                if place == Place::PENDING {
+                    forwarded.has_linked = true;
+                } else if first_own.is_none_or(|first| place.position < first) {
+                    require(&mut forwarded.copied_from, Need { scope, writer: place.writer, position: place.position });
+                }
+            }
+        }
     }
 
     /// Takes in heads from a peer.
@@ -109,14 +134,15 @@ impl Placer {
 
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
     pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
-        let Transaction { is_merge, mut touched, fragments, copied_from, has_linked } = std::mem::take(&mut self.open);
-        let is_wide = touched.len().max(fragments.len()) > NARROW_SCOPES_MAX;
+        let Transaction { is_merge, mut touched, forwarded } = std::mem::take(&mut self.open);
+        let all = Forwarded::together(&forwarded);
+        let is_wide = touched.len().max(forwarded.len()) > NARROW_SCOPES_MAX;
         let stands_alone =
-            is_merge && !is_wide && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
-        for scope in
-            fragments.into_iter().filter(|_| has_linked || !stands_alone).chain(is_wide.then_some(ScopeId::GLOBAL))
-        {
-            touched.entry(scope).or_default();
+            is_merge && (all.copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
+        let has_hub = is_wide && !stands_alone;
+        let fragments = all.fragments.iter().filter(|_| all.has_linked || !stands_alone);
+        for scope in fragments.chain(has_hub.then_some(&ScopeId::GLOBAL)) {
+            touched.entry(*scope).or_default();
         }
         let mut reach = Vec::new();
         for (scope, first) in touched {
@@ -124,21 +150,46 @@ impl Placer {
             reach.push(Need { scope, writer: self.writer, position });
         }
 
-        let mut needs = self.inherited_needs(&copied_from, now, holdings)?;
-        needs.extend(if stands_alone { &copied_from } else { &reach });
-        let hub = Vec::from_iter(reach.iter().copied().filter(|own| own.scope == ScopeId::GLOBAL));
+        let inherited = self.inherited_needs(&all.copied_from, now, holdings)?;
         for own in &reach {
-            let (head, is_elsewhere) = (self.own_head(own.scope)?, |need: &&Need| need.scope != own.scope);
             if !stands_alone {
-                // Our own position in a scope stands for all that we had there.
-                head.needs.retain(|need| reach.binary_search_by_key(&need.scope, |other| other.scope).is_err());
-            } else if has_linked {
-                reach.iter().filter(is_elsewhere).for_each(|proof| require(&mut head.proofs, *proof));
+                self.require_transaction(own.scope, &reach, &inherited, has_hub)?;
+            } else if !is_wide {
+                self.require_sources(own.scope, &reach, &all, &inherited)?;
+            } else if let Some(forwarded) = forwarded.get(&own.scope) {
+                let inherited = self.inherited_needs(&forwarded.copied_from, now, holdings)?;
+                self.require_sources(own.scope, &reach, forwarded, &inherited)?;
             }
-            let needs = if is_wide && own.scope != ScopeId::GLOBAL { &hub } else { &needs };
-            needs.iter().filter(is_elsewhere).for_each(|need| require(&mut head.needs, *need));
         }
         Ok(reach)
+    }
+
+    /// Makes our head in `scope` need the rest of a transaction.
+    fn require_transaction(&mut self, scope: ScopeId, reach: &[Need], inherited: &[Need], has_hub: bool) -> Result<()> {
+        let head = self.own_head(scope)?;
+        // Our own position in a scope stands for all that we had there.
+        head.needs.retain(|need| reach_in(reach, need.scope).is_none());
+        if has_hub && scope != ScopeId::GLOBAL {
+            require_elsewhere(&mut head.needs, scope, reach_in(reach, ScopeId::GLOBAL));
+        } else {
+            require_elsewhere(&mut head.needs, scope, inherited.iter().chain(reach));
+        }
+        Ok(())
+    }
+
+    /// Makes our head in `scope` name what a merge copied from, and where its links are.
+    fn require_sources(
+        &mut self,
+        scope: ScopeId,
+        reach: &[Need],
+        forwarded: &Forwarded,
+        inherited: &[Need],
+    ) -> Result<()> {
+        let head = self.own_head(scope)?;
+        let linked = forwarded.fragments.iter().filter(|_| forwarded.has_linked);
+        require_elsewhere(&mut head.proofs, scope, linked.filter_map(|other| reach_in(reach, *other)));
+        require_elsewhere(&mut head.needs, scope, inherited.iter().chain(&forwarded.copied_from));
+        Ok(())
     }
 
     fn has_room_for_sources<'a>(
@@ -212,4 +263,13 @@ impl Placer {
             }
         })
     }
+}
+
+fn reach_in(reach: &[Need], scope: ScopeId) -> Option<&Need> {
+    reach.binary_search_by_key(&scope, |own| own.scope).ok().map(|index| &reach[index])
+}
+
+/// Adds to a list of the head in `scope` those of `needs` that are in other scopes.
+fn require_elsewhere<'a>(list: &mut Vec<Need>, scope: ScopeId, needs: impl IntoIterator<Item = &'a Need>) {
+    needs.into_iter().filter(|need| need.scope != scope).for_each(|need| require(list, *need));
 }

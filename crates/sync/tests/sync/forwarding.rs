@@ -66,3 +66,26 @@ fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
         assert_eq!(shows(&fleet, SECOND, child, b"both"), from == IN_A);
     }
 }
+
+#[test]
+fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
+    let names = Vec::from_iter(('\u{4e00}'..).take(300));
+    let spelt = String::from_iter(&names);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", &spelt]);
+    let keys = fleet.insert(FIRST, &spelt, 1);
+    (SECOND..=IN_B).for_each(|node| _ = fleet.sync(node, FIRST));
+    let (store, nothing): (_, [(ColumnId, &[u8]); 0]) = (fleet.store(FIRST), []);
+    let mut draft = store.draft(&store.snapshot());
+    for (key, next) in keys.iter().zip(names.iter().cycle().skip(1)) {
+        draft.update(*key, &store.snapshot().document(*key).unwrap(), Location::of(scope(*next)), nothing).unwrap();
+    }
+    store.commit(draft).unwrap();
+    fleet.sync(SECOND, FIRST);
+    keys.chunks(100).for_each(|some| fleet.update(IN_B, some, b"late"));
+    fleet.sync(IN_B, FIRST);
+
+    fleet.sync(IN_A, FIRST);
+    assert!(fleet.sync(IN_A, SECOND).ends[1].session.status().in_sync);
+    assert!(fleet.sync(SECOND, FIRST).bytes() < 600_000);
+    assert!(keys.iter().all(|key| shows(&fleet, SECOND, *key, b"late")));
+}
