@@ -272,15 +272,6 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
             && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
 }
 
-/// The parts of a condition that AND joins.
-pub fn conjuncts(condition: Expr) -> Vec<Expr> {
-    match condition.kind {
-        ExprKind::And(parts) => parts.into_iter().flat_map(conjuncts).collect(),
-        _ if condition.as_constant().is_some_and(|value| value.is_true()) => Vec::new(),
-        _ => vec![condition],
-    }
-}
-
 fn check_height(node: &Node) -> Result<()> {
     if node.height > HEIGHT_LIMIT {
         return Err(error!(STATEMENT_TOO_COMPLEX, "the statement is too complex").with_hint("Split it into several."));
@@ -290,8 +281,5 @@ fn check_height(node: &Node) -> Result<()> {
 
 /// Gives an error the place in the statement's text that it is about.
 fn at(position: Position) -> impl Fn(Error) -> Error {
-    move |error| match position.0 {
-        Some(offset) => error.with_position(offset as usize + 1),
-        None => error,
-    }
+    move |error| position.blame(error)
 }

@@ -78,14 +78,6 @@ pub fn written(name: &Name) -> String {
     name.schema.as_ref().map_or_else(|| name.name.clone(), |schema| format!("{schema}.{}", name.name))
 }
 
-/// Points an error at a name.
-pub fn at(name: &Name, error: Error) -> Error {
-    match name.position.0 {
-        Some(offset) => error.with_position(offset as usize + 1),
-        None => error,
-    }
-}
-
 pub fn undefined_relation(name: &Name) -> Error {
     error!(UNDEFINED_TABLE, "relation \"{}\" does not exist", written(name))
 }
@@ -150,7 +142,7 @@ impl Runner {
     /// Fails if the name is qualified by a schema that does not exist.
     pub fn check_schema_of(&self, name: &Name) -> Result<()> {
         match &name.schema {
-            Some(schema) if self.schema_oid(schema).is_none() => Err(at(name, undefined_schema(schema))),
+            Some(schema) if self.schema_oid(schema).is_none() => Err(name.position.blame(undefined_schema(schema))),
             _ => Ok(()),
         }
     }
@@ -189,7 +181,8 @@ impl Runner {
     /// What a query reads under this name.
     pub fn readable_relation(&self, name: &Name) -> Result<siding_query::Relation> {
         use siding_query::Relation as Readable;
-        let missing = || at(name, crate::missing::relation(name).unwrap_or_else(|| undefined_relation(name)));
+        let missing =
+            || name.position.blame(crate::missing::relation(name).unwrap_or_else(|| undefined_relation(name)));
         Ok(match self.find_relation(name)?.ok_or_else(missing)? {
             Found::System(relation) => relation,
             Found::Stored(Relation::Table(table)) => Readable::Table(table),
@@ -274,7 +267,7 @@ impl Runner {
         let Some(mut ty) = self.find_type(name)? else {
             self.check_schema_of(name)?;
             let undefined = || error!(UNDEFINED_OBJECT, "type \"{}\" does not exist", written(name));
-            return Err(at(name, crate::missing::data_type(name).unwrap_or_else(undefined)));
+            return Err(name.position.blame(crate::missing::data_type(name).unwrap_or_else(undefined)));
         };
         if !written_type.modifiers.is_empty() {
             ty = ty.with_modifiers(&written_type.modifiers)?;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use siding_store::{ColumnId, Document, Record};
 use siding_values::cell::Shortcut;
-use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell};
+use siding_values::{
+    Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell, may_be_relative_time,
+};
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
@@ -139,12 +141,9 @@ impl Column {
 #[cold]
 fn parse_text(bytes: &[u8], data_type: &Type) -> Option<Value> {
     let (value, _) = cell::decode_untyped(bytes).ok()?;
-    // Such words as `today` would read differently from one day to the next.
-    let is_relative =
-        |text: &str| ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.to_lowercase().contains(word));
     let text = value
         .as_str()
-        .filter(|text| data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !is_relative(text))?;
+        .filter(|text| data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !may_be_relative_time(text))?;
     Value::from_text(text, data_type, &NoSession).ok()
 }
 

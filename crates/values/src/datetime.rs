@@ -208,6 +208,12 @@ pub fn timestamp_now() -> i64 {
     timestamp_from_unix_micros(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
 }
 
+/// Whether a text may have a word such as `today`, which reads as a different date or time whenever it is read.
+pub fn may_be_relative_time(text: &str) -> bool {
+    let has = |word: &str| text.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()));
+    ["now", "today", "tomorrow", "yesterday"].into_iter().any(has)
+}
+
 pub fn timestamp_from_unix_micros(micros: i64) -> i64 {
     micros.saturating_add(i64::from(UNIX_EPOCH_DATE) * DAY)
 }

@@ -27,7 +27,9 @@ mod value;
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
 pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
-pub use datetime::{Interval, TimeTz, parse_time_zone, timestamp_from_unix_micros, timestamp_now};
+pub use datetime::{
+    Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros, timestamp_now,
+};
 pub use encoding::{cell, key, row};
 pub use error::{Error, ErrorFields, Result, SqlState};
 pub use expr::{Comparison, Constant, Expr, ExprKind, Subscript, Test};

@@ -5,9 +5,9 @@ use siding_tables::catalog::{Deferral, Index};
 use siding_tables::{Oid, Table};
 use siding_values::{Error, Expr, Result, Type, bail, error};
 
+use super::Binder;
 use super::scope::{Item, Place};
 use super::target::Target;
-use super::{Binder, conjuncts};
 use crate::plan::{Clause, OnConflict, Slot, WriteTarget};
 use crate::planner::{implies_predicate, key_expression};
 
@@ -75,7 +75,7 @@ impl Binder<'_> {
         let mut filter =
             filter.as_ref().map(|filter| self.condition(Place::stored("index predicates"), filter)).transpose()?;
         keys.iter_mut().chain(&mut filter).for_each(|expr| self.host.inline_functions(expr));
-        let mut conditions = filter.map(conjuncts).unwrap_or_default();
+        let mut conditions = filter.map(Expr::conjuncts).unwrap_or_default();
         keys.iter_mut().chain(&mut conditions).for_each(|expr| expr.fold_constants(self));
         let fits = |index: &&std::sync::Arc<Index>| {
             let own: Vec<Expr> = index.keys.iter().map(|key| key_expression(table, key, first)).collect();

@@ -4,7 +4,7 @@ use siding_syntax::ast::{self, Current, IsTest, Literal, Quantifier};
 use siding_values::{Coercion, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error};
 
 use super::scope::{Column, Place, fields_of};
-use super::{Binder, at, column_name, conjuncts};
+use super::{Binder, at, column_name};
 
 /// How large an expression may be that is about to be copied. Nested copies would otherwise grow exponentially.
 const COPY_LIMIT: usize = 10_000;
@@ -31,7 +31,7 @@ impl Binder<'_> {
         let Some(filter) = filter else { return Ok(Vec::new()) };
         let mut condition = self.condition(Place::plain("WHERE"), filter)?;
         self.host.inline_functions(&mut condition);
-        Ok(conjuncts(condition))
+        Ok(condition.conjuncts())
     }
 
     pub(super) fn expressions(&mut self, all: &[ast::Expr]) -> Result<Vec<Expr>> {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use siding_syntax::ast::{self, JoinCondition};
 use siding_values::{Coercion, Expr, Result, Text, Type, bail, error};
 
+use super::Binder;
 use super::query::shared_type;
 use super::scope::{Column, Item, Place};
 use super::with::rename;
-use super::{Binder, conjuncts};
 use crate::plan::{JoinKind, Node};
 
 impl Binder<'_> {
@@ -29,7 +29,7 @@ impl Binder<'_> {
             JoinCondition::On(condition) => {
                 let place = Place::plain("JOIN conditions");
                 let condition = self.seeing_from(first_item, |binder| binder.expression_in(place, condition))?;
-                (conjuncts(condition.require(&Type::BOOL, "JOIN/ON", self)?), sides.concat(), 0)
+                (condition.require(&Type::BOOL, "JOIN/ON", self)?.conjuncts(), sides.concat(), 0)
             }
             JoinCondition::Using { columns, .. } => self.using(join.kind, sides, columns)?,
             JoinCondition::Natural => {

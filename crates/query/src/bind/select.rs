@@ -11,7 +11,7 @@ use super::call::check_equality;
 use super::expression::is_set_call;
 use super::scope::{Column, Place};
 use super::window::apply_windows;
-use super::{Binder, Output, conjuncts, is_volatile};
+use super::{Binder, Output, is_volatile};
 use crate::plan::{Expand, Node, SetCall, SortKey, Step};
 
 /// PostgreSQL's limit on a select list.
@@ -55,7 +55,7 @@ impl Binder<'_> {
                 clauses.expressions().chain(&mut having).chain(windows.iter_mut().flat_map(|it| it.expressions_mut()));
             node = self.group(node, group_by.unwrap_or_default(), above.collect())?;
         }
-        node = apply_windows(node.filter(having.map(conjuncts).unwrap_or_default()), windows);
+        node = apply_windows(node.filter(having.map(Expr::conjuncts).unwrap_or_default()), windows);
         // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
         let is_unordered = clauses.order.is_empty() && !clauses.distinct_on.is_empty();
         let mut keys = clauses.order.iter().map(|key| &key.expr).chain(&clauses.distinct_on);

@@ -8,7 +8,7 @@ use siding_values::{Coercion, Error, Expr, Result, Type, bail};
 use super::lock::recheck;
 use super::scope::Place;
 use super::target::{Target, unit};
-use super::{Binder, Output, conjuncts};
+use super::{Binder, Output};
 use crate::plan::{Action, Clause, JoinKind, Node, OnConflict, Recheck, Step, Values, Write, WriteTarget};
 use crate::{Command, Event};
 
@@ -129,7 +129,7 @@ impl Binder<'_> {
         self.add_item(target.item.clone())?;
         let source = self.seeing_from(1, |binder| binder.source(&merge.source))?;
         let condition = self.expression_in(Place::plain("JOIN conditions"), &merge.condition)?;
-        let conditions = conjuncts(condition.require(&Type::BOOL, "JOIN/ON", self)?);
+        let conditions = condition.require(&Type::BOOL, "JOIN/ON", self)?.conjuncts();
         let mut clauses: Vec<Clause> = Vec::new();
         for clause in &merge.clauses {
             if clauses.iter().any(|earlier| earlier.matched == clause.matched && earlier.condition.is_none()) {

@@ -6,7 +6,6 @@ use siding_tables::Table;
 use siding_tables::catalog::{Index, IndexKey, KeySource};
 use siding_values::{Coercion, Comparison, Expr, ExprKind, Interval, NoSession, Test, Type, Value, oid};
 
-use crate::bind::conjuncts;
 use crate::plan::{KeyBound, KeyValues, Slot, reads_any};
 
 /// What a condition demands of the expression `key`.
@@ -160,7 +159,7 @@ fn in_slots(stored: &Expr, first: Slot) -> Expr {
 /// Whether an index has every row that meets the conditions.
 pub fn implies_predicate(conditions: &[Expr], index: &Index, first: Slot) -> bool {
     let Some(predicate) = &index.predicate else { return true };
-    let wanted = conjuncts(in_slots(&predicate.bound, first));
+    let wanted = in_slots(&predicate.bound, first).conjuncts();
     wanted.iter().all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
 }
 

@@ -7,7 +7,6 @@
 use siding_values::{Category, Context, Expr, ExprKind, Volatility};
 
 use super::statistics::is_known_early;
-use crate::bind::conjuncts;
 use crate::plan::{
     CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any, substitute,
 };
@@ -77,7 +76,7 @@ fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], hoisted: &mut Vec<E
     let mut tidy = |conditions: &mut Vec<Expr>| {
         conditions.iter_mut().for_each(fold);
         conditions.iter_mut().for_each(|condition| hoist(condition, hoisted));
-        *conditions = std::mem::take(conditions).into_iter().flat_map(conjuncts).collect();
+        *conditions = std::mem::take(conditions).into_iter().flat_map(Expr::conjuncts).collect();
     };
     match &mut node.step {
         Step::Filter(conditions) => {
@@ -130,7 +129,7 @@ fn as_join(condition: &Expr, subqueries: &[Option<Subquery>]) -> Option<(JoinKin
     }
     let mut test = subquery.result.clone();
     substitute(&mut test, &subquery.operands.iter().copied().zip(operands.iter().cloned()).collect::<Vec<_>>());
-    let mut conditions = conjuncts(test);
+    let mut conditions = test.conjuncts();
     let right = lift_conditions(subquery.node.clone(), &subquery.outer, &mut conditions);
     Some((kind, right, conditions))
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::DataStatement;
 use siding_syntax::shape::{Role, Shape};
-use siding_values::{Expr, Result, Type, Value};
+use siding_values::{Expr, Result, Type, Value, may_be_relative_time};
 
 use crate::Format;
 use crate::runner::Runner;
@@ -59,10 +59,9 @@ pub(super) fn shape_of(text: &str) -> Option<Shape<'_>> {
 
 /// Whether binding reads the clock or the roles, for a literal such as `'today'`.
 fn is_fleeting(shape: &Shape, roles: &[Role]) -> bool {
-    let has = |text: &[u8], word: &str| text.windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()));
-    let is_relative =
-        |text: &str| ["now", "today", "tomorrow", "yesterday"].iter().any(|word| has(text.as_bytes(), word));
-    has(&shape.skeleton, "regrole") || roles.iter().any(|role| matches!(role, Role::Kept(text) if is_relative(text)))
+    let is_relative = |role: &Role| matches!(role, Role::Kept(text) if may_be_relative_time(text));
+    shape.skeleton.windows("regrole".len()).any(|part| part.eq_ignore_ascii_case(b"regrole"))
+        || roles.iter().any(is_relative)
 }
 
 fn keep<T>(list: &mut Vec<T>, item: T) {

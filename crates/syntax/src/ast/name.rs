@@ -3,6 +3,7 @@
 //! Identifiers arrive already folded to lower case (unless quoted) and cut to 63 bytes.
 
 use serde::{Deserialize, Serialize};
+use siding_values::Error;
 
 /// A byte offset into the text that was parsed.
 ///
@@ -11,6 +12,14 @@ use serde::{Deserialize, Serialize};
 pub struct Position(#[serde(skip)] pub Option<u32>);
 
 impl Position {
+    /// Points an error here, unless it already points somewhere.
+    pub fn blame(self, error: Error) -> Error {
+        match self.0 {
+            Some(offset) => error.with_position(offset as usize + 1),
+            None => error,
+        }
+    }
+
     /// The position as an error message gives it: in characters, counted from 1.
     pub fn in_characters(self, text: &str) -> Option<u32> {
         let before = text.get(..self.0? as usize)?;

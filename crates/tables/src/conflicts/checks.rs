@@ -40,7 +40,7 @@ impl RowCheck {
     pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
         let inputs = condition.columns();
         let cells = inputs.iter().map(|position| columns[*position].storage.cell).collect();
-        let judged = conjuncts(condition).into_iter().filter(|part| !part.any(&mut calls_beyond_the_row));
+        let judged = condition.conjuncts().into_iter().filter(|part| !part.any(&mut calls_beyond_the_row));
         let (calling_parts, parts) = judged.partition(|part| part.any(&mut calls_users_function));
         Self { kind, name: name.to_owned(), parts, calling_parts, inputs, cells, since: None, created_at: None }
     }
@@ -71,13 +71,6 @@ impl RowCheck {
     /// Whether the row must obey the condition. As in PostgreSQL, a write to any column ends its exemption.
     fn binds(&self, document: &Document) -> bool {
         self.since.is_none_or(|since| document.columns().any(|cell| cell.version.time.micros > since))
-    }
-}
-
-fn conjuncts(condition: Expr) -> Vec<Expr> {
-    match condition.kind {
-        ExprKind::And(parts) => parts.into_iter().flat_map(conjuncts).collect(),
-        _ => vec![condition],
     }
 }
 

@@ -119,6 +119,15 @@ impl Expr {
         if let ExprKind::Relabel(operand) = &self.kind { operand.peel() } else { self }
     }
 
+    /// The parts of a condition that AND joins, without any that are plainly true.
+    pub fn conjuncts(self) -> Vec<Expr> {
+        match self.kind {
+            ExprKind::And(parts) => parts.into_iter().flat_map(Expr::conjuncts).collect(),
+            _ if self.as_constant().is_some_and(|value| value.is_true()) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
     pub fn as_constant(&self) -> Option<&Value> {
         if let ExprKind::Constant(constant) = &self.peel().kind { Some(&constant.0) } else { None }
     }
