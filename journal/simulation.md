@@ -49,7 +49,7 @@ fails with the break (`forwarding.rs`, `strictness.rs`). So a clean run says les
 
 ## Speed
 
-A seed takes about 0.3 s of one core, and 8 cores ran 8,000 in 320 s. The profile is flat: opening RocksDB is 13%, checking signatures 8%, and the
+A seed takes about 0.3 s of one core. On commit `e99a194`, 8 cores ran seeds 20,000 to 39,999 in 779 s, with 1.8 million commits and no violation. The profile is flat: opening RocksDB is 13%, checking signatures 8%, and the
 checks themselves 6%. Shorter runs or fewer nodes would make more seeds and test no more, so they were left as they are.
 
 ## What it has found
