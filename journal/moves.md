@@ -37,7 +37,11 @@ the publish. Moving 230,000 rows in three generations took 32 s, and a second de
 read 1,024 at a time, so that no block of a run is read twice for one wave: 8 s on the mover and 10 s on the receiver, on a busy machine.
 Spreading the waves over threads was only reasoned about.
 
-**Known limit.** The children that a publish drags are listed in memory, about 50 bytes each.
+**Known limit.** The children that a publish drags are listed in memory, about 50 bytes each. A receiver reads them all once more, on one
+thread, to see that they are with their parents. Receiving a move of 620,000 rows took a tablet with a 256 MB cache and 16 threads to 547 MB.
+
+**A row that outgrew a frame.** Three writes of 40 MB made a row that a move copied as one item, which no peer would take, so sync stopped for good.
+The placer now starts a new item at 64 MB.
 
 ## A move is a way into another scope
 
