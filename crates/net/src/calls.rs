@@ -30,7 +30,7 @@ use crate::{Result, local};
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
 /// After this many unanswered attempts the peer's name is looked up again, and the silence is reported.
 const ATTEMPTS_PER_LOOKUP: usize = 4;
-/// How long a silent connection with a transfer under way has to come back, once a new handshake shows that the link has.
+/// How long a silent connection that is not in sync has to come back, once a new handshake shows that the link has.
 const GRACE: Duration = Duration::from_millis(150);
 /// The pause after a refusal or an error, which the next call may well meet again.
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
@@ -80,7 +80,8 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
         }
         let Some(link) = dial(&node, &diallers, index, is_answering).await else { continue };
         if let Some(status) = current().map(|connection| connection.status()) {
-            if status.sending.is_some() || status.receiving.is_some() {
+            // Not only while it is `sending`, which ends when the last frames are handed out, megabytes before they arrive.
+            if !status.in_sync {
                 sleep(GRACE).await;
             }
             if is_answering() {
