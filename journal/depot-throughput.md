@@ -19,7 +19,7 @@ machines with seed 1. [docs/benchmarks.md](../docs/benchmarks.md) has the final 
 | `c5b1723` | 20.3, 29.0 s | 236, 262 s | 1,938 s |
 | LZ4, a rush of six publishes, scans for neighbours, memory kept | 16.8, 28.7 s | | |
 | and relaying (`d403e5b`) | 18.5, 12.9 s | 145, 84 s | 996 s |
-ROW
+| twelve publishes, and the last two points below (`07f0363`; rows not checked, as the disk filled) | | 105, 72 s | 708 s |
 
 ## Compaction rewrote each row about five times
 
