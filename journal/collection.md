@@ -78,6 +78,7 @@ The simulation found these, in this order. Each number is a seed of the version 
 - **A move that was being committed while its row was collected left no link** (205), and depots took it for smuggling.
 - **Settling a strict copy brought its row back** (1755), after the writer's own insert had been deleted and collected. A horizon now has the
   time of the latest insert that was collected, and another node's announcement of an earlier one is dropped.
+- **A released row vanished** (15508). Its insert was lost for good, so it had no root when it moved back to its first scope.
 
 A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
 not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.

@@ -175,10 +175,13 @@ impl<'a> Sieve<'a> {
         if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
             overrule(stored, change);
         }
+        if change.cell(ColumnId::RELOCATION).is_some() {
+            self.replace_root(stored, change)?;
+        }
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
         }
-        let is_local = change.cells().first().is_some_and(|cell| cell.place == Place::PENDING);
+        let is_local = change.cells().iter().all(|cell| cell.place == Place::PENDING);
         if !is_local && let Some(inserted_at) = self.outlived_root(change)? {
             change.retain(|cell| (cell.scope, cell.place) != inserted_at);
         }
@@ -214,9 +217,26 @@ impl<'a> Sieve<'a> {
         let Some(copy) = change.cell(ColumnId::LOCATION) else { return Ok(()) };
         let birthplace = Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
-            && self.head(birthplace, copy.version.author)?.1.position > 0
+            && self.head(birthplace, copy.version.author)?.1.inserted >= copy.version.time.micros
         {
             change.join_cell(link(birthplace, copy.scope));
+        }
+        Ok(())
+    }
+
+    /// Or the insert itself was lost for good. If that row moves back to its first scope, the copy must become the root.
+    fn replace_root(&mut self, stored: &Document, change: &mut Document) -> Result<()> {
+        let mut joined = stored.clone();
+        joined.join(change.clone());
+        let Some((copy, home)) = joined.cell(ColumnId::LOCATION).zip(joined.scope()) else { return Ok(()) };
+        let has_cells_at_home = |document: &Document| document.cells().iter().any(|cell| cell.scope == home);
+        let returns = Location::decode(&copy.value).is_some_and(|birthplace| birthplace.scope == home)
+            && self.snapshot.holdings().contains(home)
+            && !has_cells_at_home(stored)
+            && (stored.has_root() || !has_cells_at_home(change));
+        let is_unsaid = joined.cell_in(home, ColumnId::LOCATION).or(joined.cell(ColumnId::ROOTLESS)).is_none();
+        if returns && is_unsaid && self.head(home, copy.version.author)?.1.inserted < copy.version.time.micros {
+            change.join_cell(Cell { scope: home, place: Place::PENDING, ..copy.clone() });
         }
         Ok(())
     }

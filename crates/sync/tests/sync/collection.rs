@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{ColumnId, Location, RowKey};
+use siding_store::{Location, RowKey};
 
 use crate::fleet::{Fleet, Tuning, VALUE, scope};
+use crate::membership::release;
 use crate::undertaker::{INTERVAL, assert_covers_horizons, tombstones};
 
 fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
@@ -14,6 +15,14 @@ fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
     let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
     let mut draft = store.draft(&snapshot);
     keys.iter().for_each(|key| draft.delete(*key, &snapshot.document(*key).unwrap(), &[VALUE]).unwrap());
+    store.commit(draft).unwrap();
+}
+
+fn relocate(fleet: &mut Fleet, node: usize, key: RowKey, to: char) {
+    fleet.pass(Duration::from_millis(1));
+    let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
+    let mut draft = store.draft(&snapshot);
+    draft.update(key, &snapshot.document(key).unwrap(), Location::of(scope(to)), [(VALUE, b""); 0]).unwrap();
     store.commit(draft).unwrap();
 }
 
@@ -205,15 +214,27 @@ fn a_row_that_was_lost_and_then_deleted_does_not_come_back_from_an_old_disk() {
 }
 
 #[test]
+fn a_row_whose_insert_was_lost_for_good_can_move_back_to_its_first_scope() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "b"]);
+    let key = fleet.insert(1, "a", 1)[0];
+    relocate(&mut fleet, 1, key, 'b');
+    fleet.sync(2, 1);
+    fleet.connect(2, 0);
+    fleet.settle();
+    release(fleet.store(0), &fleet.nodes[&0].replica.awaited(&fleet.id(2)));
+    fleet.settle();
+    assert_eq!(fleet.rows(0), 1);
+    relocate(&mut fleet, 0, key, 'a');
+    assert_eq!(fleet.rows(0), 1);
+}
+
+#[test]
 fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
     let keys = fleet.insert(0, "a", 3);
     fleet.update(0, &keys, b"seen by the delete");
     fleet.sync(1, 0);
-    let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
-    let (mut draft, nothing) = (store.draft(&snapshot), [(ColumnId::FIRST_USER, b""); 0]);
-    draft.update(keys[0], &snapshot.document(keys[0]).unwrap(), Location::of(scope('b')), nothing).unwrap();
-    store.commit(draft).unwrap();
+    relocate(&mut fleet, 1, keys[0], 'b');
     fleet.set_scopes(1, "b");
     (0..2).for_each(|node| fleet.inform(node));
     delete(&mut fleet, 0, &keys[..2]);
