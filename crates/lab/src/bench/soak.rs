@@ -25,7 +25,8 @@ const ROWS_FOR_EACH_NODE: u64 = 20_000;
 const ROWS_IN_A_TRANSACTION: usize = 100;
 /// The run is cut into this many stretches. A tablet restarts, and another goes or comes, at the start of each.
 const STRETCHES: u32 = 20;
-/// Compaction makes sizes rise and fall, so the peak of the last quarter may exceed that of the second by this much.
+/// The mean of the last quarter may exceed that of the second by this much. Peaks are no guide, since each compaction
+/// doubles the disk for a moment.
 const GROWTH_MAX: f64 = 1.2;
 
 /// The options of `soak`.
@@ -56,8 +57,8 @@ struct Worker {
     rows: Vec<(i64, i64)>,
     next_id: i64,
     random: StdRng,
-    /// The most disk and memory that it used in each stretch.
-    peaks: Vec<[u64; 2]>,
+    /// The mean disk and memory that it used in each stretch.
+    means: Vec<[u64; 2]>,
 }
 
 /// Runs `soak`.
@@ -75,10 +76,10 @@ pub fn soak(options: &Options, own: &SoakOptions) -> Result<Report> {
         }
         let (length, threads) = (Duration::from_secs(own.seconds) / STRETCHES, workers.len());
         parallel::map(workers.iter_mut(), threads, |worker| worker.work(length, own.rate, size))?;
-        let peaks = workers.iter().map(|worker| worker.peaks[stretch as usize].map(|bytes| bytes / 1_000_000));
+        let means = workers.iter().map(|worker| worker.means[stretch as usize].map(|bytes| bytes / 1_000_000));
         let tombstones = workers.iter().map(Worker::tombstones).collect::<Result<Vec<_>>>()?;
-        let (number, peaks) = (stretch + 1, Vec::from_iter(peaks));
-        eprintln!("stretch {number} of {STRETCHES}: MB of disk and memory {peaks:?}; tombstones {tombstones:?}");
+        let (number, means) = (stretch + 1, Vec::from_iter(means));
+        eprintln!("stretch {number} of {STRETCHES}: MB of disk and memory {means:?}; tombstones {tombstones:?}");
     }
     verify(&workers)?;
     report(options, own, &workers)
@@ -98,7 +99,7 @@ fn start(fleet: &Fleet, options: &Options, own: &SoakOptions) -> Result<Vec<Work
     let worker = |(number, (node, link)): (u32, _)| {
         let (next_id, random) =
             (i64::from(number) << 40, StdRng::seed_from_u64(options.seed << 16 | u64::from(number)));
-        Worker { node, link, region: region(number), rows: Vec::new(), next_id, random, peaks: Vec::new() }
+        Worker { node, link, region: region(number), rows: Vec::new(), next_id, random, means: Vec::new() }
     };
     Ok((0..).zip(nodes).map(worker).collect())
 }
@@ -110,17 +111,17 @@ fn region(number: u32) -> i32 {
 
 impl Worker {
     fn work(&mut self, length: Duration, rate: u32, size: usize) -> Result<()> {
-        let (began, mut client, mut peak) = (Instant::now(), self.node.connect()?, [0; 2]);
+        let (began, mut client, mut total) = (Instant::now(), self.node.connect()?, [0; 2]);
         for count in 1.. {
             self.commit(&mut client, size)?;
-            peak = [peak[0].max(folder_bytes(self.node.data())), peak[1].max(self.node.usage()?.private)];
+            total = [total[0] + folder_bytes(self.node.data()), total[1] + self.node.usage()?.private];
             let due = Duration::from_secs(count * ROWS_IN_A_TRANSACTION as u64) / rate;
             std::thread::sleep(due.min(length).saturating_sub(began.elapsed()));
             if began.elapsed() >= length {
+                self.means.push(total.map(|bytes| bytes / count));
                 break;
             }
         }
-        self.peaks.push(peak);
         Ok(())
     }
 
@@ -192,11 +193,13 @@ fn report(options: &Options, own: &SoakOptions, workers: &[Worker]) -> Result<Re
     for (worker, (index, what)) in
         workers.iter().flat_map(|it| ["disk", "memory"].into_iter().enumerate().map(move |what| (it, what)))
     {
-        let quarters = worker.peaks.chunks(worker.peaks.len() / 4);
-        let peaks = Vec::from_iter(quarters.map(|peaks| peaks.iter().map(|peak| peak[index]).max().unwrap_or(0)));
+        let quarters = worker.means.chunks(worker.means.len() / 4);
+        let means = Vec::from_iter(
+            quarters.map(|means| means.iter().map(|mean| mean[index]).sum::<u64>() / means.len() as u64),
+        );
         let name = format!("{} {what}", worker.node.name());
-        (1..4).for_each(|quarter| report.megabytes(format!("{name}, peak in quarter {}", quarter + 1), peaks[quarter]));
-        growing.extend((peaks[3] as f64 > peaks[1] as f64 * GROWTH_MAX).then_some(name));
+        (1..4).for_each(|quarter| report.megabytes(format!("{name}, mean in quarter {}", quarter + 1), means[quarter]));
+        growing.extend((means[3] as f64 > means[1] as f64 * GROWTH_MAX).then_some(name));
     }
     ensure!(growing.is_empty(), "these keep growing: {growing:?}; {}", report.unchecked());
     Ok(report)
