@@ -45,7 +45,7 @@ under 400 bytes for a whole collection however many others there are, and nothin
 
 ## Can the simulation fail?
 
-Its collecting runs delete more, dismiss entries, and in half of the seeds let nodes collect at once, as if every answer were a lie. Rules were
+Its collecting runs delete more, dismiss entries, and in over half of the seeds let nodes collect at once, as if every answer were a lie. Rules were
 broken one at a time, and seeds 0 to 47 run again:
 
 | broken | seeds that fail |
@@ -78,7 +78,8 @@ The simulation found these, in this order. Each number is a seed of the version 
 - **A move that was being committed while its row was collected left no link** (205), and depots took it for smuggling.
 - **Settling a strict copy brought its row back** (1755), after the writer's own insert had been deleted and collected. A horizon now has the
   time of the latest insert that was collected, and another node's announcement of an earlier one is dropped.
-- **A released row vanished** (15508). Its insert was lost for good, so it had no root when it moved back to its first scope.
+- **Released rows vanished** (15508, 17125). Their inserts were lost for good, and the missing roots were taken for collected ones.
+- **A node that regained a scope never answered its roll call** (17648), since it had nothing to say of it when the round began.
 
 A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
 not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.

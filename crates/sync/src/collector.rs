@@ -205,6 +205,8 @@ impl Replica {
 #[derive(Default)]
 pub(crate) struct Herald {
     told: u64,
+    /// The scopes that this node held then. It could say nothing of others.
+    held: Option<Holdings>,
     /// News, and the snapshot that the peer must show first.
     waiting: Option<(u64, Vec<News>)>,
 }
@@ -219,6 +221,10 @@ impl Herald {
     }
 
     fn gather(&mut self, replica: &Replica, peer: &NodeId, scopes: &Holdings) -> Option<(u64, Vec<News>)> {
+        let snapshot = replica.store.snapshot();
+        if self.held.as_ref() != Some(snapshot.holdings()) {
+            (self.told, self.held) = (0, Some(snapshot.holdings().clone()));
+        }
         if replica.collector.lock().edition == self.told {
             return None;
         }

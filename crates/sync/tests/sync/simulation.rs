@@ -490,8 +490,10 @@ impl Simulation {
 }
 
 /// Each of these once failed.
-const OLD_FAILURES: [u64; 20] =
-    [205, 345, 478, 529, 617, 644, 690, 727, 850, 944, 981, 1326, 1755, 1901, 2818, 6596, 7741, 8150, 13409, 32561];
+const OLD_FAILURES: [u64; 23] = [
+    205, 345, 478, 529, 617, 644, 690, 727, 850, 944, 981, 1326, 1755, 1901, 2818, 6596, 7741, 8150, 13409, 15508,
+    17125, 17648, 32561,
+];
 
 fn seeds() -> Vec<u64> {
     let Ok(range) = std::env::var("SIDING_SEEDS") else { return (0..48).chain(OLD_FAILURES).collect() };
