@@ -63,8 +63,8 @@ broken one at a time, and seeds 0 to 47 run again:
 | the wait is three calls; a repair is not trusted after a collection; a late move is marked; a tombstone's winners are announced again | 0 each; `collection.rs` has a test that fails for each |
 
 Three long runs were made as the code changed. Of 10,000 seeds, 3 failed; of the same on a later version, 1; and of 5,000 others, 1. Three of the five
-never stopped opening rounds, which was not seen again after the sharing of transfers was changed, and two left tombstones uncollected (see the last
-bug below). A fourth run, stopped after 7,000 seeds, found the released rows below. On the final code 1,500 seeds were run, and passed.
+never stopped opening rounds, which was not seen again after the sharing of transfers was changed, and two left tombstones uncollected. One of those
+is the last bug below; the other was not looked into, and neither was the cause of the three. A fourth run, stopped after 7,000 seeds, found the released rows below. On the final code 1,500 seeds were run, and passed.
 
 ## Bugs
 
