@@ -13,8 +13,8 @@ pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribut
 const TOMBSTONES: &str =
     "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
-const KEYLESS: &str = "SELECT row_data->>'note' FROM siding.conflicts
-    WHERE kind = 'update_delete' AND table_name = 'sites' AND row_data->>'made' IS NULL";
+const LOST_NOTES: &str = "SELECT coalesce(row_data->>'made', '0'), row_data->>'note' FROM siding.conflicts
+    WHERE kind = 'update_delete' AND table_name = 'sites'";
 
 const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
     SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND table_name <> 'sites'";
@@ -124,8 +124,8 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     let mut lines = |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
     let state = lines(STATE)?;
-    let keyless = small_numbers(client, KEYLESS)?.concat();
-    Ok(Closing { digests, disagreements, keyless, state })
+    let lost_notes = small_numbers(client, LOST_NOTES)?.iter().map(|row| (row[0], row[1])).collect();
+    Ok(Closing { digests, disagreements, lost_notes, state })
 }
 
 fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {

@@ -233,8 +233,8 @@ pub struct Closing {
     pub digests: Vec<(String, u64)>,
     /// The rows of `siding.check()`.
     pub disagreements: Vec<String>,
-    /// The notes that are listed as `update_delete` without the key of their site.
-    pub keyless: Vec<Id>,
+    /// The key and the note of each site that is listed as `update_delete`. The key is 0 if the entry has none.
+    pub lost_notes: Vec<(Id, Id)>,
     /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.
     pub state: Vec<String>,
 }

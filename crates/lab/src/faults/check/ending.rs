@@ -92,6 +92,34 @@ fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Ver
     }
 }
 
+/// Each site that is listed as `update_delete`, and the write that its entry shows.
+fn listed_notes<'a>(history: &History<'a>, depot: &Read, verdict: &mut Verdict) -> BTreeMap<Id, &'a Write> {
+    let mut listed = BTreeMap::new();
+    for &(key, note) in depot.closing.iter().flat_map(|closing| &closing.lost_notes) {
+        let found = history.writes.get(&note).and_then(|write| Some((write.noted?, *write)));
+        match found.filter(|(site, write)| key == *site || (key == 0 && may_lose_key(history, write))) {
+            Some((site, write)) => _ = listed.insert(site, write),
+            None => {
+                let how = format!("{} is listed with the key {key}", history.describe(note));
+                verdict.violate(Promise::ConflictsListed, how);
+            }
+        }
+    }
+    listed
+}
+
+/// A write that comes after its row was collected is listed even if another had beaten it. Collection waits for every member,
+/// so that takes a twin who answers in its place, a revocation, or what can also lose the key.
+fn may_miss_collection(history: &History<'_>, write: &Write) -> bool {
+    let is_overlooked = history.events.iter().any(|event| match event {
+        Event::Clone { node, original } => [*node, *original].contains(&write.node),
+        Event::Fault { node, name, .. } => *node == write.node && name == "revoke",
+        Event::Rewind { node, .. } => *node == write.node,
+        _ => false,
+    });
+    is_overlooked || may_lose_key(history, write)
+}
+
 /// Only the writer still has the key of a collected row, and it may lose its folder or the scope before it is asked.
 fn may_lose_key(history: &History<'_>, write: &Write) -> bool {
     let is_rewound = history.rewinds.iter().any(|&(node, (_, at))| node == write.node && at > write.start);
@@ -109,17 +137,8 @@ fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, ve
             seen.entry(*made).or_default().push(note);
         }
     }
-    let listed = depot.conflicts.iter().filter(|entry| entry.kind == "update_delete" && entry.table == "sites");
-    let mut listed = BTreeSet::from_iter(listed.map(|entry| entry.made).filter(|made| *made != 0));
-    for &note in depot.closing.iter().flat_map(|closing| &closing.keyless) {
-        let write = history.writes.get(&note);
-        listed.extend(write.and_then(|write| write.noted));
-        verdict.tally("conflict-without-key", 1);
-        if !write.is_some_and(|write| may_lose_key(history, write)) {
-            verdict.violate(Promise::ConflictsListed, format!("{} is listed without a key", history.describe(note)));
-        }
-    }
-    for site in listed.iter().filter(|site| !seen.contains_key(site)) {
+    let listed = listed_notes(history, depot, verdict);
+    for site in listed.keys().filter(|site| !seen.contains_key(site)) {
         verdict.violate(Promise::ConflictsListed, format!("site {site} is listed as deleted, and is not"));
     }
     for (site, seen) in &seen {
@@ -127,10 +146,13 @@ fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, ve
         let may_be_latest = |note: &&&Write| !notes.iter().any(|other| history.is_surely_before(note, other));
         let latest = Vec::from_iter(notes.iter().filter(may_be_latest).map(|note| note.id));
         let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));
-        let may = latest.iter().any(|note| seen.iter().any(|saw| saw != note));
-        if if listed.contains(site) { !may } else { must } {
+        let may = |note: &&Write| {
+            (latest.contains(&note.id) || may_miss_collection(history, note)) && seen.iter().any(|saw| *saw != note.id)
+        };
+        if listed.get(site).map_or(must, |note| !may(note)) {
+            let entry = listed.get(site).map(|note| note.id);
             let how =
-                format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and it is listed: {}", !must);
+                format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and {entry:?} is listed");
             verdict.violate(Promise::ConflictsListed, how);
         }
     }
