@@ -92,6 +92,7 @@ fn a_restored_node_is_the_same_node_and_has_all_that_it_once_had_when_it_first_a
     assert_says(&restore(&file, tablet.data()), "Restored tablet");
     tablet.restart().unwrap();
     tablet.wait_for_sync().unwrap();
+    tablet.expect("SELECT rows_received BETWEEN 2100 AND 2120 FROM siding.peers", &["t"]);
     tablet.expect("SELECT rolname FROM pg_roles WHERE rolname = 'clerk'", &["clerk"]);
     meanwhile(&[(&tablet, &|session, _| session.run(insert)), (&depot, &add_balanced)], || ());
     tablet.wait_for_sync().unwrap();
