@@ -210,7 +210,7 @@ impl Fleet {
         };
         let ends = [end(dialler, listener, Role::Dialler), end(listener, dialler, Role::Listener)];
         self.serial += 1;
-        self.links.insert(self.serial as usize, Link { ends, is_silent: false });
+        self.links.insert(self.serial as usize, Link { ends, is_silent: false, has_hung_up: false });
         self.serial as usize
     }
 

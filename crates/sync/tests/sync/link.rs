@@ -59,6 +59,8 @@ pub struct Link {
     pub ends: [End; 2],
     /// Nothing moves on a link that is silent, but neither session knows.
     pub is_silent: bool,
+    /// An error ends a connection, so it must never be heard again.
+    pub has_hung_up: bool,
 }
 
 /// As many as `net` keeps ahead of the link.
@@ -111,7 +113,7 @@ impl Link {
                 if has_requests || sender.keeper.is_waiting() {
                     match sender.keeper.step(requests, &sender.session, true) {
                         // It has yet to hear of the writer's new scopes, and hangs up.
-                        Err(Error::Strict(why)) if why.contains("outside") => self.is_silent = true,
+                        Err(Error::Strict(why)) if why.contains("outside") => (self.is_silent, self.has_hung_up) = (true, true),
                         stepped => _ = stepped?,
                     }
                 }

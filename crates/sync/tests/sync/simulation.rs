@@ -304,7 +304,7 @@ impl Simulation {
         let link = self.fleet.link(number);
         match dice {
             0 | 1 => _ = self.fleet.links.remove(&number),
-            2 => link.is_silent = !link.is_silent,
+            2 => link.is_silent = !link.is_silent || link.has_hung_up,
             3 | 4 if self.troubles.unfollowing => link.ends[end].session.follow(self.random.random_bool(0.3)),
             5 if self.troubles.corruption && !link.is_silent => {
                 let Some(frame) = link.ends[end].bulk.front_mut() else { return };
