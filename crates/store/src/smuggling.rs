@@ -43,7 +43,11 @@ pub(crate) fn confiscate(
     let (believed, len) = (believed_scopes(stored, change, doubted, holdings), change.cells().len());
     let leads_nowhere = |cell: &Cell| {
         let destination = Location::decode(&cell.value).map(|location| location.scope);
-        cell.column.is_location() && destination.is_some_and(|to| holdings.contains(to) && !believed.contains(&to))
+        // A copy of a write that is here already claims nothing new, even if a release has given its scope's part up.
+        let is_known = |known: &Cell| known.column == cell.column && known.compare_writes(cell).is_eq();
+        cell.column.is_location()
+            && destination.is_some_and(|to| holdings.contains(to) && !believed.contains(&to))
+            && !stored.cells().iter().any(is_known)
     };
     change.retain(|cell| believed.contains(&cell.scope) && !(doubted.contains(&cell.scope) && leads_nowhere(cell)));
     if change.cells().len() < len {

@@ -113,7 +113,9 @@ impl Link {
                 if has_requests || sender.keeper.is_waiting() {
                     match sender.keeper.step(requests, &sender.session, true) {
                         // It has yet to hear of the writer's new scopes, and hangs up.
-                        Err(Error::Strict(why)) if why.contains("outside") => (self.is_silent, self.has_hung_up) = (true, true),
+                        Err(Error::Strict(why)) if why.contains("outside") => {
+                            (self.is_silent, self.has_hung_up) = (true, true)
+                        }
                         stepped => _ = stepped?,
                     }
                 }
