@@ -60,8 +60,13 @@ lean on that transfer and gave way again. A session now gives way twice at most 
 
 It missed [a tablet that never heard that it had lost a scope](membership.md#hearing-that-a-scope-has-gone), because it tells nodes of their rights itself.
 
+The first run of 100,000 seeds, on `f42c920`, failed six. Four were the check's fault (below). In seed 51437 a release had given up the scope where a
+child was born, so every node took the others' copies of its root for smuggling, and fingerprints differed for good although queries agreed. A copy of a
+location that is already stored is now let through. The second run, on `4df1060`, failed only the sixth, [seed 43005](../docs/guarantees.md#the-simulation).
+
 ## Where the check was wrong
 
+- It could bring a link back to life after an error had ended it, and the keeper then vouched for copies that the failed step had not stored.
 - It demanded that a copy come after all that its writer saw, even in a scope that the writer had given up. The first mend excused that writer in
   every scope, which a second reader pointed out.
 - When settling a copy revived collected rows, we first stopped settling in the runs where roll calls can be wrong. That hid a real case, which has
