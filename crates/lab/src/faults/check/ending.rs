@@ -71,19 +71,16 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
     things.symmetric_difference(&read.things.iter().collect()).next().map(|thing| format!("{thing:?}"))
 }
 
-/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer.
+/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer. The run
+/// lends only those of 16 bits.
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
-    let copied = BTreeSet::from_iter(history.events.iter().flat_map(|event| match *event {
-        Event::Rewind { node, is_copy: true, .. } => vec![node],
-        Event::Clone { node, original } => vec![node, original],
-        _ => Vec::new(),
-    }));
     let mut takers = HashMap::new();
     for write in writes {
         let serials = write.serials.iter().flat_map(|&(large, small)| [(64, large), (32, small)]);
         for key in serials.chain(write.tickets.iter().map(|ticket| (16, *ticket))) {
             if let Some(other) = takers.insert(key, write)
-                && !(key.0 <= 32 && copied.contains(&write.node) && copied.contains(&other.node))
+                && !(key.0 <= 32 && history.is_copied(write.node) && history.is_copied(other.node))
+                && !(key.0 == 16 && history.has_stale_lender(write.end.max(other.end)))
             {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
                 verdict.violate(Promise::SerialKeys, format!("{first} and {second} both got {}", key.1));
