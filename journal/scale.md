@@ -34,22 +34,12 @@ Enrolling the 75 tablets at once, with no limit on their links, took 224 s.
 
 ## Forty depots, 3,000 tablets
 
-While all are connected, the centre of the depots' star takes four cores and the others about half of one. In a profile of it during a
-split, 57% of the time was in the kernel, nearly all of it waking threads and switching between them: it had 530, since every small
-step of every connection goes to a pool of blocking threads. **This is what would break first at 30,000 tablets**, if their
-transactions grew with them (reasoned from that one size). Before that, a fleet cannot have more than 4,096 members, since each has a
-share of the serial numbers.
+The first full run, at `7f6ea6f`, took 78 s to heal, and a depot received 3.1 times the rows that were written. All 400 links across the split
+carried the same backlog, and the centre of the depots' star spent four cores, mostly on waking threads. [mesh.md](mesh.md) has what replaced
+both, and the three further limits that only forty depots showed. Twenty depots showed none of them.
 
-Healing cost far more than the backlog explains. A depot lacked about 1.2M rows. Fifty seconds after the heal every machine was
-saturated, and the one depot that we looked at had *sent* 12M rows to the other half, since all 400 links across the split were carrying
-the same backlog. A receiver does stop all but one sender. But it asked a stopped sender again after 10 s even when the winner's copy
-was whole and only being published, and again whenever the winner paused for 4 s, which an overloaded sender does.
+Most depots now have everything about 25 s after a split heals. The rest of the time goes to the branch centres on the slowest machines, which
+encode for a dozen peers while they merge. Giving a node's own merging priority over serving others would be the next thing to try.
 
-We tried three small changes together: only a followed link races, nobody races a copy that is whole, and partners are chosen before the
-backlog is in, so that most healed links rest at once. One run gave 70 s rather than 78, and 1.9 times the rows rather than 3.1. But the
-test of a tablet with two depots then failed in 12 runs of 36, against 1 of 24 without them, so they are not in. We suspect the third:
-a link that starts to rest makes the sender open a new round, and send again what was under way. Our first guess, that old connections
-were reviving, was wrong.
-
-That one failure in 24 is a weakness of its own. A receiver knows a second copy for what it is only when its first chunk is whole, and
-by then about three chunks are on their way. Sending the manifest ahead of the first chunk would stop it sooner (not tried).
+Making the split's backlog ten times sooner, with larger transactions (`--haste`), halved the cost of an experiment. It is harsher than the real
+thing, since the depots are still compacting when the split heals.

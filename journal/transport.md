@@ -62,3 +62,7 @@ A connection that outlives a short outage used to queue each commit made meanwhi
 
 A wrong guess: the greeting first had only the 5 s limit on silence. A dialler that reached a node in the last moment of its shutdown then
 sat out those 5 s, and missed the window in which a restored depot waits for callers. A test caught it one run in two.
+
+A silent connection gets a moment to answer before a fresh one replaces it, at first only while a transfer was "running". That ended when the
+last chunks had been handed out. Once chunks doubled, that was seconds before they arrived, and `return` on `flapping` took 18 s and 1.4 times
+the bytes. Any connection that is not in sync now gets that moment.
