@@ -60,6 +60,8 @@ each 8-core machine. "Rows" and "bytes" are what the worst depot received while 
 | 40 | star | one binary for these two | 3.4 | 0.31, 1.8 s | over 130 s; stopped | | |
 | 40 | tree | | 2.6 | 1.2, 4.7 s | 58 s | 1.45 | 53 |
 | 40 | tree | and the first two mends below | 2.1 | 0.34, 1.3 s | 53 s | 1.55 | 46 |
+| 20 | tree | and the third | 1.0 | 0.30, 0.60 s | 34 s | 1.06 | 17 |
+| 40 | tree | the same, with a real split of 600 s | 2.1 | 0.31, 0.74 s | 39 s | 2.23 | 58 |
 
 At 40 depots the star's centre had to read and encode what the cut-off tablets brought, 800,000 rows, once for each of 39 peers. It had sent
 about 20M rows when we looked, and we did not examine that run further. The tree's four hops were at first worse for a live commit, but that had
@@ -75,6 +77,9 @@ another cause, and we chose the tree.
 - **A centre stood idle for 15 s with work waiting.** Going by the code, every new round listed every staged piece, and every frame had the inbox
   judged again, both reading thousands of heads under the inbox's lock. Sound pieces are no longer listed to a depot, positions are remembered,
   and judging takes a quarter of the time at most.
+
+The last run still had one depot receive more than twice what it lacked, and we had no logs of it. A challenger that wins cannot use what the loser
+had staged unless its own snapshot covers the loser's, which in a heal it seldom does. Letting it lean on that part is the next thing to try.
 
 ## Threads
 

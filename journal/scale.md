@@ -38,8 +38,8 @@ The first full run, at `7f6ea6f`, took 78 s to heal, and a depot received 3.1 ti
 carried the same backlog, and the centre of the depots' star spent four cores, mostly on waking threads. [mesh.md](mesh.md) has what replaced
 both, and the three further limits that only forty depots showed. Twenty depots showed none of them.
 
-Most depots now have everything about 25 s after a split heals. The rest of the time goes to the branch centres on the slowest machines, which
-encode for a dozen peers while they merge. Giving a node's own merging priority over serving others would be the next thing to try.
+The fleet now heals in 39 s. In an earlier run of 53 s, most depots had everything after 25 to 30 s, and the rest of the time went
+to the branch centres on the slowest machines, which encode for a dozen peers while they merge.
+Giving a node's own merging priority over serving others would be the next thing to try.
 
-Making the split's backlog ten times sooner, with larger transactions (`--haste`), halved the cost of an experiment. It is harsher than the real
-thing, since the depots are still compacting when the split heals.
+Making the split's backlog ten times sooner, with larger transactions (`--haste`), halved the cost of an experiment.

@@ -23,7 +23,7 @@ pub(super) fn draw(folder: &Path, layout: &Layout, runs: &[Run]) -> Result<()> {
         .margin(16)
         .x_label_area_size(44)
         .y_label_area_size(50)
-        .build_cartesian_2d(0.0..widest, 0.0..longest * 1.4)?;
+        .build_cartesian_2d(0.0..widest, 0.0..longest * 1.5)?;
     chart
         .configure_mesh()
         .max_light_lines(0)
@@ -39,7 +39,7 @@ pub(super) fn draw(folder: &Path, layout: &Layout, runs: &[Run]) -> Result<()> {
         let medians = runs.chunk_by(|one, other| one.size == other.size).map(|same| {
             let mut seconds = Vec::from_iter(same.iter().map(|run| run.seconds[index]));
             seconds.sort_by(f64::total_cmp);
-            (same[0].size as f64, seconds[seconds.len() / 2])
+            (same[0].size as f64, seconds[seconds.len() / 2].midpoint(seconds[(seconds.len() - 1) / 2]))
         });
         let line = colour.stroke_width(2);
         chart.draw_series(LineSeries::new(medians, line))?.label(*name).legend(key(line));
