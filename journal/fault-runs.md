@@ -112,7 +112,7 @@ When the run was widened to scopes, backups, collection and lost files, it found
   child row was listed as an update.
 - **`siding.reached_depot` was true after a salvage**, while the salvaged commits were on no other node. The count of unsynced commits had
   started again with the new copy.
-- **A restored depot gave out values that it had lent before** (seed 7021), 13 s after it was back in touch. It had taken one value while it was
+- **A restored depot gave out values that it had lent before** (seeds 7021 and 8002), in one case 13 s after it was back in touch. It had taken one value while it was
   still behind, and a node reads its marks only when a run first uses the sequence. **This is not fixed.** The new run's marks overwrite
   the lost ones, so reading them again is not enough. It is within what a folder that works offline may do, and the documents now say how far
   that goes. The check had excused repeats only between two copied folders. It now also excuses a lent value after a depot was started offline
@@ -130,4 +130,5 @@ When the run was widened to scopes, backups, collection and lost files, it found
 - It held lost updates of collected rows to the rule for all others, and so twice reported what [collection's limits](../docs/collection.md#limits)
   allow: an entry without its key, and one for a write that a later one had beaten. It now allows them only from a node that collection can
   have overlooked, and also checks which write each entry shows.
+- Its clients of other machines had no keepalives, so three of them waited for good on a machine whose power had been cut.
 - It excused every `23505`, which could have hidden a repeated `bigserial` value.
