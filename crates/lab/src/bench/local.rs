@@ -65,7 +65,7 @@ pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     }
     if !local.no_pgbench {
         urls.iter().try_for_each(|url| pgbench(url, &format!("-iq -s {}", options.scaled(PGBENCH_SCALE))).map(drop))?;
-        for (name, arguments) in pgbench_runs() {
+        for (name, arguments) in pgbench_variants() {
             let arguments = format!("{arguments} -n -T {}", local.seconds.ceil());
             record(&name, [pgbench_rate(&urls[0], &arguments)?, pgbench_rate(&urls[1], &arguments)?]);
         }
@@ -106,7 +106,7 @@ fn answer(client: &mut Client, query: &str) -> Result<Vec<Vec<Option<String>>>> 
     Ok(client.simple_query(query)?.into_iter().filter_map(cells).collect())
 }
 
-fn pgbench_runs() -> Vec<(String, String)> {
+fn pgbench_variants() -> Vec<(String, String)> {
     let mut runs = Vec::new();
     for script in ["select-only", "tpcb-like"] {
         for (clients, mode) in [(1, "simple"), (1, "prepared"), (8, "simple"), (8, "prepared")] {
