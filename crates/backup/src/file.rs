@@ -77,10 +77,20 @@ pub(crate) struct Writer<W: Write> {
 
 impl<W: Write> Writer<W> {
     pub fn new(mut out: W, header: &Header) -> Result<Self> {
-        out.write_all(&[&MAGIC[..], &VERSION.to_be_bytes(), &siding_store::FORMAT.to_be_bytes()].concat())?;
+        out.write_all(
+            &[
+                &MAGIC[..],
+                &VERSION.to_be_bytes(),
+                &siding_store::FORMAT.to_be_bytes(),
+            ]
+            .concat(),
+        )?;
         let mut encoder = zstd::Encoder::new(out, COMPRESSION_LEVEL)?;
         encoder.include_checksum(true)?;
-        let mut writer = Self { out: BufWriter::with_capacity(BUFFER_BYTES, encoder), buffer: Vec::new() };
+        let mut writer = Self {
+            out: BufWriter::with_capacity(BUFFER_BYTES, encoder),
+            buffer: Vec::new(),
+        };
         writer.put(header)?;
         Ok(writer)
     }
@@ -91,13 +101,19 @@ impl<W: Write> Writer<W> {
 
     pub fn finish(mut self) -> Result<()> {
         self.put(&Record::End)?;
-        Ok(self.out.into_inner().map_err(|failure| failure.into_error())?.finish()?.flush()?)
+        Ok(self
+            .out
+            .into_inner()
+            .map_err(|failure| failure.into_error())?
+            .finish()?
+            .flush()?)
     }
 
     fn put(&mut self, value: &impl Serialize) -> Result<()> {
         self.buffer.clear();
         postcard::to_io(value, &mut self.buffer)?;
-        self.out.write_all(&u32::try_from(self.buffer.len())?.to_be_bytes())?;
+        self.out
+            .write_all(&u32::try_from(self.buffer.len())?.to_be_bytes())?;
         Ok(self.out.write_all(&self.buffer)?)
     }
 }
@@ -110,7 +126,10 @@ pub(crate) struct Reader<R: Read> {
 impl<R: Read> Reader<R> {
     pub fn open(mut input: R) -> Result<(Header, Self)> {
         let mut magic = [0; MAGIC.len()];
-        ensure!(input.read_exact(&mut magic).is_ok() && magic == *MAGIC, "this is no backup or seed of Siding's");
+        ensure!(
+            input.read_exact(&mut magic).is_ok() && magic == *MAGIC,
+            "this is no backup or seed of Siding's"
+        );
         let found = (read_number(&mut input)?, read_number(&mut input)?);
         ensure!(
             found == (VERSION, siding_store::FORMAT),
@@ -120,7 +139,10 @@ impl<R: Read> Reader<R> {
             siding_store::FORMAT
         );
         let input = BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::new(input)?);
-        let mut reader = Self { input, buffer: Vec::new() };
+        let mut reader = Self {
+            input,
+            buffer: Vec::new(),
+        };
         Ok((reader.take()?, reader))
     }
 
@@ -139,7 +161,10 @@ impl<R: Read> Reader<R> {
         let length = read_number(&mut self.input)?;
         self.buffer.clear();
         // The buffer grows with what really comes, whatever a damaged length says.
-        (&mut self.input).take(length.into()).read_to_end(&mut self.buffer).context(DAMAGED)?;
+        (&mut self.input)
+            .take(length.into())
+            .read_to_end(&mut self.buffer)
+            .context(DAMAGED)?;
         postcard::from_bytes(&self.buffer).context(DAMAGED)
     }
 }

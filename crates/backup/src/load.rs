@@ -55,14 +55,23 @@ pub fn load(
 /// Marks the folder, and locks the marker.
 fn claim(folder: &Path) -> Result<File> {
     let place = folder.display();
-    DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| format!("could not make {place}"))?;
-    let is_empty = fs::read_dir(folder)?.flatten().all(|entry| entry.file_name() == "lost+found");
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)
+        .with_context(|| format!("could not make {place}"))?;
+    let is_empty = fs::read_dir(folder)?
+        .flatten()
+        .all(|entry| entry.file_name() == "lost+found");
     ensure!(
         is_empty || is_unfinished(folder),
         "{place} is not empty. It may hold commits that no peer has, so move it aside rather than delete it"
     );
-    let marker = File::create(folder.join(MARKER)).with_context(|| format!("could not write in {place}"))?;
-    marker.try_lock().with_context(|| format!("another restore into {place} is running"))?;
+    let marker =
+        File::create(folder.join(MARKER)).with_context(|| format!("could not write in {place}"))?;
+    marker
+        .try_lock()
+        .with_context(|| format!("another restore into {place} is running"))?;
     File::open(folder)?.sync_all()?;
     Ok(marker)
 }
@@ -70,8 +79,15 @@ fn claim(folder: &Path) -> Result<File> {
 fn empty(folder: &Path) -> Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if ![MARKER, "lost+found"].iter().any(|kept| entry.file_name() == *kept) {
-            if entry.file_type()?.is_dir() { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }?;
+        if ![MARKER, "lost+found"]
+            .iter()
+            .any(|kept| entry.file_name() == *kept)
+        {
+            if entry.file_type()?.is_dir() {
+                fs::remove_dir_all(entry.path())
+            } else {
+                fs::remove_file(entry.path())
+            }?;
         }
     }
     Ok(())
@@ -84,16 +100,29 @@ fn fill(
     mut reader: Reader<impl Read>,
     indexing: impl FnOnce(),
 ) -> Result<()> {
-    let store = Store::open(folder, Options { key: header.key, ..options }, Database::empty_schema())?;
+    let store = Store::open(
+        folder,
+        Options {
+            key: header.key,
+            ..options
+        },
+        Database::empty_schema(),
+    )?;
     store.enrol(header.fleet, header.holdings.clone())?;
     let (mut publication, mut batch) = (Publication::default(), store.batch());
     loop {
         match reader.read()? {
             Record::File { .. } | Record::Local { .. } if header.is_seed() => {}
-            Record::File { name, bytes } if OWN_FILES.contains(&name) => store.keep_spare(name, bytes.0)?,
+            Record::File { name, bytes } if OWN_FILES.contains(&name) => {
+                store.keep_spare(name, bytes.0)?
+            }
             Record::File { .. } => bail!("the file is damaged"),
             Record::Local { key, value } => publication.put_local(key.0, value.0),
-            Record::Head { scope, writer, head } => _ = publication.heads.insert((scope, writer), head),
+            Record::Head {
+                scope,
+                writer,
+                head,
+            } => _ = publication.heads.insert((scope, writer), head),
             Record::Row { key, document } => batch.add_row(key, Document::decode(document.0)?)?,
             Record::End => break,
         }

@@ -36,7 +36,12 @@ pub fn save(
         "this node does not hold all of those scopes; make the seed on a depot"
     );
     let key = matches!(contents, Contents::Backup).then(|| store.key().secret());
-    let header = Header { key, node: node.to_owned(), fleet: snapshot.fleet(), holdings };
+    let header = Header {
+        key,
+        node: node.to_owned(),
+        fleet: snapshot.fleet(),
+        holdings,
+    };
     let mut writer = Writer::new(out, &header)?;
     if !header.is_seed() {
         write_identity(store, &snapshot, &mut writer)?;
@@ -46,24 +51,50 @@ pub fn save(
     writer.finish()
 }
 
-fn write_identity(store: &Store, snapshot: &Snapshot, writer: &mut Writer<impl Write>) -> Result<()> {
-    for name in OWN_FILES.into_iter().filter(|name| store.folder().join(name).exists()) {
-        writer.write(&Record::File { name, bytes: Bytes(&std::fs::read(store.folder().join(name))?) })?;
+fn write_identity(
+    store: &Store,
+    snapshot: &Snapshot,
+    writer: &mut Writer<impl Write>,
+) -> Result<()> {
+    for name in OWN_FILES
+        .into_iter()
+        .filter(|name| store.folder().join(name).exists())
+    {
+        writer.write(&Record::File {
+            name,
+            bytes: Bytes(&std::fs::read(store.folder().join(name))?),
+        })?;
     }
     let mut locals = snapshot.locals(&[]);
     while let Some((key, value)) = locals.advance()? {
-        writer.write(&Record::Local { key: Bytes(key), value: Bytes(value) })?;
+        writer.write(&Record::Local {
+            key: Bytes(key),
+            value: Bytes(value),
+        })?;
     }
     Ok(())
 }
 
-fn write_heads(store: &Store, snapshot: &Snapshot, holdings: &Holdings, out: &mut Writer<impl Write>) -> Result<()> {
-    for scope in snapshot.scopes()?.into_iter().filter(|scope| holdings.contains(*scope)) {
+fn write_heads(
+    store: &Store,
+    snapshot: &Snapshot,
+    holdings: &Holdings,
+    out: &mut Writer<impl Write>,
+) -> Result<()> {
+    for scope in snapshot
+        .scopes()?
+        .into_iter()
+        .filter(|scope| holdings.contains(*scope))
+    {
         for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let (writer, mut head) = found?;
             // A seeded node passes it on, and must be believed.
             store.sign_head(scope, &mut head);
-            out.write(&Record::Head { scope, writer, head })?;
+            out.write(&Record::Head {
+                scope,
+                writer,
+                head,
+            })?;
         }
     }
     Ok(())
@@ -88,7 +119,10 @@ fn write_rows(
         if !cells.is_empty() {
             encoded.clear();
             Document::from_cells(cells).encode(&mut encoded);
-            writer.write(&Record::Row { key, document: Bytes(&encoded) })?;
+            writer.write(&Record::Row {
+                key,
+                document: Bytes(&encoded),
+            })?;
         }
     }
     progress(total, total)

@@ -34,7 +34,12 @@ const SOCKET_BUFFER: usize = 4 << 20;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 8).max(1));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name("link").enable_all().build().expect("the links' threads should start")
+    builder
+        .worker_threads(threads)
+        .thread_name("link")
+        .enable_all()
+        .build()
+        .expect("the links' threads should start")
 });
 
 /// An emulated link to one address. It closes when dropped.
@@ -55,9 +60,18 @@ impl Link {
         let _runtime = RUNTIME.enter();
         let front = open_socket(Ipv4Addr::LOCALHOST)?;
         let address = front.local_addr()?;
-        let shared = Arc::new(Shared { started: Instant::now(), model: Mutex::new(Model::new(profile, seed)) });
-        let relay = RUNTIME.spawn(relay_up(shared.clone(), front, target)).abort_handle();
-        Ok(Self { address, shared, relay })
+        let shared = Arc::new(Shared {
+            started: Instant::now(),
+            model: Mutex::new(Model::new(profile, seed)),
+        });
+        let relay = RUNTIME
+            .spawn(relay_up(shared.clone(), front, target))
+            .abort_handle();
+        Ok(Self {
+            address,
+            shared,
+            relay,
+        })
     }
 
     /// The address to give a node as its peer, in place of the target's.
@@ -83,7 +97,10 @@ impl Link {
 
     /// Changes how the link treats packets from now on.
     pub fn set_profile(&self, profile: Profile) {
-        self.shared.model.lock().set_profile(self.shared.started.elapsed(), profile);
+        self.shared
+            .model
+            .lock()
+            .set_profile(self.shared.started.elapsed(), profile);
     }
 
     /// What has gone one way since the link started or was last reset.
@@ -128,30 +145,50 @@ impl Lane {
     fn open(shared: &Arc<Shared>, direction: Direction, tasks: &mut JoinSet<()>) -> Self {
         let (under_way, packets) = mpsc::unbounded_channel();
         tasks.spawn(deliver(shared.clone(), direction, packets));
-        Self { shared: shared.clone(), direction, under_way }
+        Self {
+            shared: shared.clone(),
+            direction,
+            under_way,
+        }
     }
 
     fn send(&self, payload: &[u8], socket: &Arc<UdpSocket>, destination: SocketAddr) {
         let mut model = self.shared.model.lock();
-        if let Some(arrival) = model.send(self.shared.started.elapsed(), self.direction, payload.len()) {
+        if let Some(arrival) =
+            model.send(self.shared.started.elapsed(), self.direction, payload.len())
+        {
             let arrival = self.shared.started + arrival;
             // This fails only while the link is closing.
-            let _ =
-                self.under_way.send(Packet { arrival, socket: socket.clone(), destination, payload: payload.into() });
+            let _ = self.under_way.send(Packet {
+                arrival,
+                socket: socket.clone(),
+                destination,
+                payload: payload.into(),
+            });
         }
     }
 }
 
-async fn deliver(shared: Arc<Shared>, direction: Direction, mut packets: mpsc::UnboundedReceiver<Packet>) {
+async fn deliver(
+    shared: Arc<Shared>,
+    direction: Direction,
+    mut packets: mpsc::UnboundedReceiver<Packet>,
+) {
     while let Some(packet) = packets.recv().await {
         // Even a sleep that is already due waits for the timer's next millisecond.
         if packet.arrival > Instant::now() {
             tokio::time::sleep_until(packet.arrival).await;
         }
-        let up = shared.model.lock().is_up(shared.started.elapsed(), direction);
+        let up = shared
+            .model
+            .lock()
+            .is_up(shared.started.elapsed(), direction);
         if up {
             // A packet for a node that is down is lost, as on any network.
-            let _ = packet.socket.send_to(&packet.payload, packet.destination).await;
+            let _ = packet
+                .socket
+                .send_to(&packet.payload, packet.destination)
+                .await;
         }
     }
 }
@@ -167,18 +204,34 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
     let mut tasks = JoinSet::new();
     let up = Lane::open(&shared, Direction::Up, &mut tasks);
     let down = Lane::open(&shared, Direction::Down, &mut tasks);
-    let towards_target = if target.ip().is_loopback() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    let towards_target = if target.ip().is_loopback() {
+        Ipv4Addr::LOCALHOST
+    } else {
+        Ipv4Addr::UNSPECIFIED
+    };
     let mut diallers = HashMap::<SocketAddr, Dialler>::new();
     let mut buffer = [0; PACKET_BUFFER];
     loop {
-        let Ok((size, from)) = front.recv_from(&mut buffer).await else { continue };
+        let Ok((size, from)) = front.recv_from(&mut buffer).await else {
+            continue;
+        };
         if !diallers.contains_key(&from) {
-            let silent = diallers.extract_if(|_, dialler| dialler.last_heard.elapsed() > FORGET_AFTER);
+            let silent =
+                diallers.extract_if(|_, dialler| dialler.last_heard.elapsed() > FORGET_AFTER);
             silent.for_each(|(_, dialler)| dialler.relay.abort());
             while tasks.try_join_next().is_some() {}
-            let Ok(back) = open_socket(towards_target) else { continue };
+            let Ok(back) = open_socket(towards_target) else {
+                continue;
+            };
             let relay = tasks.spawn(relay_down(down.clone(), back.clone(), front.clone(), from));
-            diallers.insert(from, Dialler { back, last_heard: Instant::now(), relay });
+            diallers.insert(
+                from,
+                Dialler {
+                    back,
+                    last_heard: Instant::now(),
+                    relay,
+                },
+            );
         }
         if let Some(dialler) = diallers.get_mut(&from) {
             dialler.last_heard = Instant::now();
@@ -211,7 +264,9 @@ mod tests {
 
     fn socket() -> UdpSocket {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_secs(30)))
+            .unwrap();
         socket
     }
 
@@ -231,7 +286,13 @@ mod tests {
             server.send_to(b"answer", from).unwrap();
             assert_eq!(receive(&client), (b"answer".to_vec(), link.address()));
         }
-        assert_eq!((link.traffic(Direction::Up).bytes, link.traffic(Direction::Down).bytes), (8, 12));
+        assert_eq!(
+            (
+                link.traffic(Direction::Up).bytes,
+                link.traffic(Direction::Down).bytes
+            ),
+            (8, 12)
+        );
     }
 
     #[test]

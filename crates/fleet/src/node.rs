@@ -36,8 +36,13 @@ impl Fleet {
     /// A fleet in a folder that stays.
     pub fn at(binary: impl Into<PathBuf>, folder: impl Into<PathBuf>) -> Result<Self> {
         let folder = folder.into();
-        fs::create_dir_all(&folder).with_context(|| format!("could not create {}", folder.display()))?;
-        Ok(Self { binary: binary.into(), folder, _temporary: None })
+        fs::create_dir_all(&folder)
+            .with_context(|| format!("could not create {}", folder.display()))?;
+        Ok(Self {
+            binary: binary.into(),
+            folder,
+            _temporary: None,
+        })
     }
 
     /// A fleet in a folder that is deleted when it and its nodes have been dropped.
@@ -48,7 +53,11 @@ impl Fleet {
     /// The same, under `parent`.
     pub fn temporary_in(binary: impl Into<PathBuf>, parent: &Path) -> Result<Self> {
         let temporary = TempDir::with_prefix_in("siding-", parent)?;
-        Ok(Self { binary: binary.into(), folder: temporary.path().into(), _temporary: Some(Arc::new(temporary)) })
+        Ok(Self {
+            binary: binary.into(),
+            folder: temporary.path().into(),
+            _temporary: Some(Arc::new(temporary)),
+        })
     }
 
     /// The folder that holds the nodes' folders and logs.
@@ -170,7 +179,12 @@ impl NodeBuilder {
     /// Gives the node its addresses, and leaves it to be started later.
     pub fn stopped(self) -> Result<Node> {
         let status_port = self.has_status_page.then(Port::claim).transpose()?;
-        Ok(Node { process: None, port: Port::claim()?, status_port, settings: self })
+        Ok(Node {
+            process: None,
+            port: Port::claim()?,
+            status_port,
+            settings: self,
+        })
     }
 }
 
@@ -212,7 +226,10 @@ impl Node {
 
     /// A connection URL that psql and most drivers take.
     pub fn url(&self) -> String {
-        format!("postgresql://siding:{PASSWORD}@{}/siding", self.sql_address())
+        format!(
+            "postgresql://siding:{PASSWORD}@{}/siding",
+            self.sql_address()
+        )
     }
 
     /// Opens a SQL connection.
@@ -233,8 +250,16 @@ impl Node {
     /// Waits until this node and its peers show all that either has now.
     pub fn wait_for_sync(&self) -> Result<()> {
         let seconds = self.settings.patience.as_secs();
-        let row = self.connect()?.query_one(&format!("SELECT siding.wait_for_sync(interval '{seconds} s')"), &[])?;
-        ensure!(row.try_get::<_, bool>(0)?, "{} was not in sync after {seconds} s:\n{}", self.name(), self.log_tail());
+        let row = self.connect()?.query_one(
+            &format!("SELECT siding.wait_for_sync(interval '{seconds} s')"),
+            &[],
+        )?;
+        ensure!(
+            row.try_get::<_, bool>(0)?,
+            "{} was not in sync after {seconds} s:\n{}",
+            self.name(),
+            self.log_tail()
+        );
         Ok(())
     }
 
@@ -247,32 +272,57 @@ impl Node {
             }
             match self.connect() {
                 Ok(_) => Ok(true),
-                Err(error) if error.code().is_none_or(|code| *code == SqlState::CANNOT_CONNECT_NOW) => Ok(false),
+                Err(error)
+                    if error
+                        .code()
+                        .is_none_or(|code| *code == SqlState::CANNOT_CONNECT_NOW) =>
+                {
+                    Ok(false)
+                }
                 Err(error) => Err(error.into()),
             }
         });
-        ready.with_context(|| format!("{} did not start; its log ends:\n{}", self.name(), self.log_tail()))
+        ready.with_context(|| {
+            format!(
+                "{} did not start; its log ends:\n{}",
+                self.name(),
+                self.log_tail()
+            )
+        })
     }
 
     /// Stops it with SIGTERM, and fails unless it ends cleanly.
     pub fn stop(&mut self) -> Result<()> {
         self.process()?.signal(Signal::TERM)?;
         let status = self.wait_for_exit()?;
-        ensure!(status.success(), "{} ended with {status}:\n{}", self.name(), self.log_tail());
+        ensure!(
+            status.success(),
+            "{} ended with {status}:\n{}",
+            self.name(),
+            self.log_tail()
+        );
         Ok(())
     }
 
     /// Waits for it to end of its own accord.
     pub fn wait_for_exit(&mut self) -> Result<ExitStatus> {
         let patience = self.settings.patience;
-        let status = self.process()?.wait(patience).with_context(|| self.log_tail())?;
+        let status = self
+            .process()?
+            .wait(patience)
+            .with_context(|| self.log_tail())?;
         self.process = None;
         Ok(status)
     }
 
     /// How it ended, if it has done so of its own accord since it was last started.
     pub fn exit_status(&mut self) -> Result<Option<ExitStatus>> {
-        Ok(self.process.as_mut().map(Process::exit_status).transpose()?.flatten())
+        Ok(self
+            .process
+            .as_mut()
+            .map(Process::exit_status)
+            .transpose()?
+            .flatten())
     }
 
     /// Ends it with SIGKILL, as a crash would.
@@ -320,7 +370,10 @@ impl Node {
 
     /// The CPU time and memory of its process.
     pub fn usage(&self) -> Result<Usage> {
-        Usage::of(self.process_id().with_context(|| format!("{} is not running", self.name()))?)
+        Usage::of(
+            self.process_id()
+                .with_context(|| format!("{} is not running", self.name()))?,
+        )
     }
 
     /// All that it has logged, over all of its runs.
@@ -335,21 +388,43 @@ impl Node {
     }
 
     fn log_path(&self) -> PathBuf {
-        self.settings.fleet.folder.join(format!("{}.log", self.name()))
+        self.settings
+            .fleet
+            .folder
+            .join(format!("{}.log", self.name()))
     }
 
     fn process(&mut self) -> Result<&mut Process> {
-        self.process.as_mut().with_context(|| format!("{} is not running", self.settings.name))
+        self.process
+            .as_mut()
+            .with_context(|| format!("{} is not running", self.settings.name))
     }
 
     fn command(&self) -> Command {
         let settings = &self.settings;
         let mut command = tethered("KILL");
         if let Some(cores) = &settings.cores {
-            command.args(["taskset", "-c", &cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",")]);
+            command.args([
+                "taskset",
+                "-c",
+                &cores
+                    .iter()
+                    .map(usize::to_string)
+                    .collect::<Vec<_>>()
+                    .join(","),
+            ]);
         }
-        command.arg(&settings.fleet.binary).arg("serve").arg("--data").arg(&settings.data);
-        command.args(["--name", &settings.name, "--listen", &self.sql_address().to_string()]);
+        command
+            .arg(&settings.fleet.binary)
+            .arg("serve")
+            .arg("--data")
+            .arg(&settings.data);
+        command.args([
+            "--name",
+            &settings.name,
+            "--listen",
+            &self.sql_address().to_string(),
+        ]);
         if settings.listens {
             command.args(["--sync-listen", &self.sync_address().to_string()]);
         }
@@ -362,7 +437,10 @@ impl Node {
         for peer in &settings.peers {
             command.args(["--peer", &peer.to_string()]);
         }
-        command.args(&settings.arguments).env("SIDING_PASSWORD", PASSWORD).envs(settings.environment.iter().cloned());
+        command
+            .args(&settings.arguments)
+            .env("SIDING_PASSWORD", PASSWORD)
+            .envs(settings.environment.iter().cloned());
         command
     }
 }

@@ -23,8 +23,9 @@ impl Port {
     /// Claims any free port.
     pub fn claim() -> io::Result<Self> {
         let ephemeral = ephemeral_ports();
-        let mut candidates =
-            (0..ATTEMPTS).map(|_| rand::random_range(PORTS)).filter(|number| !ephemeral.contains(number));
+        let mut candidates = (0..ATTEMPTS)
+            .map(|_| rand::random_range(PORTS))
+            .filter(|number| !ephemeral.contains(number));
         let claimed = candidates.find_map(|number| Self::claim_number(number).ok());
         claimed.map_or_else(|| Self::claim_number(PORTS.start), Ok)
     }
@@ -35,21 +36,31 @@ impl Port {
     }
 
     fn claim_number(number: u16) -> io::Result<Self> {
-        let claim = UnixDatagram::bind_addr(&net::SocketAddr::from_abstract_name(format!("siding-port-{number}"))?)?;
+        let claim = UnixDatagram::bind_addr(&net::SocketAddr::from_abstract_name(format!(
+            "siding-port-{number}"
+        ))?)?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
         let in_use = |error: io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        if TcpListener::bind(address).is_err_and(in_use) || UdpSocket::bind(address).is_err_and(in_use) {
+        if TcpListener::bind(address).is_err_and(in_use)
+            || UdpSocket::bind(address).is_err_and(in_use)
+        {
             return Err(io::ErrorKind::AddrInUse.into());
         }
         // A child that another thread is forking holds a copy of those probes until it executes its program.
         crate::process::wait_for_forks();
-        Ok(Self { address, _claim: claim })
+        Ok(Self {
+            address,
+            _claim: claim,
+        })
     }
 }
 
 /// The ports that the kernel gives to outgoing connections.
 fn ephemeral_ports() -> RangeInclusive<u16> {
-    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-    let mut bounds = setting.split_whitespace().filter_map(|bound| bound.parse().ok());
+    let setting =
+        std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut bounds = setting
+        .split_whitespace()
+        .filter_map(|bound| bound.parse().ok());
     bounds.next().unwrap_or(32_768)..=bounds.next().unwrap_or(60_999)
 }

@@ -29,7 +29,9 @@ pub struct Postgres {
 impl Postgres {
     /// The path of one of PostgreSQL's programs, such as `psql` or `pgbench`.
     pub fn program(name: &str) -> PathBuf {
-        std::env::var_os("POSTGRES_BIN").map_or_else(|| PROGRAMS.into(), PathBuf::from).join(name)
+        std::env::var_os("POSTGRES_BIN")
+            .map_or_else(|| PROGRAMS.into(), PathBuf::from)
+            .join(name)
     }
 
     /// Starts a new server, with settings such as `"fsync=off"`.
@@ -41,19 +43,46 @@ impl Postgres {
         let read_log = || fs::read_to_string(&log).unwrap_or_default();
 
         let mut initdb = command("initdb");
-        initdb.args(["--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8"]).arg(&data);
+        initdb
+            .args([
+                "--no-sync",
+                "--auth=trust",
+                "--username=postgres",
+                "--locale=C",
+                "--encoding=UTF8",
+            ])
+            .arg(&data);
         let status = Process::start(initdb, &log)?.wait(PATIENCE)?;
-        ensure!(status.success(), "initdb failed; is the package postgresql-15 installed?\n{}", read_log());
+        ensure!(
+            status.success(),
+            "initdb failed; is the package postgresql-15 installed?\n{}",
+            read_log()
+        );
 
         let port = Port::claim()?;
         let mut server = command("postgres");
-        server.arg("-D").arg(&data).args(["-h", "127.0.0.1", "-p", &port.address().port().to_string()]);
-        for setting in ["unix_socket_directories=", "timezone=UTC"].iter().chain(settings) {
+        server.arg("-D").arg(&data).args([
+            "-h",
+            "127.0.0.1",
+            "-p",
+            &port.address().port().to_string(),
+        ]);
+        for setting in ["unix_socket_directories=", "timezone=UTC"]
+            .iter()
+            .chain(settings)
+        {
             server.args(["-c", setting]);
         }
-        let mut postgres = Self { process: Process::start(server, &log)?, port, _folder: folder };
+        let mut postgres = Self {
+            process: Process::start(server, &log)?,
+            port,
+            _folder: folder,
+        };
         wait_until("PostgreSQL accepts logins", PATIENCE, || {
-            ensure!(postgres.process.exit_status()?.is_none(), "PostgreSQL ended");
+            ensure!(
+                postgres.process.exit_status()?.is_none(),
+                "PostgreSQL ended"
+            );
             Ok(postgres.connect().is_ok())
         })
         .with_context(read_log)?;
@@ -79,7 +108,10 @@ impl Postgres {
 impl Drop for Postgres {
     /// Unlike SIGKILL, SIGQUIT makes the server end its children and free its shared memory.
     fn drop(&mut self) {
-        let _ = self.process.signal(Signal::QUIT).and_then(|()| self.process.wait(PATIENCE));
+        let _ = self
+            .process
+            .signal(Signal::QUIT)
+            .and_then(|()| self.process.wait(PATIENCE));
     }
 }
 

@@ -21,7 +21,9 @@ static LAUNCHER: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
 
 fn on_launcher_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, result) = mpsc::channel();
-    LAUNCHER.send(Box::new(move || drop(sender.send(job())))).expect("the launcher thread never ends");
+    LAUNCHER
+        .send(Box::new(move || drop(sender.send(job()))))
+        .expect("the launcher thread never ends");
     result.recv().expect("the launcher thread never ends")
 }
 
@@ -45,8 +47,14 @@ impl Process {
     /// Starts `command`, with all of its output appended to `log`.
     pub(crate) fn start(mut command: Command, log: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        Ok(Self(on_launcher_thread(move || command.spawn()).context("could not run setpriv, from util-linux")?))
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        Ok(Self(
+            on_launcher_thread(move || command.spawn())
+                .context("could not run setpriv, from util-linux")?,
+        ))
     }
 
     pub(crate) fn id(&self) -> u32 {
@@ -66,7 +74,9 @@ impl Process {
     }
 
     pub(crate) fn wait(&mut self, patience: Duration) -> Result<ExitStatus> {
-        wait_until("the process ends", patience, || Ok(self.exit_status()?.is_some()))?;
+        wait_until("the process ends", patience, || {
+            Ok(self.exit_status()?.is_some())
+        })?;
         Ok(self.0.wait()?)
     }
 }
@@ -95,15 +105,28 @@ impl Usage {
     pub(crate) fn of(process: u32) -> Result<Self> {
         let status = fs::read_to_string(format!("/proc/{process}/status"))?;
         let bytes = |key: &str| -> Result<u64> {
-            let line = status.lines().find_map(|line| line.strip_prefix(key)).context("the process has ended")?;
+            let line = status
+                .lines()
+                .find_map(|line| line.strip_prefix(key))
+                .context("the process has ended")?;
             Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024)
         };
         // User and system time are the 12th and 13th fields after the command's name, which may itself hold spaces.
         let stat = fs::read_to_string(format!("/proc/{process}/stat"))?;
-        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+        let fields = stat
+            .rsplit(')')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace();
+        let ticks = fields
+            .skip(11)
+            .take(2)
+            .map(str::parse::<u64>)
+            .sum::<Result<u64, _>>()?;
         Ok(Self {
-            cpu: Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64),
+            cpu: Duration::from_secs_f64(
+                ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            ),
             resident: bytes("VmRSS:")?,
             peak_resident: bytes("VmHWM:")?,
             private: bytes("RssAnon:")?,
@@ -115,17 +138,29 @@ impl Usage {
 /// for each node.
 pub fn raise_open_file_limit() -> io::Result<()> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    Ok(rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+    Ok(rustix::process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?)
 }
 
 /// Asks `condition` until it holds or fails. `what` completes the sentence "waited until ...".
-pub fn wait_until(what: &str, patience: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+pub fn wait_until(
+    what: &str,
+    patience: Duration,
+    mut condition: impl FnMut() -> Result<bool>,
+) -> Result<()> {
     let start = Instant::now();
     while !condition()? {
         if start.elapsed() > patience {
             bail!("waited {patience:?} in vain until {what}");
         }
-        std::thread::sleep((start.elapsed() / 10).clamp(Duration::from_millis(2), Duration::from_millis(50)));
+        std::thread::sleep(
+            (start.elapsed() / 10).clamp(Duration::from_millis(2), Duration::from_millis(50)),
+        );
     }
     Ok(())
 }

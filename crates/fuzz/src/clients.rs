@@ -19,9 +19,20 @@ pub const LOGIN: Target = Target {
         let first = message(b'p', b"SCRAM-SHA-256\0\0\0\0\x0cn,,n=,r=abcd");
         let tls_refused = sized(&80_877_103_u32.to_be_bytes());
         let cancel = sized(&[&80_877_102_u32.to_be_bytes()[..], &[1; 8]].concat());
-        vec![[tls_refused, sized(STARTUP), first, message(b'p', b"c=biws,r=abcd,p=AAAA")].concat(), cancel]
+        vec![
+            [
+                tls_refused,
+                sized(STARTUP),
+                first,
+                message(b'p', b"c=biws,r=abcd,p=AAAA"),
+            ]
+            .concat(),
+            cancel,
+        ]
     },
-    run: |specimen, input| exchange(TcpStream::connect(specimen.address).unwrap(), input).contains(&b'R'),
+    run: |specimen, input| {
+        exchange(TcpStream::connect(specimen.address).unwrap(), input).contains(&b'R')
+    },
 };
 
 /// A session's bytes.
@@ -38,14 +49,27 @@ pub const MESSAGES: Target = Target {
             message(b'C', b"Ss\0"),
             message(b'S', b""),
         ];
-        let copy = [query("COPY parent FROM STDIN"), message(b'd', b"99\t1\tx\n"), message(b'f', b"no\0")];
+        let copy = [
+            query("COPY parent FROM STDIN"),
+            message(b'd', b"99\t1\tx\n"),
+            message(b'f', b"no\0"),
+        ];
         vec![
             extended.concat(),
             copy.concat(),
-            [query("SET DateStyle = SQL; TABLE joined"), message(b'X', b"")].concat(),
+            [
+                query("SET DateStyle = SQL; TABLE joined"),
+                message(b'X', b""),
+            ]
+            .concat(),
         ]
     },
-    run: |specimen, input| is_success(&exchange(log_in(specimen), &[&query("BEGIN"), input].concat())),
+    run: |specimen, input| {
+        is_success(&exchange(
+            log_in(specimen),
+            &[&query("BEGIN"), input].concat(),
+        ))
+    },
 };
 
 /// A format, and the data of a COPY.
@@ -54,18 +78,32 @@ pub const COPY: Target = Target {
     seeds: |specimen| {
         let seed = |(number, format)| {
             let (mut client, mut seed) = (specimen.client.lock().unwrap(), vec![number]);
-            let sql = format!("COPY (SELECT {COLUMNS} FROM child LIMIT 2) TO STDOUT (FORMAT {format})");
-            client.copy_out(&sql).unwrap().read_to_end(&mut seed).unwrap();
+            let sql =
+                format!("COPY (SELECT {COLUMNS} FROM child LIMIT 2) TO STDOUT (FORMAT {format})");
+            client
+                .copy_out(&sql)
+                .unwrap()
+                .read_to_end(&mut seed)
+                .unwrap();
             seed
         };
         (0..).zip(FORMATS).map(seed).collect()
     },
     run: |specimen, input| {
-        let Some((&format, data)) = input.split_first() else { return false };
+        let Some((&format, data)) = input.split_first() else {
+            return false;
+        };
         let format = FORMATS[usize::from(format) % FORMATS.len()];
-        let start = query(&format!("BEGIN; COPY child ({COLUMNS}) FROM STDIN (FORMAT {format})"));
+        let start = query(&format!(
+            "BEGIN; COPY child ({COLUMNS}) FROM STDIN (FORMAT {format})"
+        ));
         let (first, second) = data.split_at(data.len() / 2);
-        let messages = [start, message(b'd', first), message(b'd', second), message(b'c', b"")];
+        let messages = [
+            start,
+            message(b'd', first),
+            message(b'd', second),
+            message(b'c', b""),
+        ];
         is_success(&exchange(log_in(specimen), &messages.concat()))
     },
 };
@@ -75,7 +113,12 @@ const COLUMNS: &str = "parent, n, f, at, span, j, list, b, m, p, d, u, r, addres
 /// The text of statements.
 pub const SQL: Target = Target {
     name: "sql",
-    seeds: |_| include_str!("specimen.sql").split_inclusive(";\n").map(Vec::from).collect(),
+    seeds: |_| {
+        include_str!("specimen.sql")
+            .split_inclusive(";\n")
+            .map(Vec::from)
+            .collect()
+    },
     run: |_, input| siding_syntax::parse(&String::from_utf8_lossy(input)).is_ok(),
 };
 
@@ -92,14 +135,19 @@ fn query(sql: &str) -> Vec<u8> {
 }
 
 fn is_success(answers: &[u8]) -> bool {
-    !answers.windows(6).any(|field| field == b"SERROR" || field == b"SFATAL")
+    !answers
+        .windows(6)
+        .any(|field| field == b"SERROR" || field == b"SFATAL")
 }
 
 fn log_in(specimen: &Specimen) -> TcpStream {
     let mut stream = TcpStream::connect(specimen.address).unwrap();
     let mut ask = |request: &[u8]| {
         let mut header = [0; 9];
-        stream.write_all(request).and_then(|()| stream.read_exact(&mut header)).unwrap();
+        stream
+            .write_all(request)
+            .and_then(|()| stream.read_exact(&mut header))
+            .unwrap();
         let mut body = vec![0; u32::from_be_bytes(header[1..5].try_into().unwrap()) as usize - 8];
         stream.read_exact(&mut body).unwrap();
         body
@@ -107,7 +155,12 @@ fn log_in(specimen: &Specimen) -> TcpStream {
     ask(&sized(STARTUP));
     let mut scram = ScramSha256::new(NAME.as_bytes(), ChannelBinding::unsupported());
     let length = (scram.message().len() as u32).to_be_bytes();
-    scram.update(&ask(&message(b'p', &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat()))).unwrap();
+    scram
+        .update(&ask(&message(
+            b'p',
+            &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat(),
+        )))
+        .unwrap();
     scram.finish(&ask(&message(b'p', scram.message()))).unwrap();
     stream
 }
@@ -115,7 +168,9 @@ fn log_in(specimen: &Specimen) -> TcpStream {
 /// Sends the bytes, and returns all that the node says before it hangs up, which it may do at any point.
 fn exchange(mut stream: TcpStream, bytes: &[u8]) -> Vec<u8> {
     let mut answers = Vec::new();
-    _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
+    _ = stream
+        .write_all(bytes)
+        .and_then(|()| stream.shutdown(Shutdown::Write));
     _ = stream.read_to_end(&mut answers);
     answers
 }

@@ -6,12 +6,23 @@ use crate::Target;
 
 pub const DOCUMENTS: Target = Target {
     name: "documents",
-    seeds: |specimen| specimen.documents().iter().map(|(_, document)| encode(document)).collect(),
+    seeds: |specimen| {
+        specimen
+            .documents()
+            .iter()
+            .map(|(_, document)| encode(document))
+            .collect()
+    },
     run: |_, input| {
         _ = Record(input).visit(ColumnId(u32::MAX), |_, _| Ok::<_, Error>(()));
-        let Ok(document) = Document::decode(input) else { return false };
+        let Ok(document) = Document::decode(input) else {
+            return false;
+        };
         assert_eq!(Document::decode(&encode(&document)).unwrap(), document);
-        assert!(!document.clone().join(document.clone()), "a join with itself changes a document");
+        assert!(
+            !document.clone().join(document.clone()),
+            "a join with itself changes a document"
+        );
         _ = (document.is_visible(), document.columns().count());
         true
     },
@@ -21,16 +32,27 @@ pub const DOCUMENTS: Target = Target {
 pub const DEFINITIONS: Target = Target {
     name: "definitions",
     seeds: |specimen| {
-        let definitions = specimen.documents().into_iter().filter(|(key, _)| key.table == DEFINITIONS_TABLE);
+        let definitions = specimen
+            .documents()
+            .into_iter()
+            .filter(|(key, _)| key.table == DEFINITIONS_TABLE);
         definitions
-            .map(|(key, document)| [(key.row.0 as u32).to_be_bytes().into(), encode(&document)].concat())
+            .map(|(key, document)| {
+                [(key.row.0 as u32).to_be_bytes().into(), encode(&document)].concat()
+            })
             .collect()
     },
     run: |specimen, input| {
-        let Some((oid, document)) = input.split_first_chunk() else { return false };
-        let Ok(document) = Document::decode(document) else { return false };
-        let (key, snapshot) =
-            (RowKey::new(DEFINITIONS_TABLE, RowId(u32::from_be_bytes(*oid).into())), specimen.store.snapshot());
+        let Some((oid, document)) = input.split_first_chunk() else {
+            return false;
+        };
+        let Ok(document) = Document::decode(document) else {
+            return false;
+        };
+        let (key, snapshot) = (
+            RowKey::new(DEFINITIONS_TABLE, RowId(u32::from_be_bytes(*oid).into())),
+            specimen.store.snapshot(),
+        );
         if let Some(schema) = snapshot.schema().evolve(&[(key, document)]) {
             schema.stale_tables(&**snapshot.schema());
         }

@@ -10,13 +10,16 @@ use siding_fuzz::{Specimen, TARGETS, Target};
 static SUBJECT: LazyLock<(&Target, Specimen)> = LazyLock::new(|| {
     let name = std::env::var("SIDING_FUZZ_TARGET").unwrap_or_default();
     let Some(target) = TARGETS.iter().find(|target| target.name == name) else {
-        TARGETS.iter().for_each(|target| println!("{}", target.name));
+        TARGETS
+            .iter()
+            .for_each(|target| println!("{}", target.name));
         std::process::exit(i32::from(!name.is_empty()));
     };
     let specimen = Specimen::start();
     if let Some(corpus) = std::env::var_os("SIDING_FUZZ_CORPUS").map(PathBuf::from) {
         for (number, seed) in (target.seeds)(&specimen).iter().enumerate() {
-            std::fs::write(corpus.join(format!("seed-{number}")), seed).expect("the corpus is writable");
+            std::fs::write(corpus.join(format!("seed-{number}")), seed)
+                .expect("the corpus is writable");
         }
     }
     (target, specimen)

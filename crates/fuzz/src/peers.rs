@@ -7,8 +7,8 @@ use std::time::Instant;
 use siding_members::{Caller, Invite, Membership, Scopes, Terms};
 use siding_net::greeting::{Hello, Notice, Rejection, Run, decode_opening, encode_opening};
 use siding_store::{
-    Document, Heads, Holdings, Item, Need, NodeId, Options, Place, Publication, RowId, RowKey, ScopeId, Store, TableId,
-    Unindexed, WriterId,
+    Document, Heads, Holdings, Item, Need, NodeId, Options, Place, Publication, RowId, RowKey,
+    ScopeId, Store, TableId, Unindexed, WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, Replica, Review, Rights, Role, Session, inspect};
@@ -25,21 +25,39 @@ pub const INVITES: Target = Target {
 pub const GREETINGS: Target = Target {
     name: "greetings",
     seeds: |specimen| {
-        let credential = Membership::new(newcomer(specimen, "greeter")).roster().credential().unwrap();
+        let credential = Membership::new(newcomer(specimen, "greeter"))
+            .roster()
+            .credential()
+            .unwrap();
         let run = Run { number: 1, id: 2 };
-        let hello =
-            Hello { credential, run, joining: true, strict: true, clock: 3, your_last_run: Some(run), witness: None };
+        let hello = Hello {
+            credential,
+            run,
+            joining: true,
+            strict: true,
+            clock: 3,
+            your_last_run: Some(run),
+            witness: None,
+        };
         let notice = postcard::to_stdvec(&Notice::Neighbours(vec![1, 2])).unwrap();
-        vec![encode_opening(&hello).into(), encode_opening(&Ok::<_, Rejection>(hello)).into(), notice]
+        vec![
+            encode_opening(&hello).into(),
+            encode_opening(&Ok::<_, Rejection>(hello)).into(),
+            notice,
+        ]
     },
     run: |specimen, input| {
         let admit = |hello: Hello| {
             let membership = specimen.network.membership();
             let claimed = membership.roster().bearer(&hello.credential).unwrap().node;
-            membership.admit(claimed, &hello.credential, Caller::Peer).unwrap().is_ok()
+            membership
+                .admit(claimed, &hello.credential, Caller::Peer)
+                .unwrap()
+                .is_ok()
         };
         let answer = decode_opening::<Result<Hello, Rejection>>(input).flatten();
-        decode_opening(input).or(answer).is_ok_and(admit) | postcard::from_bytes::<Notice>(input).is_ok()
+        decode_opening(input).or(answer).is_ok_and(admit)
+            | postcard::from_bytes::<Notice>(input).is_ok()
     },
 };
 
@@ -47,13 +65,32 @@ pub const STRICT: Target = Target {
     name: "strict",
     seeds: |specimen| {
         let (key, document) = specimen.documents().pop().unwrap();
-        let (id, rows) = (document.cells()[0].version, vec![(key, disk::encode(&document))]);
-        let after = vec![Need { scope: ScopeId(1), writer: id.author, position: 1 }];
-        let messages = [Message::Part { id, number: 0, rows }, Message::Prepare { id, rows: 1, after }];
-        messages.iter().map(|message| postcard::to_stdvec(message).unwrap()).collect()
+        let (id, rows) = (
+            document.cells()[0].version,
+            vec![(key, disk::encode(&document))],
+        );
+        let after = vec![Need {
+            scope: ScopeId(1),
+            writer: id.author,
+            position: 1,
+        }];
+        let messages = [
+            Message::Part {
+                id,
+                number: 0,
+                rows,
+            },
+            Message::Prepare { id, rows: 1, after },
+        ];
+        messages
+            .iter()
+            .map(|message| postcard::to_stdvec(message).unwrap())
+            .collect()
     },
     run: |_, input| match postcard::from_bytes(input) {
-        Ok(Message::Part { rows, .. }) => rows.iter().all(|(_, document)| Document::decode(document).is_ok()),
+        Ok(Message::Part { rows, .. }) => rows
+            .iter()
+            .all(|(_, document)| Document::decode(document).is_ok()),
         other => other.is_ok(),
     },
 };
@@ -75,16 +112,29 @@ pub const BULK: Target = Target {
 pub const ROWS: Target = Target {
     name: "rows",
     seeds: |specimen| {
-        let rows = specimen.documents().into_iter().filter(|(key, _)| !key.table.is_catalog());
-        rows.map(|(key, document)| [key.table.0.to_be_bytes().into(), disk::encode(&document)].concat()).collect()
+        let rows = specimen
+            .documents()
+            .into_iter()
+            .filter(|(key, _)| !key.table.is_catalog());
+        rows.map(|(key, document)| {
+            [key.table.0.to_be_bytes().into(), disk::encode(&document)].concat()
+        })
+        .collect()
     },
     run: |specimen, input| {
-        let Some((table, document)) = input.split_first_chunk() else { return false };
+        let Some((table, document)) = input.split_first_chunk() else {
+            return false;
+        };
         let key = RowKey::new(TableId(u32::from_be_bytes(*table)), RowId(1));
         let is_merged = !key.table.is_catalog() && merge(&specimen.store, key, document).is_ok();
         if is_merged {
             let read = "TABLE parent; TABLE child; SELECT n FROM child ORDER BY n DESC; TABLE siding.conflicts";
-            specimen.client.lock().unwrap().batch_execute(read).expect("no peer can make a table unreadable");
+            specimen
+                .client
+                .lock()
+                .unwrap()
+                .batch_execute(read)
+                .expect("no peer can make a table unreadable");
             specimen.store.lose_rows([key].into()).unwrap();
         }
         is_merged
@@ -94,34 +144,72 @@ pub const ROWS: Target = Target {
 fn merge(store: &Store, key: RowKey, document: &[u8]) -> siding_store::Result<()> {
     static POSITION: AtomicU64 = AtomicU64::new(1);
     let mut batch = store.batch();
-    for cells in Document::decode(document)?.cells().chunk_by(|one, other| one.scope == other.scope) {
+    for cells in Document::decode(document)?
+        .cells()
+        .chunk_by(|one, other| one.scope == other.scope)
+    {
         let place = Place::new(WriterId(1), POSITION.fetch_add(1, Ordering::Relaxed));
-        batch.add(Item { key, scope: cells[0].scope, place, cells: cells.to_vec() })?;
+        batch.add(Item {
+            key,
+            scope: cells[0].scope,
+            place,
+            cells: cells.to_vec(),
+        })?;
     }
     store.publish(Publication::new(vec![batch], Heads::new()))
 }
 
 fn invite(specimen: &Specimen) -> Invite {
-    specimen.network.membership().create_invites(&Terms::new(Scopes::only(["1", "2"])), 1).unwrap().remove(0)
+    specimen
+        .network
+        .membership()
+        .create_invites(&Terms::new(Scopes::only(["1", "2"])), 1)
+        .unwrap()
+        .remove(0)
 }
 
 fn newcomer(specimen: &Specimen, name: &str) -> Arc<Store> {
-    let store =
-        Arc::new(Store::open(&specimen.folder.path().join(name), Options::default(), Arc::new(Unindexed)).unwrap());
-    Membership::new(store.clone()).join(&invite(specimen), name).unwrap();
+    let store = Arc::new(
+        Store::open(
+            &specimen.folder.path().join(name),
+            Options::default(),
+            Arc::new(Unindexed),
+        )
+        .unwrap(),
+    );
+    Membership::new(store.clone())
+        .join(&invite(specimen), name)
+        .unwrap();
     store
 }
 
 /// The bodies of the control and bulk frames by which a newcomer gets its first copy.
 fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
-    let (stores, now) = ([newcomer(specimen, name), specimen.store.clone()], Instant::now());
+    let (stores, now) = (
+        [newcomer(specimen, name), specimen.store.clone()],
+        Instant::now(),
+    );
     let session = |end: usize, role| {
         let folder = specimen.folder.path().join(format!("{name}-{end}"));
-        let config = siding_sync::Config { chunk_positions: 32, ..siding_sync::Config::new(folder) };
-        let replica = Replica::open(stores[end].clone(), Arc::new(Open), config, Box::new(|| ()), now).unwrap();
+        let config = siding_sync::Config {
+            chunk_positions: 32,
+            ..siding_sync::Config::new(folder)
+        };
+        let replica = Replica::open(
+            stores[end].clone(),
+            Arc::new(Open),
+            config,
+            Box::new(|| ()),
+            now,
+        )
+        .unwrap();
         Session::new(replica, stores[1 - end].node(), role)
     };
-    let (sessions, mut control, mut bulk) = ([session(0, Role::Dialler), session(1, Role::Listener)], vec![], vec![]);
+    let (sessions, mut control, mut bulk) = (
+        [session(0, Role::Dialler), session(1, Role::Listener)],
+        vec![],
+        vec![],
+    );
     sessions[0].ask();
     for end in [0, 1].repeat(10) {
         while let Some(frame) = sessions[end].next_control(now).unwrap() {
@@ -144,7 +232,10 @@ impl Authority for Open {
     }
 
     fn rights(&self, _: &NodeId) -> Option<Rights> {
-        Some(Rights { read: Holdings::Everything, write: Holdings::Everything })
+        Some(Rights {
+            read: Holdings::Everything,
+            write: Holdings::Everything,
+        })
     }
 
     fn review(&self, _: &[&Item]) -> Arc<dyn Review> {

@@ -26,8 +26,19 @@ pub struct Specimen {
 impl Specimen {
     pub fn start() -> Self {
         let folder = TempDir::new().unwrap();
-        let options = Options { cache_bytes: 16 << 20, threads: 1, ..Options::default() };
-        let store = Arc::new(Store::open(&folder.path().join("node"), options, Database::empty_schema()).unwrap());
+        let options = Options {
+            cache_bytes: 16 << 20,
+            threads: 1,
+            ..Options::default()
+        };
+        let store = Arc::new(
+            Store::open(
+                &folder.path().join("node"),
+                options,
+                Database::empty_schema(),
+            )
+            .unwrap(),
+        );
         let database = Database::new(store.clone()).unwrap();
         let config = siding_net::Config::new("specimen", folder.path().join("staging"));
         let network = Arc::new(Network::start(store.clone(), config).unwrap());
@@ -36,21 +47,43 @@ impl Specimen {
 
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let limits = Limits { connections: 100, message_size: 1 << 20, handshake_time: Duration::from_secs(60) };
+        let limits = Limits {
+            connections: 100,
+            message_size: 1 << 20,
+            handshake_time: Duration::from_secs(60),
+        };
         Server::start(listener, engine, None, limits).unwrap();
-        let mut client = Client::connect(&format!("postgresql://{LOGIN}:{LOGIN}@{address}/{LOGIN}"), NoTls).unwrap();
+        let mut client = Client::connect(
+            &format!("postgresql://{LOGIN}:{LOGIN}@{address}/{LOGIN}"),
+            NoTls,
+        )
+        .unwrap();
         client.batch_execute(include_str!("specimen.sql")).unwrap();
-        Self { store, network, address, client: Mutex::new(client), folder }
+        Self {
+            store,
+            network,
+            address,
+            client: Mutex::new(client),
+            folder,
+        }
     }
 
     /// Every row, those of the schema and the membership included.
     pub(crate) fn documents(&self) -> Vec<(RowKey, Document)> {
         let snapshot = self.store.snapshot();
         let items = |scope: ScopeId| snapshot.items(scope, Place::MIN..=Place::MAX);
-        let mut keys =
-            Vec::from_iter(snapshot.scopes().unwrap().into_iter().flat_map(items).map(|item| item.unwrap().key));
+        let mut keys = Vec::from_iter(
+            snapshot
+                .scopes()
+                .unwrap()
+                .into_iter()
+                .flat_map(items)
+                .map(|item| item.unwrap().key),
+        );
         keys.sort();
         keys.dedup();
-        keys.into_iter().map(|key| (key, snapshot.document(key).unwrap())).collect()
+        keys.into_iter()
+            .map(|key| (key, snapshot.document(key).unwrap()))
+            .collect()
     }
 }

@@ -32,7 +32,11 @@ const TEXTS: &[&str] = &[
 pub const TEXT: Target = Target {
     name: "text",
     seeds: |_| seeds(|_, _, text| Some(text.into())),
-    run: |_, input| try_as(input, |bytes, ty| Value::from_text(validate_utf8(bytes).ok()?, ty, &NoSession).ok()),
+    run: |_, input| {
+        try_as(input, |bytes, ty| {
+            Value::from_text(validate_utf8(bytes).ok()?, ty, &NoSession).ok()
+        })
+    },
 };
 
 pub const BINARY: Target = Target {
@@ -40,10 +44,17 @@ pub const BINARY: Target = Target {
     seeds: |_| {
         seeds(|value, ty, _| {
             let mut bytes = Vec::new();
-            value.write_binary(ty, &NoSession, &mut bytes).ok().map(|()| bytes)
+            value
+                .write_binary(ty, &NoSession, &mut bytes)
+                .ok()
+                .map(|()| bytes)
         })
     },
-    run: |_, input| try_as(input, |bytes, ty| Value::from_binary(bytes, ty, &NoSession).ok()),
+    run: |_, input| {
+        try_as(input, |bytes, ty| {
+            Value::from_binary(bytes, ty, &NoSession).ok()
+        })
+    },
 };
 
 pub const CELLS: Target = Target {
@@ -55,7 +66,9 @@ pub const CELLS: Target = Target {
             View::of(bytes).write(&mut again);
             assert_eq!(again, bytes, "sync would alter this cell");
             _ = siding_values::row::decode(&mut &*bytes);
-            cell::decode_untyped(bytes).iter().for_each(|(value, ty)| exercise(value, ty));
+            cell::decode_untyped(bytes)
+                .iter()
+                .for_each(|(value, ty)| exercise(value, ty));
             cell::decode(bytes, ty).ok()
         })
     },
@@ -63,29 +76,54 @@ pub const CELLS: Target = Target {
 
 fn type_of(index: u8, is_array: u8) -> Option<Type> {
     let ty = Type::from_oid(BUILTIN_TYPES.get(usize::from(index))?.oid)?;
-    if is_array % 2 == 1 { ty.array().ok() } else { Some(ty) }
+    if is_array % 2 == 1 {
+        ty.array().ok()
+    } else {
+        Some(ty)
+    }
 }
 
 fn seeds(form: impl Fn(&Value, &Type, &str) -> Option<Vec<u8>>) -> Vec<Vec<u8>> {
     let seed = |index, is_array, text: &str| {
         let quoted = text.replace('\\', r"\\").replace('"', r#"\""#);
-        let text = if is_array == 1 { format!(r#"[0:0][1:2]={{{{"{quoted}",NULL}}}}"#) } else { text.to_owned() };
+        let text = if is_array == 1 {
+            format!(r#"[0:0][1:2]={{{{"{quoted}",NULL}}}}"#)
+        } else {
+            text.to_owned()
+        };
         let ty = type_of(index, is_array)?;
         let bytes = form(&Value::from_text(&text, &ty, &NoSession).ok()?, &ty, &text)?;
         Some([vec![index, is_array], bytes].concat())
     };
     let types = (0..BUILTIN_TYPES.len() as u8).flat_map(|index| [(index, 0), (index, 1)]);
-    let of_type = |(index, is_array)| TEXTS.iter().filter_map(move |text| seed(index, is_array, text)).take(4);
+    let of_type = |(index, is_array)| {
+        TEXTS
+            .iter()
+            .filter_map(move |text| seed(index, is_array, text))
+            .take(4)
+    };
     types.flat_map(of_type).collect()
 }
 
 fn try_as(input: &[u8], decode: impl Fn(&[u8], &Type) -> Option<Value>) -> bool {
-    let [index, is_array, bytes @ ..] = input else { return false };
-    let Some(ty) = type_of(*index, *is_array) else { return false };
-    let Some(value) = decode(bytes, &ty) else { return false };
+    let [index, is_array, bytes @ ..] = input else {
+        return false;
+    };
+    let Some(ty) = type_of(*index, *is_array) else {
+        return false;
+    };
+    let Some(value) = decode(bytes, &ty) else {
+        return false;
+    };
     exercise(&value, &ty);
-    if ![Category::Pseudo, Category::Unknown].contains(&ty.element().unwrap_or(ty.clone()).category()) {
-        assert_eq!(cell::decode(&cell::to_vec(&value), &ty).unwrap(), value, "it changes on its way through a cell");
+    if ![Category::Pseudo, Category::Unknown]
+        .contains(&ty.element().unwrap_or(ty.clone()).category())
+    {
+        assert_eq!(
+            cell::decode(&cell::to_vec(&value), &ty).unwrap(),
+            value,
+            "it changes on its way through a cell"
+        );
     }
     true
 }

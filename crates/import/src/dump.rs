@@ -36,7 +36,11 @@ pub(crate) struct Step {
 
 /// Such as `fk constraint public.readings readings_defect_fkey`.
 pub(crate) fn object(kind: &str, schema: &str, name: &str) -> String {
-    let schema = if schema == "-" { String::new() } else { format!("{schema}.") };
+    let schema = if schema == "-" {
+        String::new()
+    } else {
+        format!("{schema}.")
+    };
     format!("{} {schema}{name}", kind.to_lowercase())
 }
 
@@ -48,14 +52,37 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
         let (heading, body) = entry.split_once('\n').unwrap_or((entry, ""));
         let (name, rest) = heading.rsplit_once("; Type: ").unwrap_or((heading, ""));
         let (kind, rest) = rest.split_once("; Schema: ").unwrap_or((rest, "-"));
-        let object = object(kind, rest.rsplit_once("; Owner: ").map_or(rest, |(schema, _)| schema), name);
+        let object = object(
+            kind,
+            rest.rsplit_once("; Owner: ")
+                .map_or(rest, |(schema, _)| schema),
+            name,
+        );
         // What does not parse is sent whole, for the node to say why.
-        let statements = siding_syntax::parse(body)
-            .map_or_else(|_| vec![body], |parsed| parsed.into_iter().map(|statement| &body[statement.span]).collect());
-        for sql in statements.into_iter().map(without_comments).filter(|sql| !sql.starts_with("SET ")) {
+        let statements = siding_syntax::parse(body).map_or_else(
+            |_| vec![body],
+            |parsed| {
+                parsed
+                    .into_iter()
+                    .map(|statement| &body[statement.span])
+                    .collect()
+            },
+        );
+        for sql in statements
+            .into_iter()
+            .map(without_comments)
+            .filter(|sql| !sql.starts_with("SET "))
+        {
             // A partitioned table becomes a plain one.
-            let sql = sql.rsplit_once("\nPARTITION BY ").filter(|_| kind == "TABLE").map_or(sql, |(plain, _)| plain);
-            steps.push(Step { object: object.clone(), sql: sql.to_owned(), is_required: false });
+            let sql = sql
+                .rsplit_once("\nPARTITION BY ")
+                .filter(|_| kind == "TABLE")
+                .map_or(sql, |(plain, _)| plain);
+            steps.push(Step {
+                object: object.clone(),
+                sql: sql.to_owned(),
+                is_required: false,
+            });
         }
     }
     steps

@@ -77,19 +77,32 @@ impl Import {
         findings.add_partitioned(&tables);
         findings.different.extend(rules.strays());
         findings.scoped = rules.describe();
-        Ok(Self { options, source, rules, before, after, tables, findings })
+        Ok(Self {
+            options,
+            source,
+            rules,
+            before,
+            after,
+            tables,
+            findings,
+        })
     }
 
     /// How many tables will be copied, and about how many rows.
     pub fn size(&self) -> (usize, u64) {
-        (self.tables.len(), self.tables.iter().map(|table| table.rows).sum())
+        (
+            self.tables.len(),
+            self.tables.iter().map(|table| table.rows).sum(),
+        )
     }
 
     /// Copies all that passed the rehearsal, and tells how many rows that was.
     pub fn run(&self, progress: &(dyn Fn(Stage, u64, u64) + Sync)) -> Result<u64> {
         let mut target = Target::connect(&self.options.to)?;
         target.run("BEGIN")?;
-        self.before.iter().try_for_each(|step| target.run(&step.sql).with_context(|| step.object.clone()))?;
+        self.before
+            .iter()
+            .try_for_each(|step| target.run(&step.sql).with_context(|| step.object.clone()))?;
         target.run("COMMIT")?;
         self.fill(&mut target, progress).context(
             "the import failed, and the node has only a part of the database. Mend the cause, start the node on an empty \
@@ -97,20 +110,35 @@ impl Import {
         )
     }
 
-    fn fill(&self, target: &mut Target, progress: &(dyn Fn(Stage, u64, u64) + Sync)) -> Result<u64> {
+    fn fill(
+        &self,
+        target: &mut Target,
+        progress: &(dyn Fn(Stage, u64, u64) + Sync),
+    ) -> Result<u64> {
         let total = self.size().1;
         let rows = rows::copy(self, &|done| progress(Stage::Rows, done, total))?;
         // Before anything that might take a value. They are read last, since they are in no snapshot and only go forwards.
         for (sequence, value, is_called) in self.source.sequence_positions()? {
-            target.set_sequence(&sequence, value, is_called).with_context(|| format!("sequence {sequence}"))?;
+            target
+                .set_sequence(&sequence, value, is_called)
+                .with_context(|| format!("sequence {sequence}"))?;
         }
         // One that fails on the rows must not cost all the others.
         let mut failures = Vec::new();
         for (done, step) in (1..).zip(&self.after) {
-            failures.extend(target.run(&step.sql).err().map(|error| format!("{}: {error}", step.object)));
+            failures.extend(
+                target
+                    .run(&step.sql)
+                    .err()
+                    .map(|error| format!("{}: {error}", step.object)),
+            );
             progress(Stage::Indexes, done, self.after.len() as u64);
         }
-        ensure!(failures.is_empty(), "the rows are in, but not\n  {}", failures.join("\n  "));
+        ensure!(
+            failures.is_empty(),
+            "the rows are in, but not\n  {}",
+            failures.join("\n  ")
+        );
         Ok(rows)
     }
 }

@@ -11,7 +11,12 @@ use crate::source::{Source, Table};
 use crate::target::{Failure, Target};
 
 static NAME_IS_TAKEN: LazyLock<[SqlState; 4]> = LazyLock::new(|| {
-    [SqlState::DUPLICATE_TABLE, SqlState::DUPLICATE_OBJECT, SqlState::DUPLICATE_SCHEMA, SqlState::DUPLICATE_FUNCTION]
+    [
+        SqlState::DUPLICATE_TABLE,
+        SqlState::DUPLICATE_OBJECT,
+        SqlState::DUPLICATE_SCHEMA,
+        SqlState::DUPLICATE_FUNCTION,
+    ]
 });
 
 /// What the user should know before an import goes ahead.
@@ -32,7 +37,10 @@ pub struct Finding {
 
 impl Finding {
     pub(crate) fn new(object: impl ToString, reason: impl ToString) -> Self {
-        Self { object: object.to_string(), reason: reason.to_string() }
+        Self {
+            object: object.to_string(),
+            reason: reason.to_string(),
+        }
     }
 }
 
@@ -49,7 +57,11 @@ pub(crate) fn rehearse(
         for step in std::mem::take(steps) {
             match attempt(target, &step.sql)? {
                 None => {
-                    findings.different.extend(target.warnings().map(|warning| Finding::new(&step.object, warning)));
+                    findings.different.extend(
+                        target
+                            .warnings()
+                            .map(|warning| Finding::new(&step.object, warning)),
+                    );
                     steps.push(step);
                 }
                 Some(failure) => findings.refuse(&step, &failure)?,
@@ -61,7 +73,9 @@ pub(crate) fn rehearse(
             tables.push(table);
         } else if table.rows > 0 {
             let object = format!("the rows of {} (about {})", table.sql_name, table.rows);
-            findings.refused.push(Finding::new(object, "their table is left out"));
+            findings
+                .refused
+                .push(Finding::new(object, "their table is left out"));
         }
     }
     findings.check_bodies(target, before)?;
@@ -73,7 +87,11 @@ pub(crate) fn rehearse(
 fn attempt(target: &mut Target, sql: &str) -> Result<Option<Failure>> {
     target.run("SAVEPOINT step")?;
     let failure = target.run(sql).err();
-    target.run(if failure.is_some() { "ROLLBACK TO step; RELEASE step" } else { "RELEASE step" })?;
+    target.run(if failure.is_some() {
+        "ROLLBACK TO step; RELEASE step"
+    } else {
+        "RELEASE step"
+    })?;
     Ok(failure)
 }
 
@@ -97,7 +115,10 @@ impl Findings {
                 )
             }
             Some(state) if step.is_required || *state == SqlState::INSUFFICIENT_PRIVILEGE => {
-                let cause = self.refused.iter().map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
+                let cause = self
+                    .refused
+                    .iter()
+                    .map(|earlier| format!("\n  {}: {}", earlier.object, earlier.reason));
                 bail!(
                     "nothing was changed, because the node refuses\n  {}: {failure}{}",
                     step.object,
@@ -114,21 +135,26 @@ impl Findings {
         target.run("SET LOCAL check_function_bodies = on; SET LOCAL search_path = public")?;
         for step in steps {
             let rest = step.sql.strip_prefix("CREATE ");
-            if let Some(routine) = rest.filter(|rest| rest.starts_with("FUNCTION ") || rest.starts_with("PROCEDURE "))
+            if let Some(routine) =
+                rest.filter(|rest| rest.starts_with("FUNCTION ") || rest.starts_with("PROCEDURE "))
                 && let Some(failure) = attempt(target, &format!("CREATE OR REPLACE {routine}"))?
             {
-                self.different.push(Finding::new(&step.object, format!("it may fail when it is called: {failure}")));
+                self.different.push(Finding::new(
+                    &step.object,
+                    format!("it may fail when it is called: {failure}"),
+                ));
             }
         }
         Ok(())
     }
 
     pub(crate) fn add_partitioned(&mut self, tables: &[Table]) {
-        let reason =
-            "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
+        let reason = "it becomes one plain table. Its partitions' own names, indexes, constraints and triggers are left out";
         let partitioned = tables.iter().filter(|table| table.partitions.is_some());
         self.different
-            .extend(partitioned.map(|table| Finding::new(format!("partitioned table {}", table.sql_name), reason)));
+            .extend(partitioned.map(|table| {
+                Finding::new(format!("partitioned table {}", table.sql_name), reason)
+            }));
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
@@ -137,12 +163,23 @@ impl Findings {
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
                 ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase = d.oid) AS settings
             FROM pg_database d WHERE datname = current_database()";
-        for Surroundings { collation, time_zone, large_objects, logins, settings } in source.rows(query)? {
+        for Surroundings {
+            collation,
+            time_zone,
+            large_objects,
+            logins,
+            settings,
+        } in source.rows(query)?
+        {
             if large_objects > 0 {
-                self.refused.push(Finding::new(format!("{large_objects} large objects"), "keep them in bytea columns"));
+                self.refused.push(Finding::new(
+                    format!("{large_objects} large objects"),
+                    "keep them in bytea columns",
+                ));
             }
             let mut note = |applies: bool, object: String, reason| {
-                self.different.extend(applies.then(|| Finding::new(object, reason)));
+                self.different
+                    .extend(applies.then(|| Finding::new(object, reason)));
             };
             let is_by_bytes = ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collation.as_str());
             note(
@@ -151,11 +188,24 @@ impl Findings {
                 "text is sorted by its bytes, so 'Z' comes before 'a'",
             );
             let is_utc = ["UTC", "Etc/UTC", "GMT"].contains(&time_zone.as_str());
-            note(!is_utc, format!("time zone {time_zone}"), "sessions start in UTC unless the client sets another");
-            let reason = "logins and privileges are not copied; make logins on each node with CREATE USER";
-            note(!logins.is_empty(), format!("logins {}", logins.join(", ")), reason);
+            note(
+                !is_utc,
+                format!("time zone {time_zone}"),
+                "sessions start in UTC unless the client sets another",
+            );
+            let reason =
+                "logins and privileges are not copied; make logins on each node with CREATE USER";
+            note(
+                !logins.is_empty(),
+                format!("logins {}", logins.join(", ")),
+                reason,
+            );
             let reason = "a database's settings are not copied; set them again with ALTER DATABASE";
-            note(!settings.is_empty(), format!("settings {}", settings.join(", ")), reason);
+            note(
+                !settings.is_empty(),
+                format!("settings {}", settings.join(", ")),
+                reason,
+            );
         }
         Ok(())
     }

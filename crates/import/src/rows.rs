@@ -25,17 +25,34 @@ struct Copy<'a> {
 /// Tells how many rows there were.
 pub(crate) fn copy(import: &Import, progress: &(dyn Fn(u64) + Sync)) -> Result<u64> {
     let mut by_depth = BTreeMap::<usize, Vec<&Table>>::new();
-    import.tables.iter().for_each(|table| by_depth.entry(import.rules.depth(&table.sql_name)).or_default().push(table));
-    let copy = Copy { import, progress, done: AtomicU64::new(0), has_failed: AtomicBool::new(false) };
+    import.tables.iter().for_each(|table| {
+        by_depth
+            .entry(import.rules.depth(&table.sql_name))
+            .or_default()
+            .push(table)
+    });
+    let copy = Copy {
+        import,
+        progress,
+        done: AtomicU64::new(0),
+        has_failed: AtomicBool::new(false),
+    };
     for tables in by_depth.into_values() {
-        let (jobs, waiting) = (import.options.jobs.min(tables.len()), Mutex::new(tables.into_iter()));
-        let job =
-            || copy.tables(|| waiting.lock().next()).inspect_err(|_| copy.has_failed.store(true, Ordering::Relaxed));
+        let (jobs, waiting) = (
+            import.options.jobs.min(tables.len()),
+            Mutex::new(tables.into_iter()),
+        );
+        let job = || {
+            copy.tables(|| waiting.lock().next())
+                .inspect_err(|_| copy.has_failed.store(true, Ordering::Relaxed))
+        };
         std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..jobs).map(|_| scope.spawn(job)));
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            threads.into_iter().try_for_each(|thread| {
+                thread
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
         })?;
     }
     Ok(copy.done.into_inner())
@@ -45,7 +62,8 @@ impl Copy<'_> {
     fn tables<'a>(&self, next: impl Fn() -> Option<&'a Table>) -> Result<()> {
         let mut target = Target::connect(&self.import.options.to)?;
         std::iter::from_fn(next).try_for_each(|table| {
-            self.table(table, &mut target).with_context(|| format!("could not copy {}", table.sql_name))
+            self.table(table, &mut target)
+                .with_context(|| format!("could not copy {}", table.sql_name))
         })
     }
 
@@ -53,9 +71,15 @@ impl Copy<'_> {
     fn table(&self, table: &Table, target: &mut Target) -> Result<()> {
         let stored = table.columns.iter().filter(|column| !column.is_generated);
         let columns = Vec::from_iter(stored.map(|column| column.sql_name.as_str())).join(", ");
-        let relation =
-            if columns.is_empty() { table.sql_name.clone() } else { format!("{} ({columns})", table.sql_name) };
-        let query = format!("COPY (SELECT {columns} FROM {}) TO STDOUT", table.own_rows());
+        let relation = if columns.is_empty() {
+            table.sql_name.clone()
+        } else {
+            format!("{} ({columns})", table.sql_name)
+        };
+        let query = format!(
+            "COPY (SELECT {columns} FROM {}) TO STDOUT",
+            table.own_rows()
+        );
         let (mut source, mut lines) = (self.import.source.start(&query)?, Vec::new());
         while !self.has_failed.load(Ordering::Relaxed) {
             let (mut rows, mut is_over) = (0, false);

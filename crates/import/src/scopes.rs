@@ -41,9 +41,14 @@ struct ForeignKey {
 
 impl Rules {
     pub fn new(options: &Options, source: &Source, tables: &[Table]) -> Result<Self> {
-        let mut rules = Self { rules: BTreeMap::new(), needed: BTreeSet::new(), keys: foreign_keys(source)? };
+        let mut rules = Self {
+            rules: BTreeMap::new(),
+            needed: BTreeSet::new(),
+            keys: foreign_keys(source)?,
+        };
         let columns = options.scope_columns.iter().map(|name| (name, false));
-        let mut named = Vec::from_iter(columns.chain(options.scope_parents.iter().map(|name| (name, true))));
+        let mut named =
+            Vec::from_iter(columns.chain(options.scope_parents.iter().map(|name| (name, true))));
         // A rule for one table beats a rule for all that have some column.
         named.sort_by_key(|(name, _)| !name.contains('.'));
         for (name, is_parent) in named {
@@ -65,30 +70,54 @@ impl Rules {
 
     /// The keys that lead from a table with no scope to one with a scope.
     fn loose_keys(&self) -> impl Iterator<Item = &ForeignKey> {
-        self.keys.iter().filter(|key| !self.rules.contains_key(&key.table) && self.rules.contains_key(&key.parent))
+        self.keys.iter().filter(|key| {
+            !self.rules.contains_key(&key.table) && self.rules.contains_key(&key.parent)
+        })
     }
 
     /// Of a table's keys, the one nearest to a scope column is taken, and then the first.
     fn next_child<'a>(&self, tables: &'a [Table]) -> Option<(&'a Table, &'a Column)> {
-        let children = self.loose_keys().filter(|key| key.is_required).filter_map(|key| {
-            let table = tables.iter().find(|table| table.sql_name == key.table)?;
-            Some((self.depth(&key.parent), table, table.columns.iter().find(|column| column.name == key.column)?))
-        });
-        children.min_by_key(|(depth, ..)| *depth).map(|(_, table, column)| (table, column))
+        let children = self
+            .loose_keys()
+            .filter(|key| key.is_required)
+            .filter_map(|key| {
+                let table = tables.iter().find(|table| table.sql_name == key.table)?;
+                Some((
+                    self.depth(&key.parent),
+                    table,
+                    table
+                        .columns
+                        .iter()
+                        .find(|column| column.name == key.column)?,
+                ))
+            });
+        children
+            .min_by_key(|(depth, ..)| *depth)
+            .map(|(_, table, column)| (table, column))
     }
 
     /// The tables that would be on every tablet, although the rows that they refer to are not.
     pub fn strays(&self) -> Option<Finding> {
-        let tables = Vec::from_iter(BTreeSet::from_iter(self.loose_keys().map(|key| key.table.as_str())));
+        let tables = Vec::from_iter(BTreeSet::from_iter(
+            self.loose_keys().map(|key| key.table.as_str()),
+        ));
         let reason = "they refer to tables with a scope but have none, so every tablet gets all of their rows; see \
                       --scope-children and --scope-parent";
         (!tables.is_empty()).then(|| Finding::new(tables.join(", "), reason))
     }
 
-    fn add(&mut self, source: &Source, table: &Table, column: &Column, is_parent: bool) -> Result<()> {
+    fn add(
+        &mut self,
+        source: &Source,
+        table: &Table,
+        column: &Column,
+        is_parent: bool,
+    ) -> Result<()> {
         let (name, column_name) = (&table.sql_name, &column.sql_name);
-        let nulls = source
-            .rows::<IgnoredAny>(&format!("SELECT FROM {} WHERE {column_name} IS NULL LIMIT 1", table.own_rows()))?;
+        let nulls = source.rows::<IgnoredAny>(&format!(
+            "SELECT FROM {} WHERE {column_name} IS NULL LIMIT 1",
+            table.own_rows()
+        ))?;
         ensure!(
             nulls.is_empty(),
             "{name}.{column_name} is NULL in some rows, and every row needs a scope. Give them a value in PostgreSQL, or \
@@ -101,13 +130,27 @@ impl Rules {
                     format!("{name}.{column_name} is no foreign key, so it cannot be a --scope-parent; try --scope")
                 })?;
             self.needed.extend([
-                object("fk constraint", &table.schema, &format!("{} {}", table.name, key.name)),
-                object("constraint", &key.parent_schema, &format!("{} {}", key.parent_name, key.index)),
+                object(
+                    "fk constraint",
+                    &table.schema,
+                    &format!("{} {}", table.name, key.name),
+                ),
+                object(
+                    "constraint",
+                    &key.parent_schema,
+                    &format!("{} {}", key.parent_name, key.index),
+                ),
                 object("index", &key.parent_schema, &key.index),
             ]);
             parent = Some(key.parent.clone());
         }
-        self.rules.insert(name.clone(), Rule { column: column.name.clone(), parent });
+        self.rules.insert(
+            name.clone(),
+            Rule {
+                column: column.name.clone(),
+                parent,
+            },
+        );
         Ok(())
     }
 
@@ -119,16 +162,31 @@ impl Rules {
     /// How many tables must be copied before this one, one after another. The node refuses a circle.
     pub fn depth(&self, table: &str) -> usize {
         let parent = |table: &&str| self.rules.get(*table)?.parent.as_deref();
-        std::iter::successors(Some(table), parent).skip(1).take(self.rules.len()).count()
+        std::iter::successors(Some(table), parent)
+            .skip(1)
+            .take(self.rules.len())
+            .count()
     }
 
     pub fn steps(&self) -> Vec<Step> {
         let mut rules = Vec::from_iter(&self.rules);
         rules.sort_by_key(|(table, _)| self.depth(table));
         let step = |(table, rule): (&String, &Rule)| {
-            let function = if rule.parent.is_some() { "set_scope_parent" } else { "set_scope_column" };
-            let sql = format!("SELECT siding.{function}({}, {})", literal(table), literal(&rule.column));
-            Step { object: format!("the scope of {table}"), sql, is_required: true }
+            let function = if rule.parent.is_some() {
+                "set_scope_parent"
+            } else {
+                "set_scope_column"
+            };
+            let sql = format!(
+                "SELECT siding.{function}({}, {})",
+                literal(table),
+                literal(&rule.column)
+            );
+            Step {
+                object: format!("the scope of {table}"),
+                sql,
+                is_required: true,
+            }
         };
         rules.into_iter().map(step).collect()
     }
@@ -148,9 +206,14 @@ fn find<'a>(name: &str, tables: &'a [Table]) -> Result<Vec<(&'a Table, &'a Colum
         let in_table = format!("{}.{}", table.name, column.name);
         name == column.name || name == in_table || name == format!("{}.{in_table}", table.schema)
     };
-    let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+    let columns = tables
+        .iter()
+        .flat_map(|table| table.columns.iter().map(move |column| (table, column)));
     let found = Vec::from_iter(columns.filter(is_named));
-    ensure!(!found.is_empty(), "the database has no column {name}; a scope is named as TABLE.COLUMN, or just COLUMN");
+    ensure!(
+        !found.is_empty(),
+        "the database has no column {name}; a scope is named as TABLE.COLUMN, or just COLUMN"
+    );
     Ok(found)
 }
 

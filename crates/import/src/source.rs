@@ -40,7 +40,15 @@ pub(crate) struct Table {
 impl Table {
     /// What follows FROM to read its rows, without those of tables that inherit from it.
     pub fn own_rows(&self) -> String {
-        format!("{}{}", if self.partitions.is_some() { "" } else { "ONLY " }, self.sql_name)
+        format!(
+            "{}{}",
+            if self.partitions.is_some() {
+                ""
+            } else {
+                "ONLY "
+            },
+            self.sql_name
+        )
     }
 }
 
@@ -77,31 +85,54 @@ impl Source {
         for table in &mut tables {
             // A snapshot does not protect a table from TRUNCATE, or from being rewritten.
             let lock = format!("LOCK {} IN ACCESS SHARE MODE", table.own_rows());
-            let count =
-                if table.rows > 0 { table.rows.to_string() } else { format!("count(*) FROM {}", table.own_rows()) };
+            let count = if table.rows > 0 {
+                table.rows.to_string()
+            } else {
+                format!("count(*) FROM {}", table.own_rows())
+            };
             table.rows = holder.ask(&format!("{lock}; SELECT {count}"))?.parse()?;
         }
-        Ok((Self { database: database.to_owned(), snapshot, _holder: holder }, tables))
+        Ok((
+            Self {
+                database: database.to_owned(),
+                snapshot,
+                _holder: holder,
+            },
+            tables,
+        ))
     }
 
     pub fn dump(&self, section: Section, tables: &[Table]) -> Result<String> {
         let mut command = program("pg_dump", &self.database);
-        command.args(["--no-owner", "--no-privileges", "--no-tablespaces", "--no-blobs", "--encoding=UTF8"]);
+        command.args([
+            "--no-owner",
+            "--no-privileges",
+            "--no-tablespaces",
+            "--no-blobs",
+            "--encoding=UTF8",
+        ]);
         command.args(["--snapshot", &self.snapshot, "--section", section.name()]);
-        let partitions = tables.iter().flat_map(|table| table.partitions.iter().flatten());
+        let partitions = tables
+            .iter()
+            .flat_map(|table| table.partitions.iter().flatten());
         command.args(partitions.map(|partition| format!("--exclude-table={partition}")));
         Process::start(&mut command)?.read_all()
     }
 
     /// The rows of a query, each made into a `T` by the names of its columns.
     pub fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
-        Ok(serde_json::from_str(&self.start(&as_json(query))?.read_all()?)?)
+        Ok(serde_json::from_str(
+            &self.start(&as_json(query))?.read_all()?,
+        )?)
     }
 
     /// Starts a statement, whose output is for the caller to read.
     pub fn start(&self, sql: &str) -> Result<Process> {
         let mut process = Process::start(psql(&self.database).stdin(Stdio::piped()))?;
-        process.send(&format!("{BEGIN} SET TRANSACTION SNAPSHOT {}; {sql}", literal(&self.snapshot)));
+        process.send(&format!(
+            "{BEGIN} SET TRANSACTION SNAPSHOT {}; {sql}",
+            literal(&self.snapshot)
+        ));
         process.child.stdin = None;
         Ok(process)
     }
@@ -109,12 +140,24 @@ impl Source {
     /// Each sequence's name, with the arguments of its `setval`.
     pub fn sequence_positions(&self) -> Result<Vec<(String, i64, bool)>> {
         let list = format!("SELECT c.oid::regclass FROM {USERS_RELATIONS} AND c.relkind = 'S'");
-        let names = self.start(&format!("SELECT coalesce(jsonb_agg(oid), '[]') FROM ({list}) found"))?.read_all()?;
+        let names = self
+            .start(&format!(
+                "SELECT coalesce(jsonb_agg(oid), '[]') FROM ({list}) found"
+            ))?
+            .read_all()?;
         let queries = serde_json::from_str::<Vec<String>>(&names)?
             .into_iter()
-            .map(|name| format!("SELECT jsonb_build_array({}, last_value, is_called) FROM {name};", literal(&name)));
+            .map(|name| {
+                format!(
+                    "SELECT jsonb_build_array({}, last_value, is_called) FROM {name};",
+                    literal(&name)
+                )
+            });
         let positions = self.start(&queries.collect::<String>())?.read_all()?;
-        positions.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
+        positions
+            .lines()
+            .map(|line| Ok(serde_json::from_str(line)?))
+            .collect()
     }
 }
 
@@ -129,13 +172,22 @@ fn as_json(query: &str) -> String {
 
 fn program(name: &str, database: &str) -> Command {
     let mut command = Command::new(name);
-    command.args(["--no-password", "--dbname", database]).env("PGCLIENTENCODING", "UTF8").stdin(Stdio::null());
+    command
+        .args(["--no-password", "--dbname", database])
+        .env("PGCLIENTENCODING", "UTF8")
+        .stdin(Stdio::null());
     command
 }
 
 fn psql(database: &str) -> Command {
     let mut command = program("psql", database);
-    command.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);
+    command.args([
+        "--no-psqlrc",
+        "--quiet",
+        "--no-align",
+        "--tuples-only",
+        "--set=ON_ERROR_STOP=1",
+    ]);
     command
 }
 
@@ -157,7 +209,11 @@ impl Process {
 
     /// If the program has gone, its exit says why.
     fn send(&mut self, sql: &str) {
-        _ = self.child.stdin.as_mut().map(|input| writeln!(input, "{sql};"));
+        _ = self
+            .child
+            .stdin
+            .as_mut()
+            .map(|input| writeln!(input, "{sql};"));
     }
 
     /// The one line that `sql` gives.
@@ -180,9 +236,17 @@ impl Process {
     /// Call it at the end of the output, which is whole only if this passes.
     pub fn finish(&mut self) -> Result<()> {
         let mut complaint = Vec::new();
-        self.child.stderr.take().map(|mut errors| errors.read_to_end(&mut complaint)).transpose()?;
+        self.child
+            .stderr
+            .take()
+            .map(|mut errors| errors.read_to_end(&mut complaint))
+            .transpose()?;
         let complaint = String::from_utf8_lossy(&complaint);
-        ensure!(self.child.wait()?.success(), "could not read from PostgreSQL: {}", complaint.trim());
+        ensure!(
+            self.child.wait()?.success(),
+            "could not read from PostgreSQL: {}",
+            complaint.trim()
+        );
         Ok(())
     }
 }

@@ -25,28 +25,40 @@ pub(crate) struct Failure {
 impl From<postgres::Error> for Failure {
     fn from(error: postgres::Error) -> Self {
         let Some(refusal) = error.as_db_error() else {
-            return Self { state: None, message: format!("{:#}", anyhow::Error::from(error)) };
+            return Self {
+                state: None,
+                message: format!("{:#}", anyhow::Error::from(error)),
+            };
         };
-        let parts = [Some(refusal.message()), refusal.detail(), refusal.hint()].into_iter().flatten();
+        let parts = [Some(refusal.message()), refusal.detail(), refusal.hint()]
+            .into_iter()
+            .flatten();
         let message = Vec::from_iter(parts.map(|part| part.trim_end_matches('.'))).join(". ");
-        Self { state: Some(refusal.code().clone()), message }
+        Self {
+            state: Some(refusal.code().clone()),
+            message,
+        }
     }
 }
 
 impl Target {
     pub fn connect(config: &Config) -> Result<Self> {
         let (mut config, (warn, warnings)) = (config.clone(), mpsc::channel());
-        config.application_name("siding import").notice_callback(move |notice| {
-            if notice.parsed_severity() == Some(Severity::Warning) {
-                _ = warn.send(notice.message().to_owned());
-            }
-        });
+        config
+            .application_name("siding import")
+            .notice_callback(move |notice| {
+                if notice.parsed_severity() == Some(Severity::Warning) {
+                    _ = warn.send(notice.message().to_owned());
+                }
+            });
         let client = config.connect(NoTls).map_err(Failure::from).context(
             "could not log in to the node. Start it with `siding serve`, give its address in --to, and its password there \
              or in SIDING_PASSWORD",
         )?;
         let mut target = Self { client, warnings };
-        target.run("SELECT siding.last_commit()").context("--to does not lead to a Siding node")?;
+        target
+            .run("SELECT siding.last_commit()")
+            .context("--to does not lead to a Siding node")?;
         target.run("SET search_path = ''; SET check_function_bodies = off")?;
         Ok(target)
     }
@@ -61,18 +73,32 @@ impl Target {
     }
 
     pub fn has_relation(&mut self, name: &str) -> Result<bool, Failure> {
-        Ok(self.client.query_one(&format!("SELECT to_regclass({}) IS NOT NULL", literal(name)), &[])?.try_get(0)?)
+        Ok(self
+            .client
+            .query_one(
+                &format!("SELECT to_regclass({}) IS NOT NULL", literal(name)),
+                &[],
+            )?
+            .try_get(0)?)
     }
 
     /// One that was left out has no position to set.
     pub fn set_sequence(&mut self, name: &str, value: i64, is_called: bool) -> Result<(), Failure> {
-        self.run(&format!("SELECT setval(to_regclass({}), '{value}', {is_called})", literal(name)))
+        self.run(&format!(
+            "SELECT setval(to_regclass({}), '{value}', {is_called})",
+            literal(name)
+        ))
     }
 
     /// Commits rows in COPY's text format, and tells how many there were.
     pub fn copy(&mut self, destination: &str, lines: &[u8]) -> Result<u64> {
-        let mut writer = self.client.copy_in(&format!("COPY {destination} FROM STDIN")).map_err(Failure::from)?;
-        lines.chunks(64 << 10).try_for_each(|piece| writer.write_all(piece))?;
+        let mut writer = self
+            .client
+            .copy_in(&format!("COPY {destination} FROM STDIN"))
+            .map_err(Failure::from)?;
+        lines
+            .chunks(64 << 10)
+            .try_for_each(|piece| writer.write_all(piece))?;
         Ok(writer.finish().map_err(Failure::from)?)
     }
 }

@@ -74,6 +74,10 @@ impl Options {
     }
 
     fn dataset(&self) -> Dataset {
-        Dataset::new(self.seed, REGIONS, (TABLET_ROWS as f64 * self.table_scale.unwrap_or(self.scale)) as u64)
+        Dataset::new(
+            self.seed,
+            REGIONS,
+            (TABLET_ROWS as f64 * self.table_scale.unwrap_or(self.scale)) as u64,
+        )
     }
 }

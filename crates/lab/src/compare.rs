@@ -64,8 +64,15 @@ impl fmt::Display for Tally {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let mut shortest: Vec<_> = self.differences.iter().collect();
         shortest.sort_by_key(|difference| difference.len());
-        shortest.iter().take(10).try_for_each(|difference| writeln!(formatter, "{difference}\n"))?;
-        writeln!(formatter, "same result: {} ({} with rows)", self.same_result, self.with_rows)?;
+        shortest
+            .iter()
+            .take(10)
+            .try_for_each(|difference| writeln!(formatter, "{difference}\n"))?;
+        writeln!(
+            formatter,
+            "same result: {} ({} with rows)",
+            self.same_result, self.with_rows
+        )?;
         writeln!(formatter, "same error:  {}", self.same_error)?;
         writeln!(formatter, "undecided:   {}", self.undecided)?;
         writeln!(formatter, "too slow:    {}", self.too_slow)?;
@@ -78,22 +85,38 @@ pub fn compare(options: &Options) -> Result<Tally> {
     let node = Fleet::temporary(&options.binary)?.node("node").start()?;
     let postgres = Postgres::start(&["fsync=off", "jit=off"])?;
     let progress = Progress::start("comparing statements", options.statements);
-    let tallies = parallel::map(0..options.statements.div_ceil(ROUND_STATEMENTS), parallel::connections(), |number| {
-        let clients = [node.connect()?, postgres.connect()?];
-        let mut round = Round { options, number, clients, script: Vec::new(), tally: Tally::default() };
-        round
-            .run(&progress)
-            .with_context(|| format!("round {number}, after {:?}\n{}", round.script.last(), node.log()))?;
-        Ok(round.tally)
-    })?;
-    Ok(tallies.into_iter().fold(Tally::default(), |all, one| Tally {
-        same_result: all.same_result + one.same_result,
-        with_rows: all.with_rows + one.with_rows,
-        same_error: all.same_error + one.same_error,
-        undecided: all.undecided + one.undecided,
-        too_slow: all.too_slow + one.too_slow,
-        differences: [all.differences, one.differences].concat(),
-    }))
+    let tallies = parallel::map(
+        0..options.statements.div_ceil(ROUND_STATEMENTS),
+        parallel::connections(),
+        |number| {
+            let clients = [node.connect()?, postgres.connect()?];
+            let mut round = Round {
+                options,
+                number,
+                clients,
+                script: Vec::new(),
+                tally: Tally::default(),
+            };
+            round.run(&progress).with_context(|| {
+                format!(
+                    "round {number}, after {:?}\n{}",
+                    round.script.last(),
+                    node.log()
+                )
+            })?;
+            Ok(round.tally)
+        },
+    )?;
+    Ok(tallies
+        .into_iter()
+        .fold(Tally::default(), |all, one| Tally {
+            same_result: all.same_result + one.same_result,
+            with_rows: all.with_rows + one.with_rows,
+            same_error: all.same_error + one.same_error,
+            undecided: all.undecided + one.undecided,
+            too_slow: all.too_slow + one.too_slow,
+            differences: [all.differences, one.differences].concat(),
+        }))
 }
 
 /// Pairs are (Siding, PostgreSQL).
@@ -122,7 +145,10 @@ type Failure = (String, String);
 impl Round<'_> {
     fn run(&mut self, progress: &Progress) -> Result<()> {
         let mut generator = Generator::new(self.options.seed, self.number);
-        self.on_both(&format!("CREATE SCHEMA round_{0}; SET search_path = round_{0}", self.number))?;
+        self.on_both(&format!(
+            "CREATE SCHEMA round_{0}; SET search_path = round_{0}",
+            self.number
+        ))?;
         for statement in generator.schema() {
             self.script.push(statement.clone());
             self.on_both(&statement)?;
@@ -131,7 +157,9 @@ impl Round<'_> {
 
         // Transactions span several statements, so that queries read both stored rows and uncommitted ones.
         self.on_both("BEGIN")?;
-        for count in 1..=ROUND_STATEMENTS.min(self.options.statements - self.number * ROUND_STATEMENTS) {
+        for count in
+            1..=ROUND_STATEMENTS.min(self.options.statements - self.number * ROUND_STATEMENTS)
+        {
             self.judge(&generator.statement(), count)?;
             if count % 25 == 0 {
                 self.on_both("COMMIT; BEGIN")?;
@@ -142,7 +170,10 @@ impl Round<'_> {
     }
 
     fn on_both(&mut self, sql: &str) -> Result<()> {
-        Ok(self.clients.iter_mut().try_for_each(|client| client.batch_execute(sql))?)
+        Ok(self
+            .clients
+            .iter_mut()
+            .try_for_each(|client| client.batch_execute(sql))?)
     }
 
     fn judge(&mut self, statement: &Statement, count: u64) -> Result<()> {
@@ -152,32 +183,51 @@ impl Round<'_> {
         let ours = if is_left_out {
             None
         } else {
-            Some(answer(&mut self.clients[0], statement, TIME_LIMITS[0]).context(statement.to_string())?)
+            Some(
+                answer(&mut self.clients[0], statement, TIME_LIMITS[0])
+                    .context(statement.to_string())?,
+            )
         };
-        let is_data_error = |failure: &Failure| failure.0.starts_with("22") || failure.0.starts_with("21");
+        let is_data_error =
+            |failure: &Failure| failure.0.starts_with("22") || failure.0.starts_with("21");
         match (&ours, &theirs) {
             (Some(Ok(ours)), Ok(theirs)) if ours == theirs => {
                 self.tally.same_result += 1;
                 self.tally.with_rows += u64::from(ours.count > 0);
-                self.script.extend((!statement.written.is_empty()).then(|| format!("DEALLOCATE ALL; {statement}")));
+                self.script.extend(
+                    (!statement.written.is_empty()).then(|| format!("DEALLOCATE ALL; {statement}")),
+                );
                 return self.on_both("RELEASE attempt");
             }
             (Some(Err(ours)), Err(theirs)) if ours.0 == theirs.0 => self.tally.same_error += 1,
             // Rows that break different constraints may be met in any order.
-            (Some(Err(ours)), Err(theirs)) if ours.0.starts_with("23") && theirs.0.starts_with("23") => {
+            (Some(Err(ours)), Err(theirs))
+                if ours.0.starts_with("23") && theirs.0.starts_with("23") =>
+            {
                 self.tally.undecided += 1
             }
-            (Some(Err(failure)), _) | (_, Err(failure)) if is_data_error(failure) => self.tally.undecided += 1,
+            (Some(Err(failure)), _) | (_, Err(failure)) if is_data_error(failure) => {
+                self.tally.undecided += 1
+            }
             (None, _) => self.tally.undecided += 1,
             (Some(ours), _) => {
-                let name = format!("seed-{}-round-{}-statement-{count}", self.options.seed, self.number);
+                let name = format!(
+                    "seed-{}-round-{}-statement-{count}",
+                    self.options.seed, self.number
+                );
                 match ours {
                     Err((state, _)) if state == TIMED_OUT => self.tally.too_slow += 1,
-                    _ => self.tally.differences.push(format!("{name}: {statement}\n{}", difference(ours, &theirs))),
+                    _ => self.tally.differences.push(format!(
+                        "{name}: {statement}\n{}",
+                        difference(ours, &theirs)
+                    )),
                 }
                 if let Some(folder) = &self.options.scripts {
                     std::fs::create_dir_all(folder)?;
-                    let script = format!("{};\nDEALLOCATE ALL;\n{statement};\n", self.script.join(";\n"));
+                    let script = format!(
+                        "{};\nDEALLOCATE ALL;\n{statement};\n",
+                        self.script.join(";\n")
+                    );
                     std::fs::write(folder.join(name + ".sql"), script)?;
                 }
             }
@@ -187,11 +237,18 @@ impl Round<'_> {
 }
 
 /// The outer error is one that ends the run, such as a lost connection.
-fn answer(client: &mut Client, statement: &Statement, time_limit: &str) -> Result<Result<Answer, Failure>> {
+fn answer(
+    client: &mut Client,
+    statement: &Statement,
+    time_limit: &str,
+) -> Result<Result<Answer, Failure>> {
     let mut attempt = || {
         let described = client.prepare(&statement.sql)?;
-        let columns =
-            described.columns().iter().map(|it| (it.name().to_owned(), it.type_().name().to_owned())).collect();
+        let columns = described
+            .columns()
+            .iter()
+            .map(|it| (it.name().to_owned(), it.type_().name().to_owned()))
+            .collect();
         client.batch_execute(&format!("SET LOCAL statement_timeout = '{time_limit}'"))?;
         let (mut rows, count) = rows_of(client, &statement.to_string())?;
         client.batch_execute("SET LOCAL statement_timeout = 0")?;
@@ -202,12 +259,20 @@ fn answer(client: &mut Client, statement: &Statement, time_limit: &str) -> Resul
         for table in &statement.written {
             contents.extend(rows_of(client, &format!("SELECT * FROM {table} ORDER BY id"))?.0);
         }
-        Ok::<_, postgres::Error>(Answer { columns, rows, count, contents })
+        Ok::<_, postgres::Error>(Answer {
+            columns,
+            rows,
+            count,
+            contents,
+        })
     };
     match attempt() {
         Ok(answer) => Ok(Ok(answer)),
         Err(error) => match error.as_db_error() {
-            Some(failure) => Ok(Err((failure.code().code().to_owned(), failure.message().to_owned()))),
+            Some(failure) => Ok(Err((
+                failure.code().code().to_owned(),
+                failure.message().to_owned(),
+            ))),
             None => Err(error.into()),
         },
     }
@@ -220,9 +285,11 @@ fn rows_of(client: &mut Client, sql: &str) -> Result<(Rows, u64), postgres::Erro
     let (mut rows, mut count) = (Vec::new(), 0);
     for message in client.simple_query(sql)? {
         match message {
-            SimpleQueryMessage::Row(row) => {
-                rows.push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect())
-            }
+            SimpleQueryMessage::Row(row) => rows.push(
+                (0..row.len())
+                    .map(|index| row.get(index).map(str::to_owned))
+                    .collect(),
+            ),
             SimpleQueryMessage::CommandComplete(number) => count = number,
             _ => {}
         }
@@ -232,16 +299,30 @@ fn rows_of(client: &mut Client, sql: &str) -> Result<(Rows, u64), postgres::Erro
 
 fn difference(ours: &Result<Answer, Failure>, theirs: &Result<Answer, Failure>) -> String {
     let place = |rows: fn(&Answer) -> &Rows| match (ours, theirs) {
-        (Ok(ours), Ok(theirs)) => rows(ours).iter().zip(rows(theirs)).take_while(|(a, b)| a == b).count(),
+        (Ok(ours), Ok(theirs)) => rows(ours)
+            .iter()
+            .zip(rows(theirs))
+            .take_while(|(a, b)| a == b)
+            .count(),
         _ => 0,
     };
     let describe = |side: &Result<Answer, Failure>| match (side, ours, theirs) {
         (Err((state, message)), ..) => format!("{state} {message}"),
-        (Ok(answer), Ok(a), Ok(b)) if a.columns != b.columns => format!("columns {:?}", answer.columns),
+        (Ok(answer), Ok(a), Ok(b)) if a.columns != b.columns => {
+            format!("columns {:?}", answer.columns)
+        }
         (Ok(answer), Ok(a), Ok(b)) if a.contents != b.contents => {
             format!("left {:?}", answer.contents.get(place(|it| &it.contents)))
         }
-        (Ok(answer), ..) => format!("{} rows, with {:?}", answer.count, answer.rows.get(place(|it| &it.rows))),
+        (Ok(answer), ..) => format!(
+            "{} rows, with {:?}",
+            answer.count,
+            answer.rows.get(place(|it| &it.rows))
+        ),
     };
-    format!("  Siding:     {}\n  PostgreSQL: {}", describe(ours), describe(theirs))
+    format!(
+        "  Siding:     {}\n  PostgreSQL: {}",
+        describe(ours),
+        describe(theirs)
+    )
 }

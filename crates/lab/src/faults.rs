@@ -72,17 +72,27 @@ pub struct Options {
 /// Makes one run with `seed`. Its folder is kept if the verdict has a violation.
 pub fn run(options: &Options, seed: u64) -> Result<Verdict> {
     let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let folder = TempDir::with_prefix_in(format!("siding-faults-{seed}-"), std::path::absolute(parent)?)?;
+    let folder = TempDir::with_prefix_in(
+        format!("siding-faults-{seed}-"),
+        std::path::absolute(parent)?,
+    )?;
     let record = folder.path().join("record.jsonl");
     let recorder = Recorder::create(&record)?;
-    eprintln!("seed {seed}: {} s of faults in {}", options.seconds, folder.path().display());
+    eprintln!(
+        "seed {seed}: {} s of faults in {}",
+        options.seconds,
+        folder.path().display()
+    );
     match options.urls.is_empty() {
         true => run_own_fleet(options, seed, folder.path(), recorder)?,
         false => run_given_fleet(options, seed, recorder)?,
     }
     let verdict = check_record(&record)?;
     if !verdict.is_clean() {
-        eprintln!("seed {seed}: the record, logs and folders stay in {}", folder.keep().display());
+        eprintln!(
+            "seed {seed}: the record, logs and folders stay in {}",
+            folder.keep().display()
+        );
     }
     Ok(verdict)
 }
@@ -93,12 +103,26 @@ pub fn check_record(path: &Path) -> Result<Verdict> {
 }
 
 fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder) -> Result<()> {
-    let fleet = Machines::start(&options.binary, folder, options.nodes, Style::of(seed), seed)?;
-    let urls = fleet.machines.iter().map(|machine| machine.lock().node.url()).collect();
+    let fleet = Machines::start(
+        &options.binary,
+        folder,
+        options.nodes,
+        Style::of(seed),
+        seed,
+    )?;
+    let urls = fleet
+        .machines
+        .iter()
+        .map(|machine| machine.lock().node.url())
+        .collect();
     let clients = Clients::new(recorder, fleet.members.clone(), urls);
     prepare(&clients, fleet.clone_index(), Duration::from_millis(1))?;
 
-    let faults = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults };
+    let faults = if options.faults.is_empty() {
+        Fault::value_variants()
+    } else {
+        &options.faults
+    };
     let (threads, is_over) = (clients.start(seed), AtomicBool::new(false));
     thread::scope(|scope| {
         let supervisor = scope.spawn(|| {
@@ -108,15 +132,34 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
             }
             Ok(())
         });
-        let outcome = trouble::cause(&fleet, &clients, faults, seed, Duration::from_secs(options.seconds));
-        clients.finish(threads, Duration::from_secs(options.limit_seconds), fleet.style.collects_promptly);
+        let outcome = trouble::cause(
+            &fleet,
+            &clients,
+            faults,
+            seed,
+            Duration::from_secs(options.seconds),
+        );
+        clients.finish(
+            threads,
+            Duration::from_secs(options.limit_seconds),
+            fleet.style.collects_promptly,
+        );
         is_over.store(true, Ordering::Relaxed);
         outcome.and(supervisor.join().expect("the supervisor panicked"))
     })?;
 
     for (node, machine) in fleet.machines.iter().enumerate() {
-        for line in machine.lock().node.log().lines().filter(|line| line.contains("panicked")) {
-            clients.recorder.add(&Event::Panic { node, line: line.into() });
+        for line in machine
+            .lock()
+            .node
+            .log()
+            .lines()
+            .filter(|line| line.contains("panicked"))
+        {
+            clients.recorder.add(&Event::Panic {
+                node,
+                line: line.into(),
+            });
         }
     }
     clients.recorder.flush()
@@ -126,13 +169,28 @@ fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<(
     let (mut members, mut urls) = (Vec::new(), Vec::new());
     for (index, text) in options.urls.iter().enumerate() {
         let (url, role) = text.split_once('#').unwrap_or((text, ""));
-        let depot = Member { name: format!("url-{index}"), regions: (0..REGIONS).collect(), ..Member::default() };
+        let depot = Member {
+            name: format!("url-{index}"),
+            regions: (0..REGIONS).collect(),
+            ..Member::default()
+        };
         members.push(match role {
             "" => depot,
-            "strict" => Member { guarantors: vec![0, 1], quorum: 2, ..depot },
+            "strict" => Member {
+                guarantors: vec![0, 1],
+                quorum: 2,
+                ..depot
+            },
             scopes => {
-                let regions = scopes.split(',').map(str::parse).collect::<Result<_, _>>()?;
-                Member { regions, depots: (0..DEPOTS).collect(), ..depot }
+                let regions = scopes
+                    .split(',')
+                    .map(str::parse)
+                    .collect::<Result<_, _>>()?;
+                Member {
+                    regions,
+                    depots: (0..DEPOTS).collect(),
+                    ..depot
+                }
             }
         });
         urls.push(url.to_owned());
@@ -147,14 +205,23 @@ fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<(
 
 /// Makes the tables, and waits until the first `running` nodes have them.
 fn prepare(clients: &Arc<Clients>, running: usize, clock_error: Duration) -> Result<()> {
-    let mut depot = clients.connect(0).context("could not connect to the first node")?;
+    let mut depot = clients
+        .connect(0)
+        .context("could not connect to the first node")?;
     writer::create_tables(&mut depot)?;
     reader::check_plans(&mut depot)?;
     for node in 0..running {
-        let has_rows = |mut client: postgres::Client| client.query_one("SELECT FROM cells LIMIT 1", &[]).is_ok();
+        let has_rows = |mut client: postgres::Client| {
+            client.query_one("SELECT FROM cells LIMIT 1", &[]).is_ok()
+        };
         let what = format!("{} has the tables", clients.members[node].name);
-        wait_until(&what, Duration::from_secs(120), || Ok(clients.connect(node).is_some_and(has_rows)))?;
+        wait_until(&what, Duration::from_secs(120), || {
+            Ok(clients.connect(node).is_some_and(has_rows))
+        })?;
     }
-    clients.recorder.add(&Event::Start { members: clients.members.clone(), clock_error: record::micros(clock_error) });
+    clients.recorder.add(&Event::Start {
+        members: clients.members.clone(),
+        clock_error: record::micros(clock_error),
+    });
     Ok(())
 }

@@ -63,7 +63,12 @@ impl Dataset {
             "regions" => regions.into(),
             _ => (tablet_rows * table.weight / weights).max(2),
         };
-        Self { seed, regions, rows: TABLES.iter().map(rows).collect(), vocabulary: Vocabulary::new(seed) }
+        Self {
+            seed,
+            regions,
+            rows: TABLES.iter().map(rows).collect(),
+            vocabulary: Vocabulary::new(seed),
+        }
     }
 
     /// The numbers of all regions.
@@ -73,7 +78,9 @@ impl Dataset {
 
     /// How many rows a node starts with if it holds these regions.
     pub fn size(&self, regions: &[Region]) -> u64 {
-        (0..TABLES.len()).map(|table| self.rows[table] * parts(table, regions).len() as u64).sum()
+        (0..TABLES.len())
+            .map(|table| self.rows[table] * parts(table, regions).len() as u64)
+            .sum()
     }
 
     /// The key of one of the starting rows that `table` has in `region`. Each `draw` picks another.
@@ -100,10 +107,14 @@ impl Dataset {
             Kind::Code(prefix) => format!("{prefix}-{:03}-{:06}", place.region, place.index),
             Kind::Parent(parent) => {
                 // A row belongs to something of about its own age.
-                let near = |rows: u64| ((age * rows as f64) as u64).saturating_sub(random.random_range(0..8));
+                let near = |rows: u64| {
+                    ((age * rows as f64) as u64).saturating_sub(random.random_range(0..8))
+                };
                 self.pick_key(parent, place.region, near)
             }
-            Kind::Reference(target) => self.pick_key(target, place.region, |rows| random.random_range(0..rows)),
+            Kind::Reference(target) => {
+                self.pick_key(target, place.region, |rows| random.random_range(0..rows))
+            }
             _ => values::draw(column.kind, moment, &self.vocabulary, random),
         };
         TABLES[place.table].columns.iter().map(cell).collect()
@@ -116,18 +127,36 @@ impl Dataset {
     /// The key of the starting row of `table` that `choose` picks, given how many a row of `region` may refer to.
     fn pick_key(&self, table: &str, region: Region, choose: impl FnOnce(u64) -> u64) -> String {
         let table = schema::position(table);
-        let region = if TABLES[table].is_scoped() { region } else { UNSCOPED };
-        self.key(Place { table, region, index: choose(self.rows[table]).min(self.rows[table] - 1) })
+        let region = if TABLES[table].is_scoped() {
+            region
+        } else {
+            UNSCOPED
+        };
+        self.key(Place {
+            table,
+            region,
+            index: choose(self.rows[table]).min(self.rows[table] - 1),
+        })
     }
 
     fn generator(&self, place: Place, purpose: &str) -> SmallRng {
-        SmallRng::seed_from_u64(hash((self.seed, place.table, place.region, place.index, purpose)))
+        SmallRng::seed_from_u64(hash((
+            self.seed,
+            place.table,
+            place.region,
+            place.index,
+            purpose,
+        )))
     }
 }
 
 /// The parts of a table that a node with these regions holds.
 fn parts(table: usize, regions: &[Region]) -> &[Region] {
-    if TABLES[table].scope() == Scope::Everywhere { &[UNSCOPED] } else { regions }
+    if TABLES[table].scope() == Scope::Everywhere {
+        &[UNSCOPED]
+    } else {
+        regions
+    }
 }
 
 /// A row as COPY prints it, less the line's end.
@@ -159,19 +188,34 @@ mod tests {
         let (mut record, mut client) = (Record::default(), postgres.connect().unwrap());
         for (number, region) in [UNSCOPED, 1, 2].into_iter().enumerate() {
             let mut crew = Crew::new(&dataset, number as u64, region, Lane::ONLY);
-            crew.work(&mut client, 1000, &Progress::start("working", 1000)).unwrap();
+            crew.work(&mut client, 1000, &Progress::start("working", 1000))
+                .unwrap();
             record.add(crew.into_record());
         }
         assert_eq!(record.changed_rows(&regions), 3000);
         dataset.verify(&record, &url, &regions).unwrap();
-        dataset.verify_digest(&dataset.digest(&record), &mut client, &[UNSCOPED, 1, 2]).unwrap();
-        dataset.verify_changes(&record, &Record::default(), &mut client, &regions).unwrap();
+        dataset
+            .verify_digest(&dataset.digest(&record), &mut client, &[UNSCOPED, 1, 2])
+            .unwrap();
+        dataset
+            .verify_changes(&record, &Record::default(), &mut client, &regions)
+            .unwrap();
 
         client
-            .batch_execute("UPDATE readings SET value = value + 1 WHERE id = (SELECT max(id) FROM readings)")
+            .batch_execute(
+                "UPDATE readings SET value = value + 1 WHERE id = (SELECT max(id) FROM readings)",
+            )
             .unwrap();
         assert!(dataset.verify(&record, &url, &regions).is_err());
-        assert!(dataset.verify_digest(&dataset.digest(&record), &mut client, &regions).is_err());
-        assert!(dataset.verify_changes(&record, &Record::default(), &mut client, &regions).is_err());
+        assert!(
+            dataset
+                .verify_digest(&dataset.digest(&record), &mut client, &regions)
+                .is_err()
+        );
+        assert!(
+            dataset
+                .verify_changes(&record, &Record::default(), &mut client, &regions)
+                .is_err()
+        );
     }
 }

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::Parser;
 use siding_lab::bench::{
-    self, FailoverOptions, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions, SoakOptions,
+    self, FailoverOptions, FleetOptions, GroupOptions, LocalOptions, Options, ReturnOptions,
+    SoakOptions,
 };
 use siding_lab::compare;
 use siding_lab::faults;
@@ -89,16 +90,38 @@ struct Scenario<Own: clap::Args> {
 fn main() -> Result<()> {
     siding_fleet::raise_open_file_limit()?;
     match Command::parse() {
-        Command::Schema => Target::Siding.schema().iter().for_each(|statement| println!("{statement};")),
-        Command::Load { url, seed, regions, rows, postgres } => {
+        Command::Schema => Target::Siding
+            .schema()
+            .iter()
+            .for_each(|statement| println!("{statement};")),
+        Command::Load {
+            url,
+            seed,
+            regions,
+            rows,
+            postgres,
+        } => {
             let dataset = Dataset::new(seed, regions, rows);
-            dataset.load(&url, if postgres { Target::Postgres } else { Target::Siding }, &dataset.regions())?;
+            dataset.load(
+                &url,
+                if postgres {
+                    Target::Postgres
+                } else {
+                    Target::Siding
+                },
+                &dataset.regions(),
+            )?;
         }
-        Command::Return(Scenario { options, own }) => print!("{}", bench::tablet_return(&options, &own)?),
+        Command::Return(Scenario { options, own }) => {
+            print!("{}", bench::tablet_return(&options, &own)?)
+        }
         Command::Compare(options) => {
             let tally = compare::compare(&options)?;
             print!("{tally}");
-            anyhow::ensure!(tally.differences.is_empty(), "some answers differ from PostgreSQL's");
+            anyhow::ensure!(
+                tally.differences.is_empty(),
+                "some answers differ from PostgreSQL's"
+            );
         }
         Command::Faults(options) => {
             let mut failed = Vec::new();
@@ -107,7 +130,10 @@ fn main() -> Result<()> {
                 print!("seed {seed}: {verdict}");
                 failed.extend((!verdict.is_clean()).then_some(seed));
             }
-            anyhow::ensure!(failed.is_empty(), "promises were broken with the seeds {failed:?}");
+            anyhow::ensure!(
+                failed.is_empty(),
+                "promises were broken with the seeds {failed:?}"
+            );
         }
         Command::CheckRecord { record } => {
             let verdict = faults::check_record(&record)?;
@@ -119,10 +145,18 @@ fn main() -> Result<()> {
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Strict(options) => print!("{}", bench::strict(&options)?),
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
-        Command::ShiftEnd(Scenario { options, own }) => print!("{}", bench::shift_end(&options, &own)?),
-        Command::WeekEnd(Scenario { options, own }) => print!("{}", bench::week_end(&options, &own)?),
-        Command::SplitDepots(Scenario { options, own }) => print!("{}", bench::split_depots(&options, &own)?),
-        Command::Failover(Scenario { options, own }) => print!("{}", bench::failover(&options, &own)?),
+        Command::ShiftEnd(Scenario { options, own }) => {
+            print!("{}", bench::shift_end(&options, &own)?)
+        }
+        Command::WeekEnd(Scenario { options, own }) => {
+            print!("{}", bench::week_end(&options, &own)?)
+        }
+        Command::SplitDepots(Scenario { options, own }) => {
+            print!("{}", bench::split_depots(&options, &own)?)
+        }
+        Command::Failover(Scenario { options, own }) => {
+            print!("{}", bench::failover(&options, &own)?)
+        }
         Command::Soak(Scenario { options, own }) => print!("{}", bench::soak(&options, &own)?),
         Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
         Command::Plot { folder } => plots::draw_all(&folder)?,

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 
 /// How many connections to keep busy on one node.
 pub(crate) fn connections() -> usize {
-    thread::available_parallelism().map_or(2, usize::from).clamp(2, 16)
+    thread::available_parallelism()
+        .map_or(2, usize::from)
+        .clamp(2, 16)
 }
 
 /// Applies `work` to the items on up to `threads` threads, and returns the results in order. The first failure stops
@@ -22,7 +24,12 @@ pub(crate) fn map<T: Send, R: Send>(
     let threads = threads.min(items.len());
     let queue = Mutex::new(items.into_iter().enumerate());
     let (results, failed) = (Mutex::new(Vec::new()), AtomicBool::new(false));
-    let next = || queue.lock().next().filter(|_| !failed.load(Ordering::Relaxed));
+    let next = || {
+        queue
+            .lock()
+            .next()
+            .filter(|_| !failed.load(Ordering::Relaxed))
+    };
     thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {

@@ -102,23 +102,57 @@ impl Plot {
     }
 
     fn run(self, size: u64, options: &Options, hosts: &HostOptions) -> Result<Report> {
-        let (share_of, hosts) = (|full_size: u64| size as f64 / full_size as f64, hosts.clone());
+        let (share_of, hosts) = (
+            |full_size: u64| size as f64 / full_size as f64,
+            hosts.clone(),
+        );
         let plain = ReturnOptions::plain(Profile::POOR);
         match self {
             Self::Difference => {
                 let table_scale = options.table_scale.or(Some(options.scale));
-                bench::tablet_return(&Options { scale: share_of(400_000), table_scale, ..options.clone() }, &plain)
+                bench::tablet_return(
+                    &Options {
+                        scale: share_of(400_000),
+                        table_scale,
+                        ..options.clone()
+                    },
+                    &plain,
+                )
             }
-            Self::Table => {
-                bench::tablet_return(&Options { table_scale: Some(share_of(40_000_000)), ..options.clone() }, &plain)
-            }
+            Self::Table => bench::tablet_return(
+                &Options {
+                    table_scale: Some(share_of(40_000_000)),
+                    ..options.clone()
+                },
+                &plain,
+            ),
             Self::Group => {
                 let (tablets, link) = (size.try_into()?, Profile::POOR);
-                bench::shift_end(options, &GroupOptions { tablets, link, stall: false, latecomer: false, hosts })
+                bench::shift_end(
+                    options,
+                    &GroupOptions {
+                        tablets,
+                        link,
+                        stall: false,
+                        latecomer: false,
+                        hosts,
+                    },
+                )
             }
             Self::Nodes => {
-                let phases = FleetOptions { connected: 60, split: 600, haste: 1, hosts };
-                bench::fleet(&Options { scale: share_of(3040), ..options.clone() }, &phases)
+                let phases = FleetOptions {
+                    connected: 60,
+                    split: 600,
+                    haste: 1,
+                    hosts,
+                };
+                bench::fleet(
+                    &Options {
+                        scale: share_of(3040),
+                        ..options.clone()
+                    },
+                    &phases,
+                )
             }
         }
     }
@@ -126,16 +160,31 @@ impl Plot {
 
 /// Measures a plot anew. The file and the picture are brought up to date after every run.
 pub fn sweep(options: &Options, sweep: &SweepOptions) -> Result<()> {
-    ensure!(!sweep.note.contains(['\t', '\n']), "--note must be one line, without tabs");
+    ensure!(
+        !sweep.note.contains(['\t', '\n']),
+        "--note must be one line, without tabs"
+    );
     let layout = sweep.plot.layout();
-    let sizes = if sweep.at.is_empty() { layout.sizes } else { &sweep.at };
+    let sizes = if sweep.at.is_empty() {
+        layout.sizes
+    } else {
+        &sweep.at
+    };
     let mut runs = figures::read(&sweep.folder, &layout)?;
     runs.retain(|run| !sizes.contains(&run.size));
     for &size in (0..sweep.runs).flat_map(|_| sizes) {
         let report = sweep.plot.run(size, options, &sweep.hosts)?;
         print!("{report}");
-        let seconds = layout.figures.iter().map(|name| report.figure(name).expect("the scenario reports it")).collect();
-        runs.push(Run { size, seconds, note: format!("seed {}; {}", options.seed, sweep.note) });
+        let seconds = layout
+            .figures
+            .iter()
+            .map(|name| report.figure(name).expect("the scenario reports it"))
+            .collect();
+        runs.push(Run {
+            size,
+            seconds,
+            note: format!("seed {}; {}", options.seed, sweep.note),
+        });
         runs.sort_by_key(|run| run.size);
         if sweep.hosts.host == 0 {
             figures::write(&sweep.folder, &layout, &runs)?;
@@ -155,6 +204,10 @@ pub fn draw_all(folder: &Path) -> Result<()> {
             drawn += 1;
         }
     }
-    ensure!(drawn > 0, "{} has no figures; give --folder, or measure some with `sweep`", folder.display());
+    ensure!(
+        drawn > 0,
+        "{} has no figures; give --folder, or measure some with `sweep`",
+        folder.display()
+    );
     Ok(())
 }

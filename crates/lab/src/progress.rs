@@ -19,7 +19,12 @@ impl Progress {
     pub(crate) fn start(what: impl Into<String>, total: u64) -> Self {
         let what = what.into();
         eprintln!("{what} ...");
-        Self { what, total, started: Instant::now(), state: Mutex::new((0, Instant::now())) }
+        Self {
+            what,
+            total,
+            started: Instant::now(),
+            state: Mutex::new((0, Instant::now())),
+        }
     }
 
     pub(crate) fn advance(&self, amount: u64) {
@@ -27,13 +32,24 @@ impl Progress {
         *done += amount;
         if printed.elapsed() >= INTERVAL {
             *printed = Instant::now();
-            eprintln!("{}: {done} of {} after {:.0?}", self.what, self.total, self.started.elapsed());
+            eprintln!(
+                "{}: {done} of {} after {:.0?}",
+                self.what,
+                self.total,
+                self.started.elapsed()
+            );
         }
     }
 }
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        eprintln!("{}: {} of {} in {:.1?}", self.what, self.state.lock().0, self.total, self.started.elapsed());
+        eprintln!(
+            "{}: {} of {} in {:.1?}",
+            self.what,
+            self.state.lock().0,
+            self.total,
+            self.started.elapsed()
+        );
     }
 }

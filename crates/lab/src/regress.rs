@@ -38,7 +38,11 @@ pub struct Options {
     #[arg(long, value_name = "PATH", default_value = "target/release/siding")]
     pub binary: PathBuf,
     /// Where to write, for each file, the statements that did not match.
-    #[arg(long, value_name = "FOLDER", default_value = "target/regress/differences")]
+    #[arg(
+        long,
+        value_name = "FOLDER",
+        default_value = "target/regress/differences"
+    )]
     pub differences: PathBuf,
     /// How many files to run at once.
     #[arg(long, default_value_t = 4)]
@@ -55,8 +59,14 @@ struct Score {
 
 #[derive(Debug)]
 enum Outcome {
-    Rows { columns: Vec<String>, rows: Vec<Vec<Option<String>>> },
-    Failed { state: String, message: String },
+    Rows {
+        columns: Vec<String>,
+        rows: Vec<Vec<Option<String>>>,
+    },
+    Failed {
+        state: String,
+        message: String,
+    },
 }
 
 /// Gives a table of scores in Markdown.
@@ -88,7 +98,11 @@ pub fn run(options: &Options) -> Result<String> {
 
 impl Score {
     fn line(self, name: &str) -> String {
-        let Self { same, unsupported, different } = self;
+        let Self {
+            same,
+            unsupported,
+            different,
+        } = self;
         let statements = same + unsupported + different;
         format!(
             "| {name} | {statements} | {:.1}% | {unsupported} | {different} |\n",
@@ -99,8 +113,16 @@ impl Score {
 
 fn run_file(file: &str, postgres: &Postgres, options: &Options) -> Result<Score> {
     let node = Fleet::temporary(&options.binary)?.node("node").start()?;
-    postgres.connect()?.batch_execute(&format!("CREATE DATABASE regress_{file}"))?;
-    let mut oracle = Connection::open(postgres.url().parse::<Config>()?.dbname(&format!("regress_{file}")).clone())?;
+    postgres
+        .connect()?
+        .batch_execute(&format!("CREATE DATABASE regress_{file}"))?;
+    let mut oracle = Connection::open(
+        postgres
+            .url()
+            .parse::<Config>()?
+            .dbname(&format!("regress_{file}"))
+            .clone(),
+    )?;
     let mut siding = Connection::open(node.url().parse()?)?;
     for statement in script::read(&options.folder, "test_setup")? {
         oracle.run(&statement)?;
@@ -134,25 +156,41 @@ impl Outcome {
     fn matches(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Failed { state, .. }, Self::Failed { state: other, .. }) => state == other,
-            (Self::Rows { columns, rows }, Self::Rows { columns: other_columns, rows: other_rows }) => {
-                (columns, rows) == (other_columns, other_rows)
-            }
+            (
+                Self::Rows { columns, rows },
+                Self::Rows {
+                    columns: other_columns,
+                    rows: other_rows,
+                },
+            ) => (columns, rows) == (other_columns, other_rows),
             _ => false,
         }
     }
 
     /// One line, with the first row that is not as in `other`.
     fn describe(&self, other: &Self) -> String {
-        let others = if let Self::Rows { rows, .. } = other { &rows[..] } else { &[] };
+        let others = if let Self::Rows { rows, .. } = other {
+            &rows[..]
+        } else {
+            &[]
+        };
         match self {
             Self::Failed { state, message } => format!("{state} {message}"),
             Self::Rows { columns, rows } => {
-                let odd = rows.iter().enumerate().find(|(index, row)| others.get(*index) != Some(row));
+                let odd = rows
+                    .iter()
+                    .enumerate()
+                    .find(|(index, row)| others.get(*index) != Some(row));
                 let odd: Vec<_> = odd
                     .iter()
                     .flat_map(|(_, row)| row.iter().map(|value| value.as_deref().unwrap_or("NULL")))
                     .collect();
-                format!("{} rows of {}: {}", rows.len(), columns.join("|"), odd.join("|").escape_debug())
+                format!(
+                    "{} rows of {}: {}",
+                    rows.len(),
+                    columns.join("|"),
+                    odd.join("|").escape_debug()
+                )
             }
         }
     }
@@ -176,12 +214,20 @@ impl Connection {
             Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
-        let reported = error.chain().find_map(|cause| cause.downcast_ref::<postgres::Error>()?.as_db_error());
+        let reported = error
+            .chain()
+            .find_map(|cause| cause.downcast_ref::<postgres::Error>()?.as_db_error());
         let Some(reported) = reported else {
             *self = Self::open(self.config.clone())?;
-            return Ok(Outcome::Failed { state: "lost".into(), message: format!("{error:#}") });
+            return Ok(Outcome::Failed {
+                state: "lost".into(),
+                message: format!("{error:#}"),
+            });
         };
-        Ok(Outcome::Failed { state: reported.code().code().into(), message: reported.message().into() })
+        Ok(Outcome::Failed {
+            state: reported.code().code().into(),
+            message: reported.message().into(),
+        })
     }
 
     fn try_run(&mut self, statement: &Statement) -> Result<Outcome> {
@@ -192,8 +238,14 @@ impl Connection {
             rows.push(vec![Some(writer.finish()?.to_string())]);
         } else if statement.starts_with("copy") && statement.has("to stdout") {
             let mut data = Vec::new();
-            self.client.copy_out(&statement.text)?.read_to_end(&mut data)?;
-            rows.extend(String::from_utf8_lossy(&data).lines().map(|line| vec![Some(line.to_owned())]));
+            self.client
+                .copy_out(&statement.text)?
+                .read_to_end(&mut data)?;
+            rows.extend(
+                String::from_utf8_lossy(&data)
+                    .lines()
+                    .map(|line| vec![Some(line.to_owned())]),
+            );
         } else {
             for message in self.client.simple_query(&statement.text)? {
                 match message {

@@ -28,7 +28,9 @@ pub enum Refusal {
     InviteUsed,
     #[error("its invite has expired; start it with a new invite in --join")]
     InviteExpired,
-    #[error("its invite was issued by a node that is revoked or may no longer invite, or is not known here yet")]
+    #[error(
+        "its invite was issued by a node that is revoked or may no longer invite, or is not known here yet"
+    )]
     UnknownIssuer,
 }
 
@@ -51,7 +53,10 @@ impl Invite {
     /// What the holder of `key` would show at its first call, if it joined under this name.
     pub fn credential(&self, key: &NodeKey, name: &str) -> Result<Credential> {
         Ok(Credential {
-            enrolment: Enrolment { certificate: self.certify(key, name)?, witness: None },
+            enrolment: Enrolment {
+                certificate: self.certify(key, name)?,
+                witness: None,
+            },
             chain: Vec::new(),
         })
     }
@@ -93,7 +98,8 @@ impl Roster {
     /// The bearer of a credential that was admitted earlier, as it stands now.
     pub fn bearer(&self, credential: &Credential) -> Result<Member> {
         let certificate = credential.certificate().clone();
-        self.resolve(self.history(certificate.claim.node)?.with(certificate))?.ok_or(Error::NotEnrolled)
+        self.resolve(self.history(certificate.claim.node)?.with(certificate))?
+            .ok_or(Error::NotEnrolled)
     }
 
     /// A search rather than a walk, because a node that joined again may have been invited by its own invitee.
@@ -108,7 +114,11 @@ impl Roster {
             return Ok(true);
         }
         if chain.len() < LONGEST_CHAIN && tried.insert(from) {
-            for warrant in self.history(from)?.warrants().filter(|warrant| warrant.rights().members) {
+            for warrant in self
+                .history(from)?
+                .warrants()
+                .filter(|warrant| warrant.rights().members)
+            {
                 let signer = warrant.signer();
                 chain.push(warrant);
                 if self.find_chain(fleet, signer, tried, chain)? {
@@ -142,7 +152,12 @@ impl Roster {
         if let Some(objection) = self.objection(certificate.claim.invite, node)? {
             return Ok(Some(objection));
         }
-        if !self.may_invite(fleet, certificate.offer().issuer, &credential.chain, now.unwrap_or(0))? {
+        if !self.may_invite(
+            fleet,
+            certificate.offer().issuer,
+            &credential.chain,
+            now.unwrap_or(0),
+        )? {
             return Ok(Some(Refusal::UnknownIssuer));
         }
         let expired = now.is_some_and(|now| now >= certificate.offer().expires_at);
@@ -150,12 +165,21 @@ impl Roster {
     }
 
     /// Follows `chain` from `issuer` until it comes to a node that the roster knows may invite, or to the founder.
-    fn may_invite(&self, fleet: FleetId, mut issuer: NodeId, chain: &[Warrant], now: u64) -> Result<bool> {
+    fn may_invite(
+        &self,
+        fleet: FleetId,
+        mut issuer: NodeId,
+        chain: &[Warrant],
+        now: u64,
+    ) -> Result<bool> {
         let mut warrants = chain.iter().take(LONGEST_CHAIN);
         loop {
             let known = self.member(issuer)?;
             // Its old warrant would vouch for it for ever.
-            if known.as_ref().is_some_and(|member| member.has_lapsed(now) && !member.rights.members) {
+            if known
+                .as_ref()
+                .is_some_and(|member| member.has_lapsed(now) && !member.rights.members)
+            {
                 return Ok(false);
             }
             if fleet_of(issuer) == fleet {
@@ -166,7 +190,11 @@ impl Roster {
                 return Ok(true);
             }
             match warrants.next() {
-                Some(next) if next.holder() == issuer && next.rights().members && next.is_authentic(fleet) => {
+                Some(next)
+                    if next.holder() == issuer
+                        && next.rights().members
+                        && next.is_authentic(fleet) =>
+                {
                     if self.objection(next.invite(), issuer)?.is_some() {
                         return Ok(false);
                     }
@@ -178,8 +206,16 @@ impl Roster {
     }
 
     fn is_witnessed(&self, credential: &Credential) -> Result<bool> {
-        let Enrolment { certificate, witness: Some(witness) } = &credential.enrolment else { return Ok(false) };
-        let is_member = self.member(witness.node)?.is_some_and(|member| member.shut_out.is_none());
+        let Enrolment {
+            certificate,
+            witness: Some(witness),
+        } = &credential.enrolment
+        else {
+            return Ok(false);
+        };
+        let is_member = self
+            .member(witness.node)?
+            .is_some_and(|member| member.shut_out.is_none());
         Ok(is_member && witness.saw(&certificate.claim))
     }
 }

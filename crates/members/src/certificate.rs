@@ -48,11 +48,15 @@ pub(crate) struct Grant {
 
 impl Grant {
     pub fn new(offer: Offer, invite: InviteId, issuer: &NodeKey) -> Self {
-        Self { signature: issuer.sign(&digest("grant", &(&offer, invite))), offer }
+        Self {
+            signature: issuer.sign(&digest("grant", &(&offer, invite))),
+            offer,
+        }
     }
 
     pub fn is_for(&self, invite: InviteId) -> bool {
-        self.signature.is_by(self.offer.issuer, &digest("grant", &(&self.offer, invite)))
+        self.signature
+            .is_by(self.offer.issuer, &digest("grant", &(&self.offer, invite)))
     }
 }
 
@@ -67,7 +71,10 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub fn is_authentic(&self) -> bool {
-        self.name.len() <= LONGEST_NAME && self.signature.is_by(self.invite, &digest("claim", &(self.node, &self.name)))
+        self.name.len() <= LONGEST_NAME
+            && self
+                .signature
+                .is_by(self.invite, &digest("claim", &(self.node, &self.name)))
     }
 }
 
@@ -83,8 +90,17 @@ pub(crate) struct Certificate {
 impl Certificate {
     pub fn new(grant: Grant, invite: &NodeKey, node: &NodeKey, name: &str) -> Self {
         let signature = invite.sign(&digest("claim", &(node.id(), name)));
-        let claim = Claim { invite: invite.id(), node: node.id(), name: name.to_owned(), signature };
-        Self { consent: node.sign(&digest("consent", &claim)), grant, claim }
+        let claim = Claim {
+            invite: invite.id(),
+            node: node.id(),
+            name: name.to_owned(),
+            signature,
+        };
+        Self {
+            consent: node.sign(&digest("consent", &claim)),
+            grant,
+            claim,
+        }
     }
 
     pub fn offer(&self) -> &Offer {
@@ -95,7 +111,9 @@ impl Certificate {
         self.offer().fleet == fleet
             && self.grant.is_for(self.claim.invite)
             && self.claim.is_authentic()
-            && self.consent.is_by(self.claim.node, &digest("consent", &self.claim))
+            && self
+                .consent
+                .is_by(self.claim.node, &digest("consent", &self.claim))
     }
 }
 
@@ -108,7 +126,10 @@ pub struct Witness {
 
 impl Witness {
     pub(crate) fn new(claim: &Claim, witness: &NodeKey) -> Self {
-        Self { node: witness.id(), signature: witness.sign(&digest("witness", claim)) }
+        Self {
+            node: witness.id(),
+            signature: witness.sign(&digest("witness", claim)),
+        }
     }
 
     pub(crate) fn saw(&self, claim: &Claim) -> bool {
@@ -130,12 +151,28 @@ pub(crate) struct Rescoping {
 
 impl Rescoping {
     pub fn new(claim: &Claim, scopes: Scopes, number: u32, signer: &NodeKey) -> Self {
-        let signature = signer.sign(&digest("rescoping", &(claim.invite, claim.node, &scopes, number)));
-        Self { invite: claim.invite, node: claim.node, scopes, number, signer: signer.id(), signature }
+        let signature = signer.sign(&digest(
+            "rescoping",
+            &(claim.invite, claim.node, &scopes, number),
+        ));
+        Self {
+            invite: claim.invite,
+            node: claim.node,
+            scopes,
+            number,
+            signer: signer.id(),
+            signature,
+        }
     }
 
     fn is_authentic(&self) -> bool {
-        self.signature.is_by(self.signer, &digest("rescoping", &(self.invite, self.node, &self.scopes, self.number)))
+        self.signature.is_by(
+            self.signer,
+            &digest(
+                "rescoping",
+                &(self.invite, self.node, &self.scopes, self.number),
+            ),
+        )
     }
 }
 
@@ -170,7 +207,9 @@ impl Warrant {
 
     pub fn rights(&self) -> Rights {
         match self {
-            Self::Invited(certificate) => certificate.offer().rights.with(&certificate.offer().scopes),
+            Self::Invited(certificate) => {
+                certificate.offer().rights.with(&certificate.offer().scopes)
+            }
             Self::Promoted(change) => Rights::NONE.with(&change.scopes),
         }
     }

@@ -30,7 +30,13 @@ impl Invite {
     pub(crate) fn issue(offer: Offer, issuer: &NodeKey) -> Result<(Self, InviteId)> {
         let secret = rand::random();
         let id = key_of(secret)?.id();
-        Ok((Self { secret, grant: Grant::new(offer, id, issuer) }, id))
+        Ok((
+            Self {
+                secret,
+                grant: Grant::new(offer, id, issuer),
+            },
+            id,
+        ))
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -40,9 +46,16 @@ impl Invite {
     /// The same node and name always make the same certificate, so an interrupted join can simply start again.
     pub(crate) fn certify(&self, node: &NodeKey, name: &str) -> Result<Certificate> {
         if name.is_empty() || name.len() > LONGEST_NAME {
-            return Err(Error::Invalid("a node's name must have from 1 to 255 bytes"));
+            return Err(Error::Invalid(
+                "a node's name must have from 1 to 255 bytes",
+            ));
         }
-        Ok(Certificate::new(self.grant.clone(), &key_of(self.secret)?, node, name))
+        Ok(Certificate::new(
+            self.grant.clone(),
+            &key_of(self.secret)?,
+            node,
+            name,
+        ))
     }
 }
 
@@ -52,7 +65,11 @@ fn key_of(secret: [u8; 16]) -> Result<NodeKey> {
 
 impl fmt::Display for Invite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(encode(self)))
+        write!(
+            formatter,
+            "{PREFIX}{}",
+            URL_SAFE_NO_PAD.encode(encode(self))
+        )
     }
 }
 

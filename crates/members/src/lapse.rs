@@ -29,25 +29,45 @@ impl Member {
 
     /// The scopes in which writes are taken from this node.
     pub fn writable(&self, now: u64) -> &Holdings {
-        if self.has_lapsed(now) { &self.holdings } else { &self.ever_held }
+        if self.has_lapsed(now) {
+            &self.holdings
+        } else {
+            &self.ever_held
+        }
     }
 
     /// The rights that the node has now, which a revoked one does not.
     pub fn present_rights(&self) -> Rights {
-        if self.shut_out.is_some() { Rights::NONE } else { self.rights }
+        if self.shut_out.is_some() {
+            Rights::NONE
+        } else {
+            self.rights
+        }
     }
 }
 
 impl History {
     pub fn standing(&self, invite: InviteId) -> Standing {
-        (invite, self.latest_change(invite).map(|change| (change.number, change.signer)))
+        (
+            invite,
+            self.latest_change(invite)
+                .map(|change| (change.number, change.signer)),
+        )
     }
 }
 
 impl Roster {
     /// `certificate` is the one that counts.
-    pub(crate) fn lapses_at(&self, history: &History, certificate: &Certificate, is_out: bool) -> Result<Option<u64>> {
-        let (invite, standing) = (certificate.claim.invite, history.standing(certificate.claim.invite));
+    pub(crate) fn lapses_at(
+        &self,
+        history: &History,
+        certificate: &Certificate,
+        is_out: bool,
+    ) -> Result<Option<u64>> {
+        let (invite, standing) = (
+            certificate.claim.invite,
+            history.standing(certificate.claim.invite),
+        );
         if history.states(Kind::Distrusted.column(&standing)) {
             return Ok(Some(0));
         }
@@ -55,10 +75,21 @@ impl Roster {
             return Ok(None);
         }
         // The node's own word has no part in the time, since it could put any time on it.
-        let change = history.latest_change(invite).map(|change| Kind::Rescoping.column(change));
+        let change = history
+            .latest_change(invite)
+            .map(|change| Kind::Rescoping.column(change));
         let changed_at = change.and_then(|column| history.stated_at(column));
-        let revoked = if is_out { self.document(invite_row(invite))?.cell(layout::REVOKED).map(seconds) } else { None };
-        let since = changed_at.into_iter().chain(revoked).fold(certificate.offer().issued_at, u64::max);
+        let revoked = if is_out {
+            self.document(invite_row(invite))?
+                .cell(layout::REVOKED)
+                .map(seconds)
+        } else {
+            None
+        };
+        let since = changed_at
+            .into_iter()
+            .chain(revoked)
+            .fold(certificate.offer().issued_at, u64::max);
         Ok(Some(since.saturating_add(GRACE)))
     }
 
@@ -81,12 +112,18 @@ impl Roster {
         if may_write(sender) {
             return Ok(None);
         }
-        let is_watched = |node: &NodeId| receiver.holdings == Holdings::Everything || *node == sender.node;
+        let is_watched =
+            |node: &NodeId| receiver.holdings == Holdings::Everything || *node == sender.node;
         for cell in &item.cells {
-            let Some(signer) = guarantor(item, cell).filter(is_watched).and_then(&member) else { continue };
+            let Some(signer) = guarantor(item, cell).filter(is_watched).and_then(&member) else {
+                continue;
+            };
             if signer.as_ref().has_lapsed(now)
                 && !may_write(signer.as_ref())
-                && self.document(item.key)?.cell(cell.column).is_none_or(|known| cell.compare_writes(known).is_gt())
+                && self
+                    .document(item.key)?
+                    .cell(cell.column)
+                    .is_none_or(|known| cell.compare_writes(known).is_gt())
             {
                 return Ok(Some(signer));
             }
@@ -104,7 +141,9 @@ fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
     let signer = cell.seal.as_ref()?.signer;
     match cell.column {
         _ if item.key.table.is_schema() => Some(signer),
-        column if Kind::Witnessed.has(column) => Some(decode::<Certificate>(&cell.value)?.offer().issuer),
+        column if Kind::Witnessed.has(column) => {
+            Some(decode::<Certificate>(&cell.value)?.offer().issuer)
+        }
         column if Kind::Relinquished.has(column) && item.key == node_row(signer) => None,
         column if Kind::Claim.has(column) || !column.is_user() => None,
         _ => Some(signer),

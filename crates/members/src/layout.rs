@@ -68,15 +68,23 @@ impl Kind {
     }
 
     /// The statements of this kind in a row, with their cells.
-    pub fn read<T: DeserializeOwned>(self, document: &Document) -> impl Iterator<Item = (T, &Cell)> {
-        let cells = document.cells().iter().filter(move |cell| self.has(cell.column));
+    pub fn read<T: DeserializeOwned>(
+        self,
+        document: &Document,
+    ) -> impl Iterator<Item = (T, &Cell)> {
+        let cells = document
+            .cells()
+            .iter()
+            .filter(move |cell| self.has(cell.column));
         cells.filter_map(|cell| Some((decode(&cell.value)?, cell)))
     }
 }
 
 /// A statement that cannot be read counts for nothing, on every node alike.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+    postcard::take_from_bytes(bytes)
+        .ok()
+        .and_then(|(value, rest)| rest.is_empty().then_some(value))
 }
 
 pub(crate) fn node_row(node: NodeId) -> RowKey {
@@ -88,5 +96,12 @@ pub(crate) fn invite_row(invite: InviteId) -> RowKey {
 }
 
 pub(crate) fn release_row(need: &Need) -> RowKey {
-    RowKey::new(RELEASES, RowId::named(&[b"release", &need.scope.0.to_be_bytes(), &need.writer.0.to_be_bytes()]))
+    RowKey::new(
+        RELEASES,
+        RowId::named(&[
+            b"release",
+            &need.scope.0.to_be_bytes(),
+            &need.writer.0.to_be_bytes(),
+        ]),
+    )
 }

@@ -15,7 +15,9 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_row};
 use crate::slots::{Slot, Slots, Use};
-use crate::{Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms};
+use crate::{
+    Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms,
+};
 
 /// A file in the node's folder.
 const SPARE_ENROLMENT: &str = "enrolment";
@@ -38,7 +40,11 @@ pub struct Membership {
 
 impl Membership {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, turn: Mutex::default(), invites_seen: AtomicU64::new(0) }
+        Self {
+            store,
+            turn: Mutex::default(),
+            invites_seen: AtomicU64::new(0),
+        }
     }
 
     pub fn roster(&self) -> Roster {
@@ -49,13 +55,25 @@ impl Membership {
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
-        let offer =
-            Offer { fleet, issuer: node, slot: Slot::Given(0), scopes, rights, issued_at: now, expires_at: u64::MAX };
-        let certificate = Invite::issue(offer, self.store.key())?.0.certify(self.store.key(), name)?;
+        let offer = Offer {
+            fleet,
+            issuer: node,
+            slot: Slot::Given(0),
+            scopes,
+            rights,
+            issued_at: now,
+            expires_at: u64::MAX,
+        };
+        let certificate = Invite::issue(offer, self.store.key())?
+            .0
+            .certify(self.store.key(), name)?;
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
         change.enrol(&certificate, Kind::Vouched);
-        change.enrolment = Some(Enrolment { certificate, witness: None });
+        change.enrolment = Some(Enrolment {
+            certificate,
+            witness: None,
+        });
         self.commit(change)
     }
 
@@ -63,11 +81,17 @@ impl Membership {
     pub fn join(&self, invite: &Invite, name: &str) -> Result<bool> {
         let _turn = self.turn.lock();
         let certificate = invite.certify(self.store.key(), name)?;
-        if self.roster().enrolment()?.is_some_and(|own| own.certificate.claim.invite == certificate.claim.invite) {
+        if self
+            .roster()
+            .enrolment()?
+            .is_some_and(|own| own.certificate.claim.invite == certificate.claim.invite)
+        {
             return Ok(false);
         }
         let snapshot = self.store.snapshot();
-        if self.roster().enrolment()?.is_none() && !snapshot.scopes()?.is_empty() && snapshot.fleet() == invite.fleet()
+        if self.roster().enrolment()?.is_none()
+            && !snapshot.scopes()?.is_empty()
+            && snapshot.fleet() == invite.fleet()
         {
             let (seeded, offered) = (snapshot.holdings(), certificate.offer().scopes.holdings());
             if offered.union(seeded) != offered {
@@ -76,8 +100,15 @@ impl Membership {
                 ));
             }
         }
-        self.store.enrol(invite.fleet(), certificate.offer().scopes.holdings())?;
-        self.commit(Change { enrolment: Some(Enrolment { certificate, witness: None }), ..Change::default() })?;
+        self.store
+            .enrol(invite.fleet(), certificate.offer().scopes.holdings())?;
+        self.commit(Change {
+            enrolment: Some(Enrolment {
+                certificate,
+                witness: None,
+            }),
+            ..Change::default()
+        })?;
         Ok(true)
     }
 
@@ -86,29 +117,54 @@ impl Membership {
         let stored = self.roster().enrolment()?;
         if !self.store.needs_salvage() {
             // On a bad disk that can wait for the next start.
-            stored.inspect(|enrolment| _ = self.store.keep_spare(SPARE_ENROLMENT, &encode(enrolment)));
+            stored.inspect(|enrolment| {
+                _ = self.store.keep_spare(SPARE_ENROLMENT, &encode(enrolment))
+            });
             return Ok(());
         }
-        let spare = || self.store.spare(SPARE_ENROLMENT).and_then(|bytes| layout::decode::<Enrolment>(&bytes));
-        let Some(enrolment) = stored.or_else(spare) else { return Ok(()) };
+        let spare = || {
+            self.store
+                .spare(SPARE_ENROLMENT)
+                .and_then(|bytes| layout::decode::<Enrolment>(&bytes))
+        };
+        let Some(enrolment) = stored.or_else(spare) else {
+            return Ok(());
+        };
         let (offer, snapshot) = (enrolment.certificate.offer(), self.store.snapshot());
         // This is how a store looks that has lost those settings.
         if snapshot.fleet() != offer.fleet || *snapshot.holdings() == Holdings::Everything {
             self.store.enrol(offer.fleet, offer.scopes.holdings())?;
         }
-        self.commit(Change { enrolment: Some(enrolment), ..Change::default() })
+        self.commit(Change {
+            enrolment: Some(enrolment),
+            ..Change::default()
+        })
     }
 
     /// Keeps a peer's word that this node used its invite in time.
     pub fn keep_witness(&self, witness: Witness) -> Result<()> {
         let _turn = self.turn.lock();
-        let own = self.roster().enrolment()?.filter(|own| own.witness.is_none() && witness.saw(&own.certificate.claim));
-        let enrolment = own.map(|own| Enrolment { witness: Some(witness), ..own });
-        self.commit(Change { enrolment, ..Change::default() })
+        let own = self
+            .roster()
+            .enrolment()?
+            .filter(|own| own.witness.is_none() && witness.saw(&own.certificate.claim));
+        let enrolment = own.map(|own| Enrolment {
+            witness: Some(witness),
+            ..own
+        });
+        self.commit(Change {
+            enrolment,
+            ..Change::default()
+        })
     }
 
     /// Decides about the holder of the key `node`, and writes a newcomer down.
-    pub fn admit(&self, node: NodeId, credential: &Credential, caller: Caller) -> Result<Result<Admitted, Refusal>> {
+    pub fn admit(
+        &self,
+        node: NodeId,
+        credential: &Credential,
+        caller: Caller,
+    ) -> Result<Result<Admitted, Refusal>> {
         let certificate = credential.certificate();
         let is_new = !self.roster().history(node)?.has(certificate.claim.invite);
         let _turn = is_new.then(|| self.turn.lock());
@@ -124,12 +180,23 @@ impl Membership {
             && roster.member(certificate.offer().issuer)?.is_some()
         {
             let mut change = Change::default();
-            change.enrol(certificate, if own.rights.members { Kind::Vouched } else { Kind::Witnessed });
+            change.enrol(
+                certificate,
+                if own.rights.members {
+                    Kind::Vouched
+                } else {
+                    Kind::Witnessed
+                },
+            );
             self.commit(change)?;
         }
-        let witness =
-            own.filter(|_| credential.lacks_witness()).map(|_| Witness::new(&certificate.claim, self.store.key()));
-        Ok(Ok(Admitted { member: roster.bearer(credential)?, witness }))
+        let witness = own
+            .filter(|_| credential.lacks_witness())
+            .map(|_| Witness::new(&certificate.claim, self.store.key()));
+        Ok(Ok(Admitted {
+            member: roster.bearer(credential)?,
+            witness,
+        }))
     }
 
     /// Makes `count` invites, each good for one node.
@@ -143,12 +210,33 @@ impl Membership {
         let issued_at = self.now();
         let expires_at = issued_at.saturating_add(terms.lifetime.as_secs_f64().ceil() as u64);
         let issues = terms.rights.with(&terms.scopes).members;
-        let (mut slots, mut change, mut invites) = (self.slots(&roster)?.0, Change::default(), Vec::new());
+        let (mut slots, mut change, mut invites) =
+            (self.slots(&roster)?.0, Change::default(), Vec::new());
         for _ in 0..count {
-            let (fleet, slot, scopes) = (self.store.fleet(), slots.take(own.slot, issues), terms.scopes.clone());
-            let offer = Offer { fleet, issuer: own.node, slot, scopes, rights: terms.rights, issued_at, expires_at };
+            let (fleet, slot, scopes) = (
+                self.store.fleet(),
+                slots.take(own.slot, issues),
+                terms.scopes.clone(),
+            );
+            let offer = Offer {
+                fleet,
+                issuer: own.node,
+                slot,
+                scopes,
+                rights: terms.rights,
+                issued_at,
+                expires_at,
+            };
             let (invite, id) = Invite::issue(offer, self.store.key())?;
-            change.state(invite_row(id), layout::BOOKING, &Booking { slot, issues, expires_at });
+            change.state(
+                invite_row(id),
+                layout::BOOKING,
+                &Booking {
+                    slot,
+                    issues,
+                    expires_at,
+                },
+            );
             invites.push(invite);
         }
         self.commit(change)?;
@@ -163,9 +251,15 @@ impl Membership {
             return Ok(());
         }
         let (_turn, roster) = (self.turn.lock(), self.roster());
-        if let Some(own) = roster.local()?.filter(|own| own.rights.members && own.shut_out.is_none()) {
+        if let Some(own) = roster
+            .local()?
+            .filter(|own| own.rights.members && own.shut_out.is_none())
+        {
             let ((mut slots, wishes), mut change) = (self.slots(&roster)?, Change::default());
-            for (row, _) in wishes.into_iter().filter(|(_, slot)| slots.confirm(own.slot, *slot)) {
+            for (row, _) in wishes
+                .into_iter()
+                .filter(|(_, slot)| slots.confirm(own.slot, *slot))
+            {
                 change.state(row, layout::CONFIRMED, &());
             }
             self.commit(change)?;
@@ -181,7 +275,9 @@ impl Membership {
         let mut nodes = Self::named(&roster, name)?;
         nodes.remove(&own.node);
         if nodes.is_empty() {
-            return Err(Error::Invalid("a node cannot revoke itself; revoke it from another node"));
+            return Err(Error::Invalid(
+                "a node cannot revoke itself; revoke it from another node",
+            ));
         }
         let mut change = Change::default();
         for node in nodes {
@@ -203,13 +299,23 @@ impl Membership {
         let mut change = Change::default();
         for node in Self::named(&roster, name)? {
             if node == own.node {
-                return Err(Error::Invalid("a node cannot change its own scopes; change them from another node"));
+                return Err(Error::Invalid(
+                    "a node cannot change its own scopes; change them from another node",
+                ));
             }
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else { continue };
-            let number = history.latest_change(claim.invite).map_or(0, |last| last.number.saturating_add(1));
+            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+                continue;
+            };
+            let number = history
+                .latest_change(claim.invite)
+                .map_or(0, |last| last.number.saturating_add(1));
             let rescoping = Rescoping::new(claim, scopes.clone(), number, self.store.key());
-            change.state(node_row(node), Kind::Rescoping.column(&rescoping), &rescoping);
+            change.state(
+                node_row(node),
+                Kind::Rescoping.column(&rescoping),
+                &rescoping,
+            );
         }
         self.commit(change)
     }
@@ -221,8 +327,14 @@ impl Membership {
         let mut change = Change::default();
         for node in Self::named(&roster, name)? {
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else { continue };
-            change.state(node_row(node), Kind::Distrusted.column(&history.standing(claim.invite)), &());
+            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+                continue;
+            };
+            change.state(
+                node_row(node),
+                Kind::Distrusted.column(&history.standing(claim.invite)),
+                &(),
+            );
         }
         self.commit(change)
     }
@@ -230,11 +342,17 @@ impl Membership {
     /// States that this node has handed over all that it once had and has no longer, if that is so and is news.
     pub fn relinquish(&self) -> Result<()> {
         let (roster, node) = (self.roster(), self.store.node());
-        let Some(own) = roster.local()?.filter(|own| own.lapses_at.is_none()) else { return Ok(()) };
+        let Some(own) = roster.local()?.filter(|own| own.lapses_at.is_none()) else {
+            return Ok(());
+        };
         let history = roster.history(node)?;
-        let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else { return Ok(()) };
+        let Some((Certificate { claim, .. }, None)) = roster.current(&history)? else {
+            return Ok(());
+        };
         let column = Kind::Relinquished.column(&history.standing(claim.invite));
-        let rights_ever = history.warrants().fold(own.rights, |all, warrant| all.union(warrant.rights()));
+        let rights_ever = history
+            .warrants()
+            .fold(own.rights, |all, warrant| all.union(warrant.rights()));
         let has_lost = own.ever_held != own.holdings || rights_ever != own.rights;
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
             return Ok(());
@@ -251,7 +369,11 @@ impl Membership {
         let mut change = Change::default();
         for node in Self::named(&roster, name)? {
             for need in awaited(node) {
-                change.state(release_row(&need), Kind::Release.column(&(need.position, node)), &(need, node));
+                change.state(
+                    release_row(&need),
+                    Kind::Release.column(&(need.position, node)),
+                    &(need, node),
+                );
             }
         }
         let is_any = !change.rows.is_empty();
@@ -264,14 +386,18 @@ impl Membership {
         match roster.local()?.ok_or(Error::NotEnrolled)? {
             own if own.shut_out.is_some() => Err(Error::Denied("this node has been revoked")),
             own if own.rights.members => Ok((roster, own)),
-            _ => Err(Error::Denied("only a node that holds everything may change the membership; do this on a depot")),
+            _ => Err(Error::Denied(
+                "only a node that holds everything may change the membership; do this on a depot",
+            )),
         }
     }
 
     fn check_within(own: &Member, scopes: &Scopes, rights: Rights) -> Result<()> {
         scopes.check_size()?;
         if !own.scopes.includes(scopes) || own.rights.union(rights) != own.rights {
-            return Err(Error::Denied("a node cannot give scopes or rights that it does not have"));
+            return Err(Error::Denied(
+                "a node cannot give scopes or rights that it does not have",
+            ));
         }
         Ok(())
     }
@@ -279,10 +405,21 @@ impl Membership {
     fn named(roster: &Roster, name: &str) -> Result<BTreeSet<NodeId>> {
         let mut nodes = BTreeSet::new();
         for history in roster.histories() {
-            let claims = history?.certificates.into_iter().map(|certificate| certificate.claim);
-            nodes.extend(claims.filter(|it| it.name == name || it.node.to_string() == name).map(|claim| claim.node));
+            let claims = history?
+                .certificates
+                .into_iter()
+                .map(|certificate| certificate.claim);
+            nodes.extend(
+                claims
+                    .filter(|it| it.name == name || it.node.to_string() == name)
+                    .map(|claim| claim.node),
+            );
         }
-        if nodes.is_empty() { Err(Error::UnknownNode(name.to_owned())) } else { Ok(nodes) }
+        if nodes.is_empty() {
+            Err(Error::UnknownNode(name.to_owned()))
+        } else {
+            Ok(nodes)
+        }
     }
 
     /// With the open wishes, each by the row of its invite.
@@ -290,15 +427,20 @@ impl Membership {
         let (mut slots, mut wishes, now) = (Slots::new(), Vec::new(), self.now());
         for row in roster.snapshot.rows(layout::INVITES).documents() {
             let (key, document) = row?;
-            let Some(booking) = document.value(layout::BOOKING).and_then(decode::<Booking>) else { continue };
+            let Some(booking) = document.value(layout::BOOKING).and_then(decode::<Booking>) else {
+                continue;
+            };
             let has = |column| document.cell(column).is_some();
             match booking.slot {
                 Slot::Given(slot) | Slot::Wished(slot)
-                    if booking.expires_at < now && Kind::Claim.read::<Claim>(&document).next().is_none() =>
+                    if booking.expires_at < now
+                        && Kind::Claim.read::<Claim>(&document).next().is_none() =>
                 {
                     slots.note(slot, Use::Lapsed);
                 }
-                Slot::Given(slot) if booking.issues && !has(layout::REVOKED) => slots.note(slot, Use::Issuer),
+                Slot::Given(slot) if booking.issues && !has(layout::REVOKED) => {
+                    slots.note(slot, Use::Issuer)
+                }
                 Slot::Wished(slot) if !has(layout::CONFIRMED) => {
                     slots.note(slot, Use::Wished);
                     wishes.push((key, slot));
@@ -342,12 +484,23 @@ struct Change {
 
 impl Change {
     fn state(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
-        self.rows.entry(row).or_default().insert(column, encode(statement));
+        self.rows
+            .entry(row)
+            .or_default()
+            .insert(column, encode(statement));
     }
 
     fn enrol(&mut self, certificate: &Certificate, kind: Kind) {
         let claim = &certificate.claim;
-        self.state(node_row(claim.node), kind.column(&claim.invite), certificate);
-        self.state(invite_row(claim.invite), Kind::Claim.column(&claim.node), claim);
+        self.state(
+            node_row(claim.node),
+            kind.column(&claim.invite),
+            certificate,
+        );
+        self.state(
+            invite_row(claim.invite),
+            Kind::Claim.column(&claim.node),
+            claim,
+        );
     }
 }

@@ -25,15 +25,28 @@ pub struct Review {
 impl Review {
     /// The caller has checked the signatures of the `arriving` cells.
     pub fn new(fleet: FleetId, roster: Roster, arriving: &[&Item]) -> Result<Self> {
-        let mut review = Self { fleet, roster, rights: Mutex::default() };
-        let membership = arriving.iter().filter(|item| item.key.table.is_catalog() && !item.key.table.is_schema());
-        let mut waiting: Vec<_> = membership.flat_map(|item| item.cells.iter().map(|cell| (item.key, cell))).collect();
+        let mut review = Self {
+            fleet,
+            roster,
+            rights: Mutex::default(),
+        };
+        let membership = arriving
+            .iter()
+            .filter(|item| item.key.table.is_catalog() && !item.key.table.is_schema());
+        let mut waiting: Vec<_> = membership
+            .flat_map(|item| item.cells.iter().map(|cell| (item.key, cell)))
+            .collect();
         // Each pass takes in the cells of signers that the last one made known, starting from the founder.
         loop {
             let mut allowed = Vec::new();
             let mut doubtful = Vec::new();
             for (key, cell) in waiting {
-                if review.allows(key, cell)? { &mut allowed } else { &mut doubtful }.push((key, cell));
+                if review.allows(key, cell)? {
+                    &mut allowed
+                } else {
+                    &mut doubtful
+                }
+                .push((key, cell));
             }
             if allowed.is_empty() {
                 return Ok(review);
@@ -69,16 +82,22 @@ impl Review {
     pub fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<()> {
         let history = self.roster.history(node)?;
         if history.certificates.is_empty() {
-            Err(Error::Denied("rows were written by a node that is not of this fleet"))
+            Err(Error::Denied(
+                "rows were written by a node that is not of this fleet",
+            ))
         } else if !history.ever_held().contains(scope) {
-            Err(Error::Denied("rows were written by a node outside its scopes"))
+            Err(Error::Denied(
+                "rows were written by a node outside its scopes",
+            ))
         } else {
             Ok(())
         }
     }
 
     fn allows(&self, key: RowKey, cell: &Cell) -> Result<bool> {
-        let Some(seal) = cell.seal.as_ref().filter(|_| cell.scope == ScopeId::GLOBAL) else { return Ok(false) };
+        let Some(seal) = cell.seal.as_ref().filter(|_| cell.scope == ScopeId::GLOBAL) else {
+            return Ok(false);
+        };
         let rights = self.rights_ever(seal.signer)?;
         if key.table.is_schema() {
             return Ok(rights.schema);
@@ -96,23 +115,38 @@ impl Review {
     /// Whether the cell records an enrolment, which any node may do for a newcomer that it meets.
     fn proves_itself(&self, key: RowKey, cell: &Cell) -> Result<bool> {
         if Kind::Claim.has(cell.column) {
-            let belongs =
-                |claim: &Claim| (invite_row(claim.invite), Kind::Claim.column(&claim.node)) == (key, cell.column);
-            return Ok(decode(&cell.value).is_some_and(|claim| belongs(&claim) && claim.is_authentic()));
+            let belongs = |claim: &Claim| {
+                (invite_row(claim.invite), Kind::Claim.column(&claim.node)) == (key, cell.column)
+            };
+            return Ok(
+                decode(&cell.value).is_some_and(|claim| belongs(&claim) && claim.is_authentic())
+            );
         }
-        let Some(certificate) = decode::<Certificate>(&cell.value) else { return Ok(false) };
+        let Some(certificate) = decode::<Certificate>(&cell.value) else {
+            return Ok(false);
+        };
         let claim = &certificate.claim;
-        Ok((node_row(claim.node), Kind::Witnessed.column(&claim.invite)) == (key, cell.column)
-            && self.rights_ever(certificate.offer().issuer)?.members
-            && certificate.is_authentic(self.fleet))
+        Ok(
+            (node_row(claim.node), Kind::Witnessed.column(&claim.invite)) == (key, cell.column)
+                && self.rights_ever(certificate.offer().issuer)?.members
+                && certificate.is_authentic(self.fleet),
+        )
     }
 
     fn rights_ever(&self, node: NodeId) -> Result<Rights> {
         if let Some(rights) = self.rights.lock().get(&node) {
             return Ok(*rights);
         }
-        let born_with = if fleet_of(node) == self.fleet { Rights::ALL } else { Rights::NONE };
-        let rights = self.roster.history(node)?.warrants().fold(born_with, |all, warrant| all.union(warrant.rights()));
+        let born_with = if fleet_of(node) == self.fleet {
+            Rights::ALL
+        } else {
+            Rights::NONE
+        };
+        let rights = self
+            .roster
+            .history(node)?
+            .warrants()
+            .fold(born_with, |all, warrant| all.union(warrant.rights()));
         self.rights.lock().insert(node, rights);
         Ok(rights)
     }

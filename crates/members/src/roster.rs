@@ -59,12 +59,17 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(snapshot: &Snapshot) -> Self {
-        Self { snapshot: snapshot.clone(), arriving: BTreeMap::new() }
+        Self {
+            snapshot: snapshot.clone(),
+            arriving: BTreeMap::new(),
+        }
     }
 
     /// This node. While it joins, that is what its invite says. `None` if it is in no fleet.
     pub fn local(&self) -> Result<Option<Member>> {
-        let Some(Enrolment { certificate, .. }) = self.enrolment()? else { return Ok(None) };
+        let Some(Enrolment { certificate, .. }) = self.enrolment()? else {
+            return Ok(None);
+        };
         self.resolve(self.history(certificate.claim.node)?.with(certificate))
     }
 
@@ -74,12 +79,20 @@ impl Roster {
 
     /// The name of a node, or the start of its key if it is not known.
     pub fn name(&self, node: NodeId) -> Result<String> {
-        Ok(self.member(node)?.map_or_else(|| node.to_string(), |member| member.name))
+        Ok(self
+            .member(node)?
+            .map_or_else(|| node.to_string(), |member| member.name))
     }
 
     /// Every node that ever joined, in an order that is the same on all nodes.
     pub fn members(&self) -> Result<Vec<Member>> {
-        self.histories().filter_map(|history| history.and_then(|history| self.resolve(history)).transpose()).collect()
+        self.histories()
+            .filter_map(|history| {
+                history
+                    .and_then(|history| self.resolve(history))
+                    .transpose()
+            })
+            .collect()
     }
 
     /// Whether the fleet is known to have had more than `count` nodes.
@@ -91,7 +104,10 @@ impl Roster {
     pub fn was_first_invite_by(&self, writers: &[WriterId]) -> Result<bool> {
         let mut first = None;
         for row in self.snapshot.rows(layout::INVITES).documents() {
-            first = first.into_iter().chain(row?.1.cell(layout::BOOKING).map(|cell| cell.version)).min();
+            first = first
+                .into_iter()
+                .chain(row?.1.cell(layout::BOOKING).map(|cell| cell.version))
+                .min();
         }
         Ok(first.is_none_or(|version| writers.contains(&version.author)))
     }
@@ -107,18 +123,23 @@ impl Roster {
 
     /// Whether nothing is to wait for `need` any more.
     pub fn is_released(&self, need: &Need) -> Result<bool> {
-        Ok(releases_in(&self.document(release_row(need))?).any(|release| release.need.position >= need.position))
+        Ok(releases_in(&self.document(release_row(need))?)
+            .any(|release| release.need.position >= need.position))
     }
 
     /// Whether that was decided for a batch of `peer`'s.
     pub fn is_released_for(&self, need: &Need, peer: NodeId) -> Result<bool> {
         let document = self.document(release_row(need))?;
-        Ok(releases_in(&document).any(|release| release.need.position >= need.position && release.peer == peer))
+        Ok(releases_in(&document)
+            .any(|release| release.need.position >= need.position && release.peer == peer))
     }
 
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
-        let Some(bytes) = self.snapshot.local(layout::ENROLMENT_KEY)? else { return Ok(None) };
-        let damaged = || siding_store::Error::Damaged("this node's enrolment cannot be read".to_owned());
+        let Some(bytes) = self.snapshot.local(layout::ENROLMENT_KEY)? else {
+            return Ok(None);
+        };
+        let damaged =
+            || siding_store::Error::Damaged("this node's enrolment cannot be read".to_owned());
         Ok(Some(decode(&bytes).ok_or_else(damaged)?))
     }
 
@@ -134,7 +155,10 @@ impl Roster {
     }
 
     pub(crate) fn histories(&self) -> impl Iterator<Item = Result<History>> {
-        self.snapshot.rows(layout::NODES).documents().map(|row| Ok(History::read(&row?.1)))
+        self.snapshot
+            .rows(layout::NODES)
+            .documents()
+            .map(|row| Ok(History::read(&row?.1)))
     }
 
     /// Why `node` may not use `invite`, if it may not. Where two nodes used one invite unknown to each other, the first
@@ -144,32 +168,54 @@ impl Roster {
         if document.cell(layout::REVOKED).is_some() {
             return Ok(Some(Refusal::Revoked));
         }
-        let first = Kind::Claim.read::<Claim>(&document).min_by_key(|(_, cell)| cell.version);
-        Ok(first.filter(|(claim, _)| claim.node != node).map(|_| Refusal::InviteUsed))
+        let first = Kind::Claim
+            .read::<Claim>(&document)
+            .min_by_key(|(_, cell)| cell.version);
+        Ok(first
+            .filter(|(claim, _)| claim.node != node)
+            .map(|_| Refusal::InviteUsed))
     }
 
     /// The certificate that counts: the newest in good standing, or else the newest.
-    pub(crate) fn current<'a>(&self, history: &'a History) -> Result<Option<(&'a Certificate, Option<Refusal>)>> {
+    pub(crate) fn current<'a>(
+        &self,
+        history: &'a History,
+    ) -> Result<Option<(&'a Certificate, Option<Refusal>)>> {
         let mut judged = Vec::new();
         for certificate in &history.certificates {
-            judged.push((certificate, self.objection(certificate.claim.invite, certificate.claim.node)?));
+            judged.push((
+                certificate,
+                self.objection(certificate.claim.invite, certificate.claim.node)?,
+            ));
         }
         Ok(judged.into_iter().max_by_key(|(certificate, objection)| {
-            (objection.is_none(), certificate.offer().issued_at, certificate.claim.invite)
+            (
+                objection.is_none(),
+                certificate.offer().issued_at,
+                certificate.claim.invite,
+            )
         }))
     }
 
     pub(crate) fn resolve(&self, history: History) -> Result<Option<Member>> {
-        let Some((certificate, shut_out)) = self.current(&history)? else { return Ok(None) };
+        let Some((certificate, shut_out)) = self.current(&history)? else {
+            return Ok(None);
+        };
         let offer = certificate.offer();
-        let scopes = history.latest_change(certificate.claim.invite).map_or(&offer.scopes, |change| &change.scopes);
+        let scopes = history
+            .latest_change(certificate.claim.invite)
+            .map_or(&offer.scopes, |change| &change.scopes);
         let invite = certificate.claim.invite;
-        let beyond_slots = u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")) | 1 << 63;
+        let beyond_slots =
+            u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")) | 1 << 63;
         let (slot, seat) = match offer.slot {
             Slot::Given(slot) => (Some(slot), slot.into()),
-            Slot::Wished(slot) => {
-                (self.document(invite_row(invite))?.cell(layout::CONFIRMED).map(|_| slot), beyond_slots)
-            }
+            Slot::Wished(slot) => (
+                self.document(invite_row(invite))?
+                    .cell(layout::CONFIRMED)
+                    .map(|_| slot),
+                beyond_slots,
+            ),
             Slot::None => (None, beyond_slots),
         };
         Ok(Some(Member {
@@ -191,7 +237,11 @@ impl Roster {
 
 fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
     let releases = Kind::Release.read(document);
-    releases.map(|((need, peer), cell)| Release { need, peer, released_at: cell.version.time.micros })
+    releases.map(|((need, peer), cell)| Release {
+        need,
+        peer,
+        released_at: cell.version.time.micros,
+    })
 }
 
 /// Everything that has been stated about one node.
@@ -206,14 +256,33 @@ pub(crate) struct History {
 impl History {
     /// A vouched certificate hides a witnessed one, which the node itself could have replaced to change its name.
     fn read(document: &Document) -> Self {
-        let changes = Kind::Rescoping.read(document).map(|(change, _)| change).collect();
-        let certificates = Kind::Vouched.read(document).chain(Kind::Witnessed.read(document));
-        let times = document.cells().iter().map(|cell| (cell.column, seconds(cell))).collect();
-        certificates.fold(Self { certificates: Vec::new(), changes, times }, |history, (next, _)| history.with(next))
+        let changes = Kind::Rescoping
+            .read(document)
+            .map(|(change, _)| change)
+            .collect();
+        let certificates = Kind::Vouched
+            .read(document)
+            .chain(Kind::Witnessed.read(document));
+        let times = document
+            .cells()
+            .iter()
+            .map(|cell| (cell.column, seconds(cell)))
+            .collect();
+        certificates.fold(
+            Self {
+                certificates: Vec::new(),
+                changes,
+                times,
+            },
+            |history, (next, _)| history.with(next),
+        )
     }
 
     pub fn stated_at(&self, column: ColumnId) -> Option<u64> {
-        self.times.iter().find(|(stated, _)| *stated == column).map(|(_, time)| *time)
+        self.times
+            .iter()
+            .find(|(stated, _)| *stated == column)
+            .map(|(_, time)| *time)
     }
 
     pub fn states(&self, column: ColumnId) -> bool {
@@ -221,7 +290,9 @@ impl History {
     }
 
     pub fn has(&self, invite: InviteId) -> bool {
-        self.certificates.iter().any(|known| known.claim.invite == invite)
+        self.certificates
+            .iter()
+            .any(|known| known.claim.invite == invite)
     }
 
     pub fn with(mut self, certificate: Certificate) -> Self {
@@ -232,19 +303,35 @@ impl History {
     }
 
     pub fn latest_change(&self, invite: InviteId) -> Option<&Rescoping> {
-        self.changes.iter().filter(|change| change.invite == invite).max_by_key(|change| (change.number, change.signer))
+        self.changes
+            .iter()
+            .filter(|change| change.invite == invite)
+            .max_by_key(|change| (change.number, change.signer))
     }
 
     pub fn ever_held(&self) -> Holdings {
-        let granted = self.certificates.iter().map(|certificate| &certificate.offer().scopes);
+        let granted = self
+            .certificates
+            .iter()
+            .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
-        all.fold(Holdings::only([]), |held, scopes| held.union(&scopes.holdings()))
+        all.fold(Holdings::only([]), |held, scopes| {
+            held.union(&scopes.holdings())
+        })
     }
 
     /// Each statement that gave the node rights, whether or not it still has them.
     pub fn warrants(self) -> impl Iterator<Item = Warrant> {
-        let invited = self.certificates.into_iter().map(|certificate| Warrant::Invited(certificate.into()));
-        let promoted = self.changes.into_iter().map(|change| Warrant::Promoted(change.into()));
-        invited.chain(promoted).filter(|warrant| warrant.rights() != Rights::NONE)
+        let invited = self
+            .certificates
+            .into_iter()
+            .map(|certificate| Warrant::Invited(certificate.into()));
+        let promoted = self
+            .changes
+            .into_iter()
+            .map(|change| Warrant::Promoted(change.into()));
+        invited
+            .chain(promoted)
+            .filter(|warrant| warrant.rights() != Rights::NONE)
     }
 }

@@ -63,25 +63,42 @@ impl Slots {
 
     /// Empty for a node that was not invited as an issuer.
     fn territory(&self, own: Option<u16>) -> impl Iterator<Item = usize> {
-        let own = own.map(usize::from).filter(|own| self.0.get(*own) == Some(&Use::Issuer));
-        own.into_iter().flat_map(|own| (own + 1..self.0.len()).take_while(|slot| self.0[*slot] != Use::Issuer))
+        let own = own
+            .map(usize::from)
+            .filter(|own| self.0.get(*own) == Some(&Use::Issuer));
+        own.into_iter()
+            .flat_map(|own| (own + 1..self.0.len()).take_while(|slot| self.0[*slot] != Use::Issuer))
     }
 
     /// Chooses a slot on behalf of the node in slot `own`, for a node that `issues` invites or not.
     pub fn take(&mut self, own: Option<u16>, issues: bool) -> Slot {
-        let free: Vec<usize> = self.territory(own).filter(|slot| self.0[*slot] == Use::Free).collect();
+        let free: Vec<usize> = self
+            .territory(own)
+            .filter(|slot| self.0[*slot] == Use::Free)
+            .collect();
         if free.is_empty() {
-            let spare = own.and_then(|own| self.borrow(own)).or_else(|| self.least_used()).map(|slot| slot as u16);
-            return spare.inspect(|slot| self.note(*slot, Use::Wished)).map_or(Slot::None, Slot::Wished);
+            let spare = own
+                .and_then(|own| self.borrow(own))
+                .or_else(|| self.least_used())
+                .map(|slot| slot as u16);
+            return spare
+                .inspect(|slot| self.note(*slot, Use::Wished))
+                .map_or(Slot::None, Slot::Wished);
         }
-        let slot = free[if issues { free.len() - free.len().div_ceil(2).min(TERRITORY) } else { 0 }] as u16;
+        let slot = free[if issues {
+            free.len() - free.len().div_ceil(2).min(TERRITORY)
+        } else {
+            0
+        }] as u16;
         self.note(slot, if issues { Use::Issuer } else { Use::Taken });
         Slot::Given(slot)
     }
 
     /// Grants a wish if that is up to the node in slot `own`, and nobody has the slot.
     pub fn confirm(&mut self, own: Option<u16>, wished: u16) -> bool {
-        let is_granted = self.territory(own).any(|slot| slot == usize::from(wished) && self.0[slot] == Use::Wished);
+        let is_granted = self
+            .territory(own)
+            .any(|slot| slot == usize::from(wished) && self.0[slot] == Use::Wished);
         if is_granted {
             self.note(wished, Use::Taken);
         }
@@ -90,18 +107,29 @@ impl Slots {
 
     /// A free slot that is outside every issuer's first [`TERRITORY`].
     fn borrow(&self, own: u16) -> Option<usize> {
-        let (count, rank) = (self.0.len(), self.0.len().saturating_sub(own.into()) / TERRITORY);
-        let room = self.0.iter().skip(TERRITORY).take_while(|slot| **slot != Use::Issuer).count();
+        let (count, rank) = (
+            self.0.len(),
+            self.0.len().saturating_sub(own.into()) / TERRITORY,
+        );
+        let room = self
+            .0
+            .iter()
+            .skip(TERRITORY)
+            .take_while(|slot| **slot != Use::Issuer)
+            .count();
         let start = TERRITORY + usize::from((rank as u16).reverse_bits()) * room / (1 << u16::BITS);
         let is_spare = |slot: &usize| {
-            self.0[*slot] == Use::Free && !self.0[slot.saturating_sub(TERRITORY - 1)..*slot].contains(&Use::Issuer)
+            self.0[*slot] == Use::Free
+                && !self.0[slot.saturating_sub(TERRITORY - 1)..*slot].contains(&Use::Issuer)
         };
         (start..count).chain(TERRITORY..start).find(is_spare)
     }
 
     fn least_used(&self) -> Option<usize> {
         let least = self.0.iter().min().filter(|least| **least <= Use::Lapsed)?;
-        (0..self.0.len()).filter(|slot| self.0[*slot] == *least).choose(&mut rand::rng())
+        (0..self.0.len())
+            .filter(|slot| self.0[*slot] == *least)
+            .choose(&mut rand::rng())
     }
 }
 
@@ -115,8 +143,18 @@ mod tests {
     /// count once they have met.
     fn enrol_apart(depots: usize, tablets: usize) -> Vec<u16> {
         let mut met = Slots::new();
-        let given = |slot| if let Slot::Given(slot) = slot { slot } else { panic!("a depot has no territory") };
-        let issuers = Vec::from_iter((0..depots).map(|_| given(met.take(Some(0), true))).chain([0]));
+        let given = |slot| {
+            if let Slot::Given(slot) = slot {
+                slot
+            } else {
+                panic!("a depot has no territory")
+            }
+        };
+        let issuers = Vec::from_iter(
+            (0..depots)
+                .map(|_| given(met.take(Some(0), true)))
+                .chain([0]),
+        );
         let (before, mut counted, mut wishes) = (met.clone(), issuers.clone(), Vec::new());
         for issuer in &issuers {
             let mut cut_off = before.clone();
@@ -132,16 +170,27 @@ mod tests {
         wishes.iter().for_each(|slot| met.note(*slot, Use::Wished));
         for issuer in issuers {
             let mut view = met.clone();
-            counted.extend(wishes.iter().filter(|slot| view.confirm(Some(issuer), **slot)));
+            counted.extend(
+                wishes
+                    .iter()
+                    .filter(|slot| view.confirm(Some(issuer), **slot)),
+            );
         }
-        assert_eq!(BTreeSet::from_iter(&counted).len(), counted.len(), "two nodes share a slot");
+        assert_eq!(
+            BTreeSet::from_iter(&counted).len(),
+            counted.len(),
+            "two nodes share a slot"
+        );
         counted
     }
 
     #[test]
     fn partitioned_depots_that_enrol_3000_tablets_evenly_all_get_slots() {
         for (depots, tablets) in [(1, 1500), (3, 750), (7, 375), (15, 187), (40, 75)] {
-            assert_eq!(enrol_apart(depots, tablets).len(), (depots + 1) * (tablets + 1));
+            assert_eq!(
+                enrol_apart(depots, tablets).len(),
+                (depots + 1) * (tablets + 1)
+            );
         }
     }
 
@@ -155,7 +204,10 @@ mod tests {
     #[test]
     fn only_an_issuer_has_a_territory_and_its_own_invitees_get_a_part() {
         let mut founder = Slots::new();
-        assert_eq!([founder.take(Some(0), true), founder.take(Some(0), false)], [Slot::Given(4000), Slot::Given(1)]);
+        assert_eq!(
+            [founder.take(Some(0), true), founder.take(Some(0), false)],
+            [Slot::Given(4000), Slot::Given(1)]
+        );
         assert_eq!(founder.clone().take(Some(4000), true), Slot::Given(4048));
         assert!(matches!(founder.take(Some(1), false), Slot::Wished(_)));
     }
@@ -165,6 +217,9 @@ mod tests {
         let mut slots = Slots::new();
         slots.note(7, Use::Lapsed);
         assert!((2..SLOTS).all(|_| matches!(slots.take(Some(0), false), Slot::Given(_))));
-        assert_eq!([slots.take(Some(0), false), slots.take(Some(0), false)], [Slot::Wished(7), Slot::None]);
+        assert_eq!(
+            [slots.take(Some(0), false), slots.take(Some(0), false)],
+            [Slot::Wished(7), Slot::None]
+        );
     }
 }

@@ -41,8 +41,12 @@ impl Scopes {
 
     pub(crate) fn check_size(&self) -> Result<()> {
         match self {
-            Self::Only(names) if names.iter().map(|name| name.len() + 1).sum::<usize>() > Self::MOST_BYTES => {
-                Err(Error::Invalid("the list of scopes is longer than 32 kB; let the node hold everything instead"))
+            Self::Only(names)
+                if names.iter().map(|name| name.len() + 1).sum::<usize>() > Self::MOST_BYTES =>
+            {
+                Err(Error::Invalid(
+                    "the list of scopes is longer than 32 kB; let the node hold everything instead",
+                ))
             }
             _ => Ok(()),
         }
@@ -53,7 +57,11 @@ impl fmt::Display for Scopes {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Everything => write!(formatter, "everything"),
-            Self::Only(names) => write!(formatter, "{}", Vec::from_iter(names.iter().map(String::as_str)).join(", ")),
+            Self::Only(names) => write!(
+                formatter,
+                "{}",
+                Vec::from_iter(names.iter().map(String::as_str)).join(", ")
+            ),
         }
     }
 }
@@ -68,16 +76,29 @@ pub struct Rights {
 }
 
 impl Rights {
-    pub const NONE: Self = Self { members: false, schema: false };
-    pub const ALL: Self = Self { members: true, schema: true };
+    pub const NONE: Self = Self {
+        members: false,
+        schema: false,
+    };
+    pub const ALL: Self = Self {
+        members: true,
+        schema: true,
+    };
 
     pub(crate) fn union(self, other: Self) -> Self {
-        Self { members: self.members || other.members, schema: self.schema || other.schema }
+        Self {
+            members: self.members || other.members,
+            schema: self.schema || other.schema,
+        }
     }
 
     /// A node that holds everything has every right, whatever it was granted.
     pub(crate) fn with(self, scopes: &Scopes) -> Self {
-        if *scopes == Scopes::Everything { Self::ALL } else { self }
+        if *scopes == Scopes::Everything {
+            Self::ALL
+        } else {
+            self
+        }
     }
 }
 
@@ -94,6 +115,10 @@ pub struct Terms {
 impl Terms {
     /// No extra rights, and good for a week.
     pub fn new(scopes: Scopes) -> Self {
-        Self { scopes, rights: Rights::NONE, lifetime: Duration::from_secs(7 * 86_400) }
+        Self {
+            scopes,
+            rights: Rights::NONE,
+            lifetime: Duration::from_secs(7 * 86_400),
+        }
     }
 }

@@ -21,11 +21,22 @@ struct Node {
 
 impl Node {
     fn empty() -> Self {
-        let (folder, clock) = (TempDir::new().unwrap(), Arc::new(AtomicU64::new(20_000 * DAY)));
+        let (folder, clock) = (
+            TempDir::new().unwrap(),
+            Arc::new(AtomicU64::new(20_000 * DAY)),
+        );
         let reading = clock.clone();
-        let options = Options { clock: Arc::new(move || reading.load(Ordering::Relaxed)), ..Options::default() };
+        let options = Options {
+            clock: Arc::new(move || reading.load(Ordering::Relaxed)),
+            ..Options::default()
+        };
         let store = Arc::new(Store::open(folder.path(), options, Arc::new(Unindexed)).unwrap());
-        Self { membership: Membership::new(store.clone()), store, clock, _folder: folder }
+        Self {
+            membership: Membership::new(store.clone()),
+            store,
+            clock,
+            _folder: folder,
+        }
     }
 
     fn founder() -> Self {
@@ -41,12 +52,18 @@ impl Node {
     }
 
     fn invite(&self) -> Invite {
-        self.membership.create_invites(&Terms::new(Scopes::only(["3"])), 1).unwrap().remove(0)
+        self.membership
+            .create_invites(&Terms::new(Scopes::only(["3"])), 1)
+            .unwrap()
+            .remove(0)
     }
 
     fn admit(&self, other: &Self) -> Result<(), Refusal> {
         let credential = other.membership.roster().credential().unwrap();
-        self.membership.admit(other.store.node(), &credential, Caller::Peer).unwrap().map(drop)
+        self.membership
+            .admit(other.store.node(), &credential, Caller::Peer)
+            .unwrap()
+            .map(drop)
     }
 
     /// An invite that this node signs, whether or not it may.
@@ -66,13 +83,33 @@ impl Node {
 
     /// Whether `judge` would accept this node's record of a certificate.
     fn may_record(&self, judge: &Self, kind: Kind, certificate: &Certificate) -> bool {
-        let (key, column) = (node_row(certificate.claim.node), kind.column(&certificate.claim.invite));
+        let (key, column) = (
+            node_row(certificate.claim.node),
+            kind.column(&certificate.claim.invite),
+        );
         let mut draft = self.store.draft(&self.store.snapshot());
-        draft.insert(key, Location::GLOBAL, [(column, encode(certificate))]).unwrap();
+        draft
+            .insert(key, Location::GLOBAL, [(column, encode(certificate))])
+            .unwrap();
         self.store.commit(draft).unwrap();
-        let cells = Vec::from_iter(self.store.snapshot().document(key).unwrap().cell(column).cloned());
-        let item = Item { key, scope: ScopeId::GLOBAL, place: Place::MIN, cells };
-        Review::new(judge.store.fleet(), judge.membership.roster(), &[&item]).unwrap().check_item(&item).is_ok()
+        let cells = Vec::from_iter(
+            self.store
+                .snapshot()
+                .document(key)
+                .unwrap()
+                .cell(column)
+                .cloned(),
+        );
+        let item = Item {
+            key,
+            scope: ScopeId::GLOBAL,
+            place: Place::MIN,
+            cells,
+        };
+        Review::new(judge.store.fleet(), judge.membership.roster(), &[&item])
+            .unwrap()
+            .check_item(&item)
+            .is_ok()
     }
 }
 
@@ -81,8 +118,17 @@ fn an_invite_with_any_character_changed_or_missing_is_refused() {
     let text = Node::founder().invite().to_string();
     assert!(format!(" {text}\n").parse::<Invite>().is_ok());
     for index in 0..text.len() {
-        let other = if &text[index..=index] == "A" { "B" } else { "A" };
-        assert!([&text[..index], other, &text[index + 1..]].concat().parse::<Invite>().is_err());
+        let other = if &text[index..=index] == "A" {
+            "B"
+        } else {
+            "A"
+        };
+        assert!(
+            [&text[..index], other, &text[index + 1..]]
+                .concat()
+                .parse::<Invite>()
+                .is_err()
+        );
         assert!(text[..index].parse::<Invite>().is_err());
     }
 }
@@ -94,11 +140,17 @@ fn a_tablet_can_record_a_true_certificate_but_cannot_issue_one() {
     founder.admit(&tablet).unwrap();
 
     let forged = tablet.forge_invite();
-    assert_eq!(founder.admit(&Node::with(&forged)), Err(Refusal::UnknownIssuer));
+    assert_eq!(
+        founder.admit(&Node::with(&forged)),
+        Err(Refusal::UnknownIssuer)
+    );
     let promotion = forged.certify(tablet.store.key(), "tablet").unwrap();
     assert!(!tablet.may_record(&founder, Kind::Witnessed, &promotion));
 
-    let mates = founder.invite().certify(Node::empty().store.key(), "mate").unwrap();
+    let mates = founder
+        .invite()
+        .certify(Node::empty().store.key(), "mate")
+        .unwrap();
     assert!(tablet.may_record(&founder, Kind::Witnessed, &mates));
     assert!(!tablet.may_record(&founder, Kind::Vouched, &mates));
 }
@@ -112,7 +164,14 @@ fn an_expired_invite_still_lets_in_a_node_that_a_member_saw_use_it_in_time() {
     founder.clock.fetch_add(8 * DAY, Ordering::Relaxed);
     assert_eq!(founder.admit(&tablet), Err(Refusal::InviteExpired));
 
-    let claim = tablet.membership.roster().enrolment().unwrap().unwrap().certificate.claim;
+    let claim = tablet
+        .membership
+        .roster()
+        .enrolment()
+        .unwrap()
+        .unwrap()
+        .certificate
+        .claim;
     let stranger = Node::with(&founder.forge_invite());
     let with_witness = |witness: &Node| {
         let mut enrolment = tablet.membership.roster().enrolment().unwrap().unwrap();

@@ -65,7 +65,8 @@ impl Authority {
         let snapshot = self.store.snapshot();
         if cache.sequence != snapshot.sequence() {
             let changed = self.store.changed_heads(cache.sequence);
-            if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL)) {
+            if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL))
+            {
                 cache.members.clear();
             }
             cache.sequence = snapshot.sequence();
@@ -75,7 +76,9 @@ impl Authority {
         }
         let roster = Roster::new(&snapshot);
         let found = match self.credentials.lock().get(&node) {
-            _ if node == self.store.node() => roster.local().map(|own| own.map(|own| self.narrowed(own))),
+            _ if node == self.store.node() => {
+                roster.local().map(|own| own.map(|own| self.narrowed(own)))
+            }
             Some(credential) => roster.bearer(credential).map(Some),
             None => roster.member(node),
         };
@@ -89,8 +92,13 @@ impl Authority {
     }
 
     fn narrowed(&self, own: Member) -> Member {
-        let holdings =
-            self.foreseen.lock().iter().fold(own.holdings.clone(), |held, foreseen| held.intersection(foreseen));
+        let holdings = self
+            .foreseen
+            .lock()
+            .iter()
+            .fold(own.holdings.clone(), |held, foreseen| {
+                held.intersection(foreseen)
+            });
         Member { holdings, ..own }
     }
 }
@@ -98,21 +106,32 @@ impl Authority {
 impl siding_sync::Authority for Authority {
     fn rights(&self, node: &NodeId) -> Option<Rights> {
         // This node goes on holding its data when it is revoked.
-        let member = self.member(*node).filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
-        Some(Rights { read: member.holdings.clone(), write: member.writable(self.now()).clone() })
+        let member = self
+            .member(*node)
+            .filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
+        Some(Rights {
+            read: member.holdings.clone(),
+            write: member.writable(self.now()).clone(),
+        })
     }
 
     /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        let is_depot = |node: &NodeId| self.rights(node).is_some_and(|rights| rights.read == Holdings::Everything);
+        let is_depot = |node: &NodeId| {
+            self.rights(node)
+                .is_some_and(|rights| rights.read == Holdings::Everything)
+        };
         let dialled = self.dialled.lock().clone();
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
     }
 
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
-        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else { return Ok(()) };
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
         let roster = Roster::new(&self.store.snapshot());
-        let signer = roster.lapsed_signer(item, (&own, &sender), |node| self.member(node), self.now());
+        let signer =
+            roster.lapsed_signer(item, (&own, &sender), |node| self.member(node), self.now());
         signer.map_err(|error| error.to_string())?.map_or(Ok(()), |signer| {
             Err(format!(
                 "a change of the schema or the membership is signed by {}, whose right to make one has lapsed; \
@@ -124,22 +143,44 @@ impl siding_sync::Authority for Authority {
 
     fn members(&self) -> Vec<(NodeId, Holdings)> {
         let members = Roster::new(&self.store.snapshot()).members();
-        let members =
-            members.inspect_err(|error| tracing::error!(%error, "cannot read the members")).unwrap_or_default();
+        let members = members
+            .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
+            .unwrap_or_default();
         // An emptied node comes back under its old name with a new key, and its old self will never answer.
-        let mut members = Vec::from_iter(members.into_iter().filter(|member| member.shut_out.is_none()));
+        let mut members = Vec::from_iter(
+            members
+                .into_iter()
+                .filter(|member| member.shut_out.is_none()),
+        );
         let mut newest = HashMap::<String, u64>::new();
         for member in &members {
             let invited_at = newest.entry(member.name.clone()).or_default();
             *invited_at = member.invited_at.max(*invited_at);
         }
-        members.retain(|member| member.invited_at == newest[&member.name] || member.node == self.store.node());
-        members.into_iter().map(|member| (member.node, member.holdings)).collect()
+        members.retain(|member| {
+            member.invited_at == newest[&member.name] || member.node == self.store.node()
+        });
+        members
+            .into_iter()
+            .map(|member| (member.node, member.holdings))
+            .collect()
     }
 
     fn foresee(&self, held_back: &[&Item]) -> bool {
-        let own = || Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), held_back)?.roster().local();
-        let foreseen = if held_back.is_empty() { None } else { own().ok().flatten().map(|own| own.holdings) };
+        let own = || {
+            Review::new(
+                self.store.fleet(),
+                Roster::new(&self.store.snapshot()),
+                held_back,
+            )?
+            .roster()
+            .local()
+        };
+        let foreseen = if held_back.is_empty() {
+            None
+        } else {
+            own().ok().flatten().map(|own| own.holdings)
+        };
         let is_news = std::mem::replace(&mut *self.foreseen.lock(), foreseen.clone()) != foreseen;
         if is_news {
             self.forget(self.store.node());
@@ -148,15 +189,26 @@ impl siding_sync::Authority for Authority {
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
-        Arc::new(Verdicts(Review::new(self.store.fleet(), Roster::new(&self.store.snapshot()), arriving)))
+        Arc::new(Verdicts(Review::new(
+            self.store.fleet(),
+            Roster::new(&self.store.snapshot()),
+            arriving,
+        )))
     }
 }
 
 struct Verdicts(siding_members::Result<Review>);
 
 impl Verdicts {
-    fn ask<T>(&self, question: impl FnOnce(&Review) -> siding_members::Result<T>) -> Result<T, String> {
-        self.0.as_ref().map_err(Clone::clone).and_then(question).map_err(|error| error.to_string())
+    fn ask<T>(
+        &self,
+        question: impl FnOnce(&Review) -> siding_members::Result<T>,
+    ) -> Result<T, String> {
+        self.0
+            .as_ref()
+            .map_err(Clone::clone)
+            .and_then(question)
+            .map_err(|error| error.to_string())
     }
 }
 
@@ -170,17 +222,22 @@ impl siding_sync::Review for Verdicts {
     }
 
     fn is_former_depot(&self, node: &NodeId) -> bool {
-        let members = self.ask(|review| Ok(review.roster().member(*node)?.zip(review.roster().local()?)));
-        let Ok(Some((member, own))) = members else { return false };
+        let members =
+            self.ask(|review| Ok(review.roster().member(*node)?.zip(review.roster().local()?)));
+        let Ok(Some((member, own))) = members else {
+            return false;
+        };
         let has_given_way = member.name == own.name && own.holdings == Holdings::Everything;
         member.holdings == Holdings::Everything && (member.shut_out.is_some() || has_given_way)
     }
 
     fn is_released(&self, need: &Need) -> bool {
-        self.ask(|review| review.roster().is_released(need)).unwrap_or(false)
+        self.ask(|review| review.roster().is_released(need))
+            .unwrap_or(false)
     }
 
     fn is_released_for(&self, need: &Need, peer: &NodeId) -> bool {
-        self.ask(|review| review.roster().is_released_for(need, *peer)).unwrap_or(false)
+        self.ask(|review| review.roster().is_released_for(need, *peer))
+            .unwrap_or(false)
     }
 }

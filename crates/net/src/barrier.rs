@@ -34,7 +34,13 @@ impl Node {
         // What the first round brings from one peer, the second takes to the others.
         let rounds = targets.len().min(2);
         (0..rounds).all(|_| {
-            let mut open: Vec<_> = targets.iter().map(|target| Question { target: *target, asked: None }).collect();
+            let mut open: Vec<_> = targets
+                .iter()
+                .map(|target| Question {
+                    target: *target,
+                    asked: None,
+                })
+                .collect();
             loop {
                 let seen = self.progress.count();
                 open.retain_mut(|question| !self.is_answered(question));
@@ -52,11 +58,19 @@ impl Node {
         if peers.dials.iter().any(|dial| !dial.is_itself()) {
             return (0..peers.dials.len()).map(Target::Dial).collect();
         }
-        peers.connections().filter(|it| !it.line.is_lost()).map(|it| Target::Caller(it.peer, it.run)).collect()
+        peers
+            .connections()
+            .filter(|it| !it.line.is_lost())
+            .map(|it| Target::Caller(it.peer, it.run))
+            .collect()
     }
 
     fn is_answered(&self, question: &mut Question) -> bool {
-        if question.asked.as_ref().is_some_and(|(connection, ticket)| connection.session.is_answered(*ticket)) {
+        if question
+            .asked
+            .as_ref()
+            .is_some_and(|(connection, ticket)| connection.session.is_answered(*ticket))
+        {
             return true;
         }
         let peers = self.peers.lock();
@@ -64,12 +78,20 @@ impl Node {
             Target::Dial(index) if peers.dials[index].is_itself() => return true,
             Target::Dial(index) => peers.connection_for(&peers.dials[index]).cloned(),
             Target::Caller(node, run) => {
-                let same_run = peers.connections().filter(|it| (it.peer, it.run) == (node, run)).last();
+                let same_run = peers
+                    .connections()
+                    .filter(|it| (it.peer, it.run) == (node, run))
+                    .last();
                 same_run.or(peers.connection_to(node)).cloned()
             }
         };
         drop(peers);
-        let is_new = |current: &Arc<_>| !question.asked.as_ref().is_some_and(|(old, _)| Arc::ptr_eq(old, current));
+        let is_new = |current: &Arc<_>| {
+            !question
+                .asked
+                .as_ref()
+                .is_some_and(|(old, _)| Arc::ptr_eq(old, current))
+        };
         if let Some(connection) = current.filter(is_new) {
             let ticket = connection.session.ask();
             connection.wake();

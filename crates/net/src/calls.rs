@@ -22,7 +22,9 @@ use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::connection::{self, Connection, Opened};
 use crate::error::Trouble;
-use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening};
+use crate::greeting::{
+    Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening,
+};
 use crate::node::Node;
 use crate::transport::{Dialler, FrameWriter, Line, Link, Listener};
 use crate::{Result, local};
@@ -49,14 +51,22 @@ pub(crate) struct Diallers {
 
 impl Diallers {
     pub fn new(runtime: Handle) -> Self {
-        Self { sockets: Mutex::default(), runtime }
+        Self {
+            sockets: Mutex::default(),
+            runtime,
+        }
     }
 
     fn for_peer(&self, node: &Node, peer: SocketAddr) -> io::Result<Dialler> {
-        let (slot, _inside) = (&mut self.sockets.lock()[usize::from(peer.is_ipv6())], self.runtime.enter());
+        let (slot, _inside) = (
+            &mut self.sockets.lock()[usize::from(peer.is_ipv6())],
+            self.runtime.enter(),
+        );
         match slot {
             Some(dialler) => Ok(dialler.clone()),
-            None => Ok(slot.insert(Dialler::new(peer, &node.store.key().to_pkcs8())?).clone()),
+            None => Ok(slot
+                .insert(Dialler::new(peer, &node.store.key().to_pkcs8())?)
+                .clone()),
         }
     }
 }
@@ -78,7 +88,9 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
             pause_after(&node, &trouble).await;
             continue;
         }
-        let Some(link) = dial(&node, &diallers, index, is_answering).await else { continue };
+        let Some(link) = dial(&node, &diallers, index, is_answering).await else {
+            continue;
+        };
         if let Some(status) = current().map(|connection| connection.status()) {
             // Not only while it is `sending`, which ends when the last frames are handed out, megabytes before they arrive.
             if !status.in_sync {
@@ -102,7 +114,9 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
 }
 
 async fn pause_after(node: &Arc<Node>, trouble: &Trouble) {
-    if let Trouble::Rejected(Rejection::Membership(Refusal::Revoked | Refusal::InviteUsed)) = trouble {
+    if let Trouble::Rejected(Rejection::Membership(Refusal::Revoked | Refusal::InviteUsed)) =
+        trouble
+    {
         match node.blocking(|node| node.join_again()).await {
             Ok(true) => return node.forget_refusals(),
             Ok(false) => {}
@@ -112,19 +126,27 @@ async fn pause_after(node: &Arc<Node>, trouble: &Trouble) {
     node.check_join();
     match trouble {
         Trouble::Link(_) => sleep(ATTEMPT_INTERVAL / 4).await,
-        _ if trouble.is_duplicate() => sleep(ATTEMPT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await,
+        _ if trouble.is_duplicate() => {
+            sleep(ATTEMPT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await
+        }
         _ => sleep(PAUSE_AFTER_TROUBLE).await,
     }
 }
 
 /// Starts handshakes at a steady rate until one succeeds, or until the call `is_needless`.
-async fn dial(node: &Node, diallers: &Diallers, index: usize, is_needless: impl Fn() -> bool) -> Option<Link> {
+async fn dial(
+    node: &Node,
+    diallers: &Diallers,
+    index: usize,
+    is_needless: impl Fn() -> bool,
+) -> Option<Link> {
     let address = node.peers.lock().dials[index].address.clone();
     let mut attempts = JoinSet::new();
     loop {
         let mut trouble = "the peer does not answer".to_owned();
         let found = tokio::net::lookup_host(&address).await;
-        let found = found.inspect_err(|error| trouble = format!("could not look the address up: {error}"));
+        let found =
+            found.inspect_err(|error| trouble = format!("could not look the address up: {error}"));
         let candidates = found.map(Vec::from_iter).unwrap_or_default();
         for _ in 0..ATTEMPTS_PER_LOOKUP {
             for peer in &candidates {
@@ -205,23 +227,34 @@ async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<(), Trou
         ours.control.write(opening).await?;
     }
     let mut theirs = link.accept_lanes().await?;
-    let answer = decode_opening::<Result<Hello, Rejection>>(&theirs.greeting.read(LARGEST_FRAME).await?);
+    let answer =
+        decode_opening::<Result<Hello, Rejection>>(&theirs.greeting.read(LARGEST_FRAME).await?);
     if let Ok(Err(Rejection::Duplicate)) = answer {
         // The peer has called us already, and that connection is to stand for this address.
         node.peers.lock().dials[index].node = Some(peer);
     }
-    let hello = answer.map_err(Trouble::Rejecting)?.map_err(Trouble::Rejected)?;
-    let admitted = node.blocking(move |node| node.admit(line, session, &hello)).await?;
+    let hello = answer
+        .map_err(Trouble::Rejecting)?
+        .map_err(Trouble::Rejected)?;
+    let admitted = node
+        .blocking(move |node| node.admit(line, session, &hello))
+        .await?;
     if admitted.is_ok() {
         node.peers.lock().dials[index].node = Some(peer);
     }
-    match admitted.and_then(|(connection, _)| node.peers.lock().add(&connection).map(|()| connection)) {
+    match admitted
+        .and_then(|(connection, _)| node.peers.lock().add(&connection).map(|()| connection))
+    {
         Ok(connection) => {
             connection::start(node, connection, Opened { link, ours, theirs }, None);
             Ok(())
         }
         Err(rejection) => {
-            say_last(&mut ours.greeting, encode(&Notice::Rejection(rejection.clone()))).await;
+            say_last(
+                &mut ours.greeting,
+                encode(&Notice::Rejection(rejection.clone())),
+            )
+            .await;
             Err(Trouble::Rejecting(rejection))
         }
     }
@@ -235,18 +268,28 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
     let admitted = match decode_opening::<Hello>(&theirs.greeting.read(LARGEST_FRAME).await?) {
         Ok(hello) => {
             let session = Session::new(node.replica.clone(), NodeId(line.peer_key), Role::Listener);
-            node.blocking(move |node| node.admit(line, session, &hello)).await?
+            node.blocking(move |node| node.admit(line, session, &hello))
+                .await?
         }
         Err(rejection) => Err(rejection),
     };
-    match admitted.and_then(|(connection, reply)| node.peers.lock().add(&connection).map(|()| (connection, reply))) {
+    match admitted.and_then(|(connection, reply)| {
+        node.peers
+            .lock()
+            .add(&connection)
+            .map(|()| (connection, reply))
+    }) {
         Ok((connection, reply)) => {
             let reply = encode_opening(&Ok::<_, Rejection>(reply));
             connection::start(node, connection, Opened { link, ours, theirs }, Some(reply));
             Ok(())
         }
         Err(rejection) => {
-            say_last(&mut ours.greeting, encode_opening(&Err::<Hello, _>(&rejection))).await;
+            say_last(
+                &mut ours.greeting,
+                encode_opening(&Err::<Hello, _>(&rejection)),
+            )
+            .await;
             Err(Trouble::Rejecting(rejection))
         }
     }
@@ -277,8 +320,15 @@ impl Node {
     /// Where the roster vouches for the peer's key, sync starts in the same flight as the hello, which saves a round trip.
     fn first_words(&self, peer: NodeId) -> Result<(Hello, Session, Option<Bytes>)> {
         let session = Session::new(self.replica.clone(), peer, Role::Dialler);
-        let is_known = self.authority.member(peer).is_some_and(|member| member.shut_out.is_none());
-        let opening = if is_known { session.next_control(Instant::now())? } else { None };
+        let is_known = self
+            .authority
+            .member(peer)
+            .is_some_and(|member| member.shut_out.is_none());
+        let opening = if is_known {
+            session.next_control(Instant::now())?
+        } else {
+            None
+        };
         Ok((self.hello(peer, None)?, session, opening))
     }
 
@@ -290,41 +340,66 @@ impl Node {
         hello: &Hello,
     ) -> Result<Result<(Arc<Connection>, Hello), Rejection>> {
         let peer = NodeId(line.peer_key);
-        let (now, delay) = ((self.store.options().clock)(), line.reading().round_trip / 2);
+        let (now, delay) = (
+            (self.store.options().clock)(),
+            line.reading().round_trip / 2,
+        );
         if peer == self.id && hello.run == self.catch_up.run {
             return Ok(Err(Rejection::Itself));
         }
         if hello.joining && self.catch_up.is_joining() {
             return Ok(Err(Rejection::BothJoining));
         }
-        let caller = if line.dialled { Caller::ThisNode } else { Caller::Peer };
+        let caller = if line.dialled {
+            Caller::ThisNode
+        } else {
+            Caller::Peer
+        };
         let admitted = match self.membership.admit(peer, &hello.credential, caller)? {
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Err(Rejection::Membership(refusal))),
         };
         self.authority.introduce(peer, hello.credential.clone());
-        hello.witness.map(|witness| self.membership.keep_witness(witness)).transpose()?;
-        self.catch_up.compare_runs(&self.store, peer, hello.your_last_run)?;
+        hello
+            .witness
+            .map(|witness| self.membership.keep_witness(witness))
+            .transpose()?;
+        self.catch_up
+            .compare_runs(&self.store, peer, hello.your_last_run)?;
         if hello.strict && !line.dialled {
             self.catch_up.note_strict_caller(peer);
         }
         let reply = self.hello(peer, admitted.witness)?;
-        if reply.your_last_run.is_none_or(|last| last.number < hello.run.number) {
+        if reply
+            .your_last_run
+            .is_none_or(|last| last.number < hello.run.number)
+        {
             local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;
         }
-        let skew = (hello.clock as i64).saturating_sub(now as i64).saturating_add(delay.as_micros() as i64);
-        Ok(Ok((Connection::new(self, line, session, admitted.member.name, hello, skew), reply)))
+        let skew = (hello.clock as i64)
+            .saturating_sub(now as i64)
+            .saturating_add(delay.as_micros() as i64);
+        Ok(Ok((
+            Connection::new(self, line, session, admitted.member.name, hello, skew),
+            reply,
+        )))
     }
 
     fn note_call(&self, index: usize, trouble: Option<Trouble>) {
         let mut peers = self.peers.lock();
         let dial = &mut peers.dials[index];
         dial.greeting = false;
-        if let Some(new) = trouble.as_ref().filter(|new| dial.trouble.as_ref() != Some(new))
+        if let Some(new) = trouble
+            .as_ref()
+            .filter(|new| dial.trouble.as_ref() != Some(new))
             && !new.is_duplicate()
             && *new != Trouble::Rejected(Rejection::Itself)
         {
-            tracing::warn!(address = dial.address, hint = new.hint(), "cannot sync: {new}");
+            tracing::warn!(
+                address = dial.address,
+                hint = new.hint(),
+                "cannot sync: {new}"
+            );
         }
         dial.trouble = trouble;
         drop(peers);
@@ -334,7 +409,10 @@ impl Node {
     /// Only members get a row in the table of peers, or strangers could make it grow.
     fn note_refused_caller(&self, line: &Line, trouble: Trouble) {
         let caller = NodeId(line.peer_key);
-        if !matches!(trouble, Trouble::Rejecting(Rejection::Membership(_) | Rejection::Version { .. })) {
+        if !matches!(
+            trouble,
+            Trouble::Rejecting(Rejection::Membership(_) | Rejection::Version { .. })
+        ) {
             return;
         }
         match self.peers.lock().met.get_mut(&caller) {
@@ -347,7 +425,11 @@ impl Node {
     }
 
     fn forget_refusals(&self) {
-        self.peers.lock().dials.iter_mut().for_each(|dial| dial.trouble = None);
+        self.peers
+            .lock()
+            .dials
+            .iter_mut()
+            .for_each(|dial| dial.trouble = None);
     }
 
     /// Gives up joining once every configured peer has refused the invite for good.
@@ -356,14 +438,21 @@ impl Node {
             return;
         }
         let peers = self.peers.lock();
-        let reasons = peers.dials.iter().filter(|dial| !dial.is_itself()).map(|dial| match &dial.trouble {
-            Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer))) => None,
-            Some(Trouble::Rejected(why @ Rejection::Membership(_))) => {
-                Some(format!("{} refused this node: {why}", dial.address))
-            }
-            _ => None,
-        });
-        if let Some(reason) = reasons.collect::<Option<Vec<_>>>().and_then(|mut reasons| reasons.pop()) {
+        let reasons = peers
+            .dials
+            .iter()
+            .filter(|dial| !dial.is_itself())
+            .map(|dial| match &dial.trouble {
+                Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer))) => None,
+                Some(Trouble::Rejected(why @ Rejection::Membership(_))) => {
+                    Some(format!("{} refused this node: {why}", dial.address))
+                }
+                _ => None,
+            });
+        if let Some(reason) = reasons
+            .collect::<Option<Vec<_>>>()
+            .and_then(|mut reasons| reasons.pop())
+        {
             self.failed_join.send_replace(Some(reason));
         }
     }

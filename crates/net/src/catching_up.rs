@@ -80,7 +80,8 @@ impl CatchUp {
         if !is_listed && !store.needs_salvage() {
             local::write(store, local::JOINING, &true)?;
         }
-        let has_first_copy = local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
+        let has_first_copy =
+            local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
         // A start that goes uncounted only makes the next one look like that of an old folder.
@@ -95,8 +96,16 @@ impl CatchUp {
             rows_received: 0,
             ahead: Vec::new(),
         };
-        let run = Run { number: saved.runs, id: rand::random() };
-        Ok(Self { run, joined: watch::Sender::new(false), started: Instant::now(), state: state.into() })
+        let run = Run {
+            number: saved.runs,
+            id: rand::random(),
+        };
+        Ok(Self {
+            run,
+            joined: watch::Sender::new(false),
+            started: Instant::now(),
+            state: state.into(),
+        })
     }
 
     pub fn is_joining(&self) -> bool {
@@ -118,7 +127,9 @@ impl CatchUp {
 
     /// Takes in the latest of this node's runs that `peer` remembers.
     pub fn compare_runs(&self, store: &Store, peer: NodeId, remembered: Option<Run>) -> Result<()> {
-        let Some(later) = remembered.filter(|run| run.number >= self.run.number && *run != self.run) else {
+        let Some(later) =
+            remembered.filter(|run| run.number >= self.run.number && *run != self.run)
+        else {
             return Ok(());
         };
         let mut state = self.state.lock();
@@ -137,7 +148,14 @@ impl CatchUp {
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {
     let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
-    local::write(store, local::SELF, &Saved { runs: saved.runs.saturating_sub(1), ..saved })
+    local::write(
+        store,
+        local::SELF,
+        &Saved {
+            runs: saved.runs.saturating_sub(1),
+            ..saved
+        },
+    )
 }
 
 impl State {
@@ -145,33 +163,63 @@ impl State {
     fn is_source(&self, connection: &Connection) -> bool {
         let status = connection.status();
         // After a restart in the middle of catching up, it is no longer known which peer was ahead.
-        let is_ahead = self.ahead.contains(&connection.peer) || (self.saved.behind && self.ahead.is_empty());
-        !status.caught_up && !connection.peer_joining && (is_ahead || status.returns_own_writes == Some(true))
+        let is_ahead =
+            self.ahead.contains(&connection.peer) || (self.saved.behind && self.ahead.is_empty());
+        !status.caught_up
+            && !connection.peer_joining
+            && (is_ahead || status.returns_own_writes == Some(true))
     }
 
     /// Says how far catching up has come, or `None` if there is none to wait for.
     fn follow_sources(&mut self, connections: &[Arc<Connection>]) -> Option<String> {
-        let sources = Vec::from_iter(connections.iter().filter(|connection| self.is_source(connection)));
-        let done = connections.iter().filter(|connection| connection.status().caught_up && !connection.peer_joining);
+        let sources = Vec::from_iter(
+            connections
+                .iter()
+                .filter(|connection| self.is_source(connection)),
+        );
+        let done = connections
+            .iter()
+            .filter(|connection| connection.status().caught_up && !connection.peer_joining);
         let done = Vec::from_iter(done.map(|connection| connection.peer));
         self.ahead.retain(|peer| !done.contains(peer));
-        self.saved.behind = !sources.is_empty() || !self.ahead.is_empty() || (self.saved.behind && done.is_empty());
+        self.saved.behind =
+            !sources.is_empty() || !self.ahead.is_empty() || (self.saved.behind && done.is_empty());
 
         let statuses = Vec::from_iter(sources.iter().map(|connection| connection.status()));
-        let rows = statuses.iter().map(|status| status.rows_received).fold(0, u64::saturating_add);
-        let is_merging = statuses.iter().filter_map(|status| status.receiving).any(|it| it.done == it.total);
-        if !sources.is_empty() && (rows > self.rows_received || is_merging || self.advanced_at.is_none()) {
+        let rows = statuses
+            .iter()
+            .map(|status| status.rows_received)
+            .fold(0, u64::saturating_add);
+        let is_merging = statuses
+            .iter()
+            .filter_map(|status| status.receiving)
+            .any(|it| it.done == it.total);
+        if !sources.is_empty()
+            && (rows > self.rows_received || is_merging || self.advanced_at.is_none())
+        {
             self.advanced_at = Some(Instant::now());
         }
         self.rows_received = rows;
-        let patience = if sources.is_empty() { RETURN_PATIENCE } else { STALL_PATIENCE };
-        let is_advancing = self.saved.behind && self.advanced_at.is_some_and(|at| at.elapsed() < patience);
-        is_advancing.then(|| sources.first().map_or("redialling".to_owned(), |source| source.describe_progress()))
+        let patience = if sources.is_empty() {
+            RETURN_PATIENCE
+        } else {
+            STALL_PATIENCE
+        };
+        let is_advancing =
+            self.saved.behind && self.advanced_at.is_some_and(|at| at.elapsed() < patience);
+        is_advancing.then(|| {
+            sources
+                .first()
+                .map_or("redialling".to_owned(), |source| source.describe_progress())
+        })
     }
 }
 
 fn describe_dial(dial: &Dial) -> String {
-    dial.trouble.as_ref().map_or_else(|| dial.address.clone(), |trouble| format!("{} ({trouble})", dial.address))
+    dial.trouble.as_ref().map_or_else(
+        || dial.address.clone(),
+        |trouble| format!("{} ({trouble})", dial.address),
+    )
 }
 
 impl Node {
@@ -182,7 +230,10 @@ impl Node {
             return Ok(());
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
-        if !state.has_first_copy && self.has_whole_copy(&connections)? && !self.awaits_better_copy(&mut state) {
+        if !state.has_first_copy
+            && self.has_whole_copy(&connections)?
+            && !self.awaits_better_copy(&mut state)
+        {
             if self.store.needs_salvage() {
                 // Logins are turned away meanwhile, and should not have to wait to be told.
                 MutexGuard::unlocked(&mut state, || self.store.salvage())?;
@@ -203,8 +254,12 @@ impl Node {
                     "its database was damaged; if no peer can supply a new copy, stop it and run `siding salvage`: {}",
                     self.describe_join()
                 )),
-                _ if !state.has_first_copy => Some(format!("it is joining the fleet: {}", self.describe_join())),
-                Some(progress) => Some(format!("its folder is older than what it once had: {progress}")),
+                _ if !state.has_first_copy => {
+                    Some(format!("it is joining the fleet: {}", self.describe_join()))
+                }
+                Some(progress) => Some(format!(
+                    "its folder is older than what it once had: {progress}"
+                )),
                 None => self.unanswered(state.was_old),
             };
             if state.waiting.is_none() {
@@ -216,13 +271,24 @@ impl Node {
 
     /// Whether the peers that this node has caught up with hold all of its scopes, or are all the peers that it has.
     fn has_whole_copy(&self, connections: &[Arc<Connection>]) -> Result<bool> {
-        let done = connections.iter().filter(|connection| !connection.peer_joining && connection.status().caught_up);
-        let done = Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
-        let Some(own) = self.membership.roster().member(self.id)?.filter(|_| !done.is_empty()) else {
+        let done = connections
+            .iter()
+            .filter(|connection| !connection.peer_joining && connection.status().caught_up);
+        let done =
+            Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
+        let Some(own) = self
+            .membership
+            .roster()
+            .member(self.id)?
+            .filter(|_| !done.is_empty())
+        else {
             return Ok(false);
         };
-        let offered = done.iter().fold(Holdings::only([]), |all, peer| all.union(&peer.holdings));
-        let is_done = |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
+        let offered = done
+            .iter()
+            .fold(Holdings::only([]), |all, peer| all.union(&peer.holdings));
+        let is_done =
+            |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
         // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
         let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
         Ok(offered.union(&own.holdings) == offered || will_do())
@@ -233,11 +299,17 @@ impl Node {
         if !self.store.needs_salvage() {
             return false;
         }
-        let (peers, waited) = (self.peers.lock(), state.copied_at.get_or_insert_with(Instant::now).elapsed());
+        let (peers, waited) = (
+            self.peers.lock(),
+            state.copied_at.get_or_insert_with(Instant::now).elapsed(),
+        );
         let is_absent = |dial: &Dial| !dial.is_itself() && peers.connection_for(dial).is_none();
-        let may_call =
-            self.listens && self.catch_up.started.elapsed() < CALLER_PATIENCE && self.has_absent_members(&peers);
-        let is_sending = peers.connections().any(|it| !it.peer_joining && !it.status().caught_up);
+        let may_call = self.listens
+            && self.catch_up.started.elapsed() < CALLER_PATIENCE
+            && self.has_absent_members(&peers);
+        let is_sending = peers
+            .connections()
+            .any(|it| !it.peer_joining && !it.status().caught_up);
         may_call
             || (is_sending && waited < STALL_PATIENCE)
             || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
@@ -245,10 +317,17 @@ impl Node {
 
     fn describe_join(&self) -> String {
         let peers = self.peers.lock();
-        let troubles =
-            peers.dials.iter().filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
-        let progress = peers.connections().next().map(|connection| connection.describe_progress());
-        progress.or(troubles.reduce(|all, next| format!("{all}; {next}"))).unwrap_or_else(|| "calling".to_owned())
+        let troubles = peers
+            .dials
+            .iter()
+            .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
+        let progress = peers
+            .connections()
+            .next()
+            .map(|connection| connection.describe_progress());
+        progress
+            .or(troubles.reduce(|all, next| format!("{all}; {next}")))
+            .unwrap_or_else(|| "calling".to_owned())
     }
 
     /// Who may still tell this node that its folder is old, if anyone.
@@ -260,14 +339,26 @@ impl Node {
             let patience = VERDICT_PATIENCE + 3 * connection.line.reading().round_trip;
             status.returns_own_writes.is_some() || status.caught_up || connection.age() > patience
         };
-        let is_deciding = peers.connections().any(|connection| !has_answered(connection) && !connection.line.is_lost());
-        let dials: Vec<_> = peers.dials.iter().filter(|dial| !dial.is_itself()).collect();
-        let absent: Vec<_> = dials.iter().filter(|dial| peers.connection_for(dial).is_none()).collect();
+        let is_deciding = peers
+            .connections()
+            .any(|connection| !has_answered(connection) && !connection.line.is_lost());
+        let dials: Vec<_> = peers
+            .dials
+            .iter()
+            .filter(|dial| !dial.is_itself())
+            .collect();
+        let absent: Vec<_> = dials
+            .iter()
+            .filter(|dial| peers.connection_for(dial).is_none())
+            .collect();
         if let Some(strict) = &self.strict
             && dials.len() - absent.len() < strict.quorum.unwrap_or(dials.len())
         {
             let addresses: Vec<_> = absent.iter().map(|dial| describe_dial(dial)).collect();
-            return Some(format!("it is strict, and waits for {}", addresses.join(", ")));
+            return Some(format!(
+                "it is strict, and waits for {}",
+                addresses.join(", ")
+            ));
         }
         let may_answer = absent.iter().any(|dial| match dial.trouble {
             Some(Trouble::Rejected(_) | Trouble::Rejecting(_)) => false,
@@ -280,16 +371,22 @@ impl Node {
             && self.listens
             && self.has_absent_members(&peers);
         let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
-        (is_asking || may_call).then(|| "it is asking its peers whether its folder is up to date".to_owned())
+        (is_asking || may_call)
+            .then(|| "it is asking its peers whether its folder is up to date".to_owned())
     }
 
     fn has_namesake(&self) -> Result<bool> {
         let roster = self.membership.roster();
         let name = roster.name(self.id)?;
-        Ok(roster.members()?.iter().any(|member| member.node != self.id && member.name == name))
+        Ok(roster
+            .members()?
+            .iter()
+            .any(|member| member.node != self.id && member.name == name))
     }
 
     fn has_absent_members(&self, peers: &Peers) -> bool {
-        self.membership.roster().is_larger_than(1 + peers.connections().count())
+        self.membership
+            .roster()
+            .is_larger_than(1 + peers.connections().count())
     }
 }

@@ -30,12 +30,16 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
             continue;
         }
         let began = Instant::now();
-        let outcome = node.blocking(move |node| node.replica.collect(interval)).await;
+        let outcome = node
+            .blocking(move |node| node.replica.collect(interval))
+            .await;
         match &outcome {
             Ok(0) => {}
             Ok(count) => tracing::debug!(count, took = ?began.elapsed(), "collected tombstones"),
             Err(_) if has_failed => {}
-            Err(error) => tracing::warn!(%error, "could not collect tombstones, and will keep trying"),
+            Err(error) => {
+                tracing::warn!(%error, "could not collect tombstones, and will keep trying")
+            }
         }
         (pause, has_failed) = (interval.max(began.elapsed() * REST), outcome.is_err());
     }
@@ -44,7 +48,11 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
 impl Node {
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let collections = self.replica.collections()?;
-        let members = if collections.is_empty() { Vec::new() } else { self.membership.roster().members()? };
+        let members = if collections.is_empty() {
+            Vec::new()
+        } else {
+            self.membership.roster().members()?
+        };
         let (mut node_names, mut scope_names) = (HashMap::new(), HashMap::new());
         for member in &members {
             node_names.insert(member.node, &member.name);
@@ -53,12 +61,25 @@ impl Node {
             }
         }
         let mut rows = Vec::new();
-        for siding_sync::Collection { scope, tombstones, waiting_for, since } in collections {
-            let name = scope_names.get(&scope).map_or_else(|| format!("#{:016x}", scope.0), |name| (*name).clone());
-            let (scope, since) =
-                ((scope != ScopeId::GLOBAL).then_some(name), SystemTime::UNIX_EPOCH + Duration::from_micros(since));
-            let mut awaited =
-                Vec::from_iter(waiting_for.iter().map(|node| Some(((*node_names.get(node)?).clone(), since))));
+        for siding_sync::Collection {
+            scope,
+            tombstones,
+            waiting_for,
+            since,
+        } in collections
+        {
+            let name = scope_names
+                .get(&scope)
+                .map_or_else(|| format!("#{:016x}", scope.0), |name| (*name).clone());
+            let (scope, since) = (
+                (scope != ScopeId::GLOBAL).then_some(name),
+                SystemTime::UNIX_EPOCH + Duration::from_micros(since),
+            );
+            let mut awaited = Vec::from_iter(
+                waiting_for
+                    .iter()
+                    .map(|node| Some(((*node_names.get(node)?).clone(), since))),
+            );
             awaited.resize(awaited.len().max(1), None);
             rows.extend(awaited.into_iter().map(|waiting_for| Collection {
                 scope: scope.clone(),
@@ -66,7 +87,9 @@ impl Node {
                 waiting_for,
             }));
         }
-        rows.sort_by(|one, other| (&one.scope, &one.waiting_for).cmp(&(&other.scope, &other.waiting_for)));
+        rows.sort_by(|one, other| {
+            (&one.scope, &one.waiting_for).cmp(&(&other.scope, &other.waiting_for))
+        });
         Ok(rows)
     }
 }

@@ -48,16 +48,25 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<()> {
-        let has_port = |peer: &&String| peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let has_port = |peer: &&String| {
+            peer.rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
         if let Some(peer) = self.peers.iter().find(|peer| !has_port(peer)) {
-            return Err(Error::Options(format!("--peer {peer} is not of the form HOST:PORT")));
+            return Err(Error::Options(format!(
+                "--peer {peer} is not of the form HOST:PORT"
+            )));
         }
         match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {
-            Some(_) if self.peers.is_empty() => Err(Error::Options("--strict needs at least one --peer".to_owned())),
-            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => Err(Error::Options(format!(
-                "--strict-quorum must be from 1 to the number of peers, {}",
-                self.peers.len()
-            ))),
+            Some(_) if self.peers.is_empty() => Err(Error::Options(
+                "--strict needs at least one --peer".to_owned(),
+            )),
+            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => {
+                Err(Error::Options(format!(
+                    "--strict-quorum must be from 1 to the number of peers, {}",
+                    self.peers.len()
+                )))
+            }
             _ => Ok(()),
         }
     }

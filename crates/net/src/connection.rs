@@ -119,7 +119,14 @@ impl Connection {
             gossips: node.gossips_with(peer),
             started,
             started_at: watch::Sender::new((node.store.options().clock)() as i64),
-            large_frame: node.peers.lock().met.entry(peer).or_default().large_frame.clone(),
+            large_frame: node
+                .peers
+                .lock()
+                .met
+                .entry(peer)
+                .or_default()
+                .large_frame
+                .clone(),
             woken: Notify::new(),
             ending: watch::Sender::new(None),
             ended: watch::Sender::new(None),
@@ -138,9 +145,17 @@ impl Connection {
     }
 
     /// The next frame of a lane, and leave to hold it if it is very large.
-    pub async fn read(&self, lane: &mut FrameReader, limit: usize) -> io::Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
+    pub async fn read(
+        &self,
+        lane: &mut FrameReader,
+        limit: usize,
+    ) -> io::Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
         let length = lane.read_length(limit).await?;
-        let leave = if length > LARGE_FRAME { Some(self.large_frame.lock().await) } else { None };
+        let leave = if length > LARGE_FRAME {
+            Some(self.large_frame.lock().await)
+        } else {
+            None
+        };
         Ok((lane.read_body(length).await?, leave))
     }
 
@@ -183,7 +198,11 @@ impl Connection {
 
     pub fn last_synced_at(&self) -> Option<SystemTime> {
         let known = self.status.lock();
-        if known.0.in_sync { Some(self.last_heard()) } else { known.1 }
+        if known.0.in_sync {
+            Some(self.last_heard())
+        } else {
+            known.1
+        }
     }
 
     pub fn last_heard(&self) -> SystemTime {
@@ -193,7 +212,10 @@ impl Connection {
     pub fn describe_progress(&self) -> String {
         match self.status().receiving {
             Some(progress) => {
-                format!("{} of about {} rows have come from {}", progress.done, progress.total, self.name)
+                format!(
+                    "{} of about {} rows have come from {}",
+                    progress.done, progress.total, self.name
+                )
             }
             None => format!("syncing with {}", self.name),
         }
@@ -204,7 +226,8 @@ impl Connection {
     }
 
     pub fn announce_neighbours(&self, neighbours: Vec<u64>) {
-        self.our_neighbours.send_if_modified(|told| std::mem::replace(told, neighbours) != *told);
+        self.our_neighbours
+            .send_if_modified(|told| std::mem::replace(told, neighbours) != *told);
     }
 
     pub fn is_resting(&self) -> bool {
@@ -220,15 +243,37 @@ impl Connection {
 }
 
 async fn reason_in(channel: &watch::Sender<Option<Trouble>>) -> Trouble {
-    let reason = channel.subscribe().wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
+    let reason = channel
+        .subscribe()
+        .wait_for(Option::is_some)
+        .await
+        .ok()
+        .and_then(|reason| reason.clone());
     reason.expect("the sender is borrowed, so the wait ends only with a reason")
 }
 
 /// Runs a connection that is on the table of peers, and takes it off at its end. `reply` is the listener's hello.
-pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opened, reply: Option<Bytes>) {
-    let (node, Opened { link, mut ours, mut theirs }) = (node.clone(), opened);
+pub(crate) fn start(
+    node: &Arc<Node>,
+    connection: Arc<Connection>,
+    opened: Opened,
+    reply: Option<Bytes>,
+) {
+    let (
+        node,
+        Opened {
+            link,
+            mut ours,
+            mut theirs,
+        },
+    ) = (node.clone(), opened);
     tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
-    let skew = Duration::from_micros(connection.clock_skew_micros.load(Ordering::Relaxed).unsigned_abs());
+    let skew = Duration::from_micros(
+        connection
+            .clock_skew_micros
+            .load(Ordering::Relaxed)
+            .unsigned_abs(),
+    );
     if skew > NOTABLE_SKEW {
         tracing::warn!(
             peer = connection.name,
@@ -238,7 +283,10 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
     }
     node.note_connections_changed();
     tokio::spawn(async move {
-        let driver = Driver { node: &node, connection: &connection };
+        let driver = Driver {
+            node: &node,
+            connection: &connection,
+        };
         let Err(mut trouble) = driver.run(&mut ours, &mut theirs, reply).await;
         let peer = connection.peer;
         if let Trouble::Failed(_) = trouble {
@@ -246,7 +294,11 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
                 node.note_failure(&connection.line);
             }
             // Sync may be the first to notice a revocation, and can only say that the peer has no rights.
-            trouble = node.blocking(move |node| node.check_standing(peer)).await.err().unwrap_or(trouble);
+            trouble = node
+                .blocking(move |node| node.check_standing(peer))
+                .await
+                .err()
+                .unwrap_or(trouble);
         }
         tracing::info!(peer = connection.name, "disconnected: {trouble}");
         node.peers.lock().remove(&connection, trouble.clone());
@@ -255,8 +307,12 @@ pub(crate) fn start(node: &Arc<Node>, connection: Arc<Connection>, opened: Opene
         drop(connection);
         tokio::task::spawn_blocking(move || node.remember(peer));
         match trouble {
-            Trouble::Failed(text) => say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await,
-            Trouble::Rejecting(why) => say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await,
+            Trouble::Failed(text) => {
+                say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await
+            }
+            Trouble::Rejecting(why) => {
+                say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await
+            }
             _ => {}
         }
         link.line.close();
@@ -270,7 +326,12 @@ struct Driver<'a> {
 }
 
 impl Driver<'_> {
-    async fn run(self, ours: &mut Lanes<FrameWriter>, theirs: &mut Lanes<FrameReader>, reply: Option<Bytes>) -> Ending {
+    async fn run(
+        self,
+        ours: &mut Lanes<FrameWriter>,
+        theirs: &mut Lanes<FrameReader>,
+        reply: Option<Bytes>,
+    ) -> Ending {
         if let Some(reply) = reply {
             ours.greeting.write(reply).await?;
         }
@@ -310,7 +371,11 @@ impl Driver<'_> {
     async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<(Demand, Encoding)>) -> Ending {
         loop {
             // Commits made during an outage are better sent as one batch at its end than queued one by one.
-            let room = if self.connection.line.is_silent() { 0 } else { jobs.capacity() };
+            let room = if self.connection.line.is_silent() {
+                0
+            } else {
+                jobs.capacity()
+            };
             let turn = briefly(|| take_turn(self.node, self.connection, room))?;
             if turn.has_new_stage {
                 // At once, so that a node is ready by the time that its peer hears that it is in sync.
@@ -319,24 +384,42 @@ impl Driver<'_> {
             }
             self.node.progress.raise();
             for job in turn.jobs {
-                let start = |job| Encoding::Running(tokio::spawn(encode_rows(self.node.clone(), job)));
-                _ = jobs.try_send((job.demand(), if job.is_small() { Encoding::Small(job) } else { start(job) }));
+                let start =
+                    |job| Encoding::Running(tokio::spawn(encode_rows(self.node.clone(), job)));
+                _ = jobs.try_send((
+                    job.demand(),
+                    if job.is_small() {
+                        Encoding::Small(job)
+                    } else {
+                        start(job)
+                    },
+                ));
             }
             for frame in turn.frames {
                 lane.write(frame).await?;
             }
             match turn.deadline {
-                Some(deadline) => _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified()).await,
+                Some(deadline) => {
+                    _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified())
+                        .await
+                }
                 None => self.connection.woken.notified().await,
             }
         }
     }
 
-    async fn send_rows(self, lane: &mut FrameWriter, mut encodings: mpsc::Receiver<(Demand, Encoding)>) -> Ending {
+    async fn send_rows(
+        self,
+        lane: &mut FrameWriter,
+        mut encodings: mpsc::Receiver<(Demand, Encoding)>,
+    ) -> Ending {
         // What the count of bytes sent will be, at the least, once all that was written has left.
         let (sent, mut drained_at) = (|| self.connection.line.reading().bytes_sent, 0);
         loop {
-            let (demand, encoding) = encodings.recv().await.expect("the sender lives as long as this loop");
+            let (demand, encoding) = encodings
+                .recv()
+                .await
+                .expect("the sender lives as long as this loop");
             let (mut frame, mut rest) = match encoding {
                 Encoding::Small(job) => encode_rows(self.node.clone(), job).await?,
                 Encoding::Running(task) => task.await??,
@@ -361,9 +444,12 @@ impl Driver<'_> {
         loop {
             let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
             let connection = self.connection.clone();
-            connection.control_bytes_received.fetch_add(frame.len() as u64, Ordering::Relaxed);
-            let (is_tiny, receive) =
-                (frame.len() <= TINY_FRAME, move || connection.session.receive_control(&frame, Instant::now()));
+            connection
+                .control_bytes_received
+                .fetch_add(frame.len() as u64, Ordering::Relaxed);
+            let (is_tiny, receive) = (frame.len() <= TINY_FRAME, move || {
+                connection.session.receive_control(&frame, Instant::now())
+            });
             if is_tiny {
                 briefly(receive)?
             } else {
@@ -377,8 +463,9 @@ impl Driver<'_> {
         loop {
             let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
             let connection = self.connection.clone();
-            let (is_small, receive) =
-                (frame.len() <= SMALL_FRAME, move || connection.session.receive_bulk(&frame, Instant::now()));
+            let (is_small, receive) = (frame.len() <= SMALL_FRAME, move || {
+                connection.session.receive_bulk(&frame, Instant::now())
+            });
             if is_small {
                 briefly(receive)?;
             } else {
@@ -399,20 +486,34 @@ impl Driver<'_> {
     async fn hear_notices(self, lane: &mut FrameReader) -> Ending {
         loop {
             let notice = postcard::from_bytes(&lane.read(LARGEST_FRAME).await?);
-            match notice.map_err(|_| Trouble::Failed("the peer sent a malformed notice".to_owned()))? {
+            match notice
+                .map_err(|_| Trouble::Failed("the peer sent a malformed notice".to_owned()))?
+            {
                 Notice::Neighbours(neighbours) => {
                     *self.connection.their_neighbours.lock() = BTreeSet::from_iter(neighbours);
                     self.node.wakers.review.notify_one();
                 }
-                Notice::ClockStep(step) => _ = self.connection.clock_skew_micros.fetch_add(step, Ordering::Relaxed),
-                Notice::Joined => self.connection.peer_has_joined.store(true, Ordering::Relaxed),
-                Notice::Sightings(sightings) if self.connection.gossips => self.node.hear_of(sightings),
+                Notice::ClockStep(step) => {
+                    _ = self
+                        .connection
+                        .clock_skew_micros
+                        .fetch_add(step, Ordering::Relaxed)
+                }
+                Notice::Joined => self
+                    .connection
+                    .peer_has_joined
+                    .store(true, Ordering::Relaxed),
+                Notice::Sightings(sightings) if self.connection.gossips => {
+                    self.node.hear_of(sightings)
+                }
                 Notice::Sightings(_) => {}
                 Notice::Arrived(progress) => self.connection.paces.hear(progress),
                 Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
                 Notice::Failure(text) => {
                     let printable = text.chars().filter(|character| !character.is_control());
-                    return Err(Trouble::PeerFailed(printable.take(LONGEST_FAILURE).collect()));
+                    return Err(Trouble::PeerFailed(
+                        printable.take(LONGEST_FAILURE).collect(),
+                    ));
                 }
             }
         }
@@ -462,20 +563,35 @@ struct Turn {
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
     connection.notice_clock_step((node.store.options().clock)());
     let (session, now) = (&connection.session, Instant::now());
-    let jobs: Vec<_> =
-        std::iter::from_fn(|| session.next_bulk(now).transpose()).take(room_for_jobs).collect::<Result<_, _>>()?;
+    let jobs: Vec<_> = std::iter::from_fn(|| session.next_bulk(now).transpose())
+        .take(room_for_jobs)
+        .collect::<Result<_, _>>()?;
     // Second, because starting a batch can make a control message due.
-    let frames = std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
+    let frames =
+        std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
     let (before, after) = (connection.status(), connection.refresh_status());
     if after.peer_shows != before.peer_shows {
         node.note_delivery(connection);
     }
-    let stage =
-        |status: &Status| (status.caught_up, status.returns_own_writes, status.holding_back, status.peer_holds_back);
+    let stage = |status: &Status| {
+        (
+            status.caught_up,
+            status.returns_own_writes,
+            status.holding_back,
+            status.peer_holds_back,
+        )
+    };
     let has_new_stage = stage(&before) != stage(&after);
     // With no room for another job, it is the sending of one that wakes the connection.
-    let bulk_deadline = session.bulk_deadline().filter(|_| jobs.len() < room_for_jobs);
-    Ok(Turn { frames, jobs, deadline: session.deadline().into_iter().chain(bulk_deadline).min(), has_new_stage })
+    let bulk_deadline = session
+        .bulk_deadline()
+        .filter(|_| jobs.len() < room_for_jobs);
+    Ok(Turn {
+        frames,
+        jobs,
+        deadline: session.deadline().into_iter().chain(bulk_deadline).min(),
+        has_new_stage,
+    })
 }
 
 async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {
@@ -489,8 +605,13 @@ async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), 
 impl Node {
     /// Fails if `peer` has been shut out since it was admitted.
     pub fn check_standing(&self, peer: NodeId) -> Result<(), Trouble> {
-        let refusal = self.authority.member(peer).and_then(|member| member.shut_out);
-        refusal.map_or(Ok(()), |refusal| Err(Trouble::Rejecting(Rejection::Membership(refusal))))
+        let refusal = self
+            .authority
+            .member(peer)
+            .and_then(|member| member.shut_out);
+        refusal.map_or(Ok(()), |refusal| {
+            Err(Trouble::Rejecting(Rejection::Membership(refusal)))
+        })
     }
 
     /// Keeps which commits were handed on, who a configured peer is and when it was last in sync, for after a restart.
@@ -501,6 +622,15 @@ impl Node {
         let dials = peers.dials.iter().filter(|dial| dial.node == Some(node));
         let keys: Vec<_> = dials.map(|dial| local::dial_key(&dial.address)).collect();
         drop(peers);
-        keys.iter().try_for_each(|key| local::write(&self.store, key, &Acquaintance { node, last_synced_at }))
+        keys.iter().try_for_each(|key| {
+            local::write(
+                &self.store,
+                key,
+                &Acquaintance {
+                    node,
+                    last_synced_at,
+                },
+            )
+        })
     }
 }

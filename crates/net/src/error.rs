@@ -68,14 +68,19 @@ impl Trouble {
             Self::Rejected(_) | Self::Rejecting(_) => {
                 "the two will not sync until this is mended; siding.nodes lists the members"
             }
-            Self::Failed(_) => "it is tried again; if it goes on, check this node's disk and `siding status`",
+            Self::Failed(_) => {
+                "it is tried again; if it goes on, check this node's disk and `siding status`"
+            }
             Self::PeerFailed(_) => "it is tried again; if it goes on, read the peer's log",
         }
     }
 
     /// Whether the connection merely gave way to another.
     pub fn is_duplicate(&self) -> bool {
-        matches!(self, Self::Rejected(Rejection::Duplicate) | Self::Rejecting(Rejection::Duplicate))
+        matches!(
+            self,
+            Self::Rejected(Rejection::Duplicate) | Self::Rejecting(Rejection::Duplicate)
+        )
     }
 }
 

@@ -53,7 +53,9 @@ pub struct Hello {
 /// Why one node will not talk to another. "It" is the node that is refused.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    #[error("it speaks version {refused} of the peer protocol and the other speaks {refusing}; upgrade the older node")]
+    #[error(
+        "it speaks version {refused} of the peer protocol and the other speaks {refusing}; upgrade the older node"
+    )]
     Version { refused: u16, refusing: u16 },
     #[error("its greeting is malformed")]
     Malformed,
@@ -93,19 +95,28 @@ pub fn short_id(node: NodeId) -> u64 {
 
 /// Encodes a lane's first frame.
 pub fn encode_opening(content: &impl Serialize) -> Bytes {
-    [MAGIC, &VERSION.to_be_bytes(), &encode(content)].concat().into()
+    [MAGIC, &VERSION.to_be_bytes(), &encode(content)]
+        .concat()
+        .into()
 }
 
 /// Decodes a lane's first frame, or tells why its sender is refused.
 pub fn decode_opening<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Rejection> {
-    let (version, content) =
-        frame.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(Rejection::Malformed)?;
+    let (version, content) = frame
+        .strip_prefix(MAGIC)
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or(Rejection::Malformed)?;
     match u16::from_be_bytes(*version) {
         VERSION => postcard::from_bytes(content).map_err(|_| Rejection::Malformed),
-        refused => Err(Rejection::Version { refused, refusing: VERSION }),
+        refused => Err(Rejection::Version {
+            refused,
+            refusing: VERSION,
+        }),
     }
 }
 
 pub(crate) fn encode(content: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(content).expect("messages hold nothing that cannot be serialised").into()
+    postcard::to_stdvec(content)
+        .expect("messages hold nothing that cannot be serialised")
+        .into()
 }

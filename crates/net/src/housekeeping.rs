@@ -62,7 +62,9 @@ async fn wake_sessions(node: Arc<Node>) {
 async fn publish(node: Arc<Node>) {
     loop {
         let began = Instant::now();
-        let Ok(Some(publication)) = briefly(|| Ok::<_, Trouble>(node.replica.next_publication(Instant::now()))) else {
+        let Ok(Some(publication)) =
+            briefly(|| Ok::<_, Trouble>(node.replica.next_publication(Instant::now())))
+        else {
             // Looking takes a lock that every session needs, so a crowded inbox is looked at only part of the time.
             if began.elapsed() > Duration::from_millis(1) {
                 sleep((3 * began.elapsed()).min(LONGEST_PAUSE)).await;
@@ -90,7 +92,10 @@ async fn review(node: Arc<Node>) {
             Ok(0 | 1) => IDLE_INTERVAL,
             _ => Duration::from_millis(500),
         };
-        sleep(Duration::from_millis(20) + 2 * PAUSE_PER_CONNECTION * connections.unwrap_or(0) as u32).await;
+        sleep(
+            Duration::from_millis(20) + 2 * PAUSE_PER_CONNECTION * connections.unwrap_or(0) as u32,
+        )
+        .await;
         _ = timeout(interval, node.wakers.review.notified()).await;
     }
 }
@@ -98,7 +103,11 @@ async fn review(node: Arc<Node>) {
 async fn visit_resting_links(node: Arc<Node>) {
     loop {
         sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-        if node.connections().iter().any(|connection| connection.is_resting()) {
+        if node
+            .connections()
+            .iter()
+            .any(|connection| connection.is_resting())
+        {
             let node = node.clone();
             _ = tokio::task::spawn_blocking(move || node.sync_over_a_resting_link()).await;
         }
@@ -125,15 +134,23 @@ impl Node {
                 self.membership.relinquish()?;
             }
         }
-        let dialled = self.peers.lock().dials.iter().filter_map(|dial| dial.node).collect();
+        let dialled = self
+            .peers
+            .lock()
+            .dials
+            .iter()
+            .filter_map(|dial| dial.node)
+            .collect();
         if self.authority.set_dialled(dialled) {
             self.wakers.sessions.notify_one();
         }
         for connection in &connections {
-            self.check_standing(connection.peer).unwrap_or_else(|refusal| connection.end(refusal));
+            self.check_standing(connection.peer)
+                .unwrap_or_else(|refusal| connection.end(refusal));
         }
         let has_one_dial = self.peers.lock().dials.len() == 1;
-        self.replica.set_alone(has_one_dial && connections.iter().all(|it| it.peer == connections[0].peer));
+        self.replica
+            .set_alone(has_one_dial && connections.iter().all(|it| it.peer == connections[0].peer));
         self.review_catch_up()?;
         self.choose_partners(&connections);
         if self.catch_up.waiting().is_none() {
@@ -144,7 +161,9 @@ impl Node {
 
     pub fn note_connections_changed(&self) {
         let peers = self.peers.lock();
-        self.wakers.is_connected.store(peers.connections().next().is_some(), Ordering::SeqCst);
+        self.wakers
+            .is_connected
+            .store(peers.connections().next().is_some(), Ordering::SeqCst);
         drop(peers);
         self.wakers.wake_all();
         self.wakers.sightings.notify_one();

@@ -28,8 +28,13 @@ pub(crate) fn dial_key(address: &str) -> Vec<u8> {
 }
 
 pub(crate) fn read<T: DeserializeOwned>(store: &Store, key: &[u8]) -> Result<Option<T>> {
-    let damaged = |_| siding_store::Error::Damaged("a record about peers cannot be read".to_owned());
-    Ok(store.snapshot().local(key)?.map(|bytes| postcard::from_bytes(&bytes).map_err(damaged)).transpose()?)
+    let damaged =
+        |_| siding_store::Error::Damaged("a record about peers cannot be read".to_owned());
+    Ok(store
+        .snapshot()
+        .local(key)?
+        .map(|bytes| postcard::from_bytes(&bytes).map_err(damaged))
+        .transpose()?)
 }
 
 /// Returns once the value is on disk.

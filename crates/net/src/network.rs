@@ -17,7 +17,9 @@ use crate::error::Trouble;
 use crate::node::Node;
 use crate::strict::StrictGate;
 use crate::transport::Listener;
-use crate::{Collection, Config, Error, InDoubt, PeerReport, Result, Sighting, collection, housekeeping};
+use crate::{
+    Collection, Config, Error, InDoubt, PeerReport, Result, Sighting, collection, housekeeping,
+};
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
@@ -52,24 +54,34 @@ impl Network {
     /// Founds or joins a fleet if the store is in none, and starts listening and dialling. It does not wait for peers.
     pub fn start(store: Arc<Store>, config: Config) -> Result<Self> {
         config.check()?;
-        let bind = |address| UdpSocket::bind(address).map_err(|error| Error::Listen(address, error));
+        let bind =
+            |address| UdpSocket::bind(address).map_err(|error| Error::Listen(address, error));
         let socket = config.listen.map(bind).transpose()?;
         let local_address = socket.as_ref().map(UdpSocket::local_addr).transpose()?;
-        let workers = if socket.is_some() { store.options().threads } else { 1 };
-        let runtimes =
-            Runtimes { sessions: runtime("net", workers.min(8))?, packets: runtime("packets", workers.min(2))? };
+        let workers = if socket.is_some() {
+            store.options().threads
+        } else {
+            1
+        };
+        let runtimes = Runtimes {
+            sessions: runtime("net", workers.min(8))?,
+            packets: runtime("packets", workers.min(2))?,
+        };
         let collection_interval = config.collection_interval;
         let node = Arc::new(Node::open(store, config)?);
         node.review()?;
         if let Some(strict) = node.strict {
-            node.store.set_gate(Some(Arc::new(StrictGate::new(&node, strict))));
+            node.store
+                .set_gate(Some(Arc::new(StrictGate::new(&node, strict))));
         }
 
         let _inside = runtimes.sessions.enter();
         if let Some(socket) = socket {
             let _for_endpoint = runtimes.packets.enter();
             let listener = Listener::new(socket, &node.store.key().to_pkcs8())?;
-            runtimes.sessions.spawn(calls::keep_listening(node.clone(), listener));
+            runtimes
+                .sessions
+                .spawn(calls::keep_listening(node.clone(), listener));
         }
         let diallers = Arc::new(Diallers::new(runtimes.packets.handle().clone()));
         let dials = node.peers.lock().dials.len();
@@ -77,8 +89,15 @@ impl Network {
             tokio::spawn(calls::keep_dialling(node.clone(), diallers.clone(), index));
         }
         housekeeping::start(&node);
-        tokio::spawn(collection::keep_collecting(node.clone(), collection_interval));
-        Ok(Self { node, local_address, runtimes: Mutex::new(Some(runtimes)) })
+        tokio::spawn(collection::keep_collecting(
+            node.clone(),
+            collection_interval,
+        ));
+        Ok(Self {
+            node,
+            local_address,
+            runtimes: Mutex::new(Some(runtimes)),
+        })
     }
 
     /// For inviting, revoking, changing scopes and listing members.
@@ -96,7 +115,9 @@ impl Network {
         if self.can_be_mended() {
             return Err("the node is about to fetch a new copy of its damaged database".to_owned());
         }
-        self.node.catch_up.waiting().map_or(Ok(()), |reason| Err(format!("the node is catching up: {reason}")))
+        self.node.catch_up.waiting().map_or(Ok(()), |reason| {
+            Err(format!("the node is catching up: {reason}"))
+        })
     }
 
     /// Calls `give_up` with the reason if this node's invite turns out to be no good, so that it can never be ready.
@@ -104,7 +125,12 @@ impl Network {
         let mut failure = self.node.failed_join.subscribe();
         if let Some(runtimes) = &*self.runtimes.lock() {
             runtimes.sessions.spawn(async move {
-                if let Some(reason) = failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone()) {
+                if let Some(reason) = failure
+                    .wait_for(Option::is_some)
+                    .await
+                    .ok()
+                    .and_then(|reason| reason.clone())
+                {
                     give_up(reason);
                 }
             });
@@ -114,20 +140,35 @@ impl Network {
     /// Waits until this node and every configured peer (with none: every connected peer) show all that either had at
     /// the call. It is false at the time-out, or soon after `cancelled` first returns true.
     pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
-        self.node.wait_for_sync(timeout, &|| self.node.is_stopping.load(Ordering::Relaxed) || cancelled())
+        self.node.wait_for_sync(timeout, &|| {
+            self.node.is_stopping.load(Ordering::Relaxed) || cancelled()
+        })
     }
 
     /// Whether the store is damaged, and a new copy could be had now.
     pub fn can_be_mended(&self) -> bool {
-        self.node.store.is_damaged() && self.has_full_peer() && self.node.store.has_room_for_a_copy()
+        self.node.store.is_damaged()
+            && self.has_full_peer()
+            && self.node.store.has_room_for_a_copy()
     }
 
     /// Whether a peer that could supply a new copy of all of this node's scopes is connected, or was a moment ago. A
     /// connection that runs into damage may not last for long enough to be seen.
     pub fn has_full_peer(&self) -> bool {
-        let was_there = self.node.full_peer_left_at.lock().is_some_and(|at| at.elapsed() < FULL_PEER_MEMORY);
-        let has_joined = |connection: &&Arc<Connection>| connection.peer_has_joined.load(Ordering::Relaxed);
-        was_there || self.node.connections().iter().filter(has_joined).any(|it| self.node.could_supply_copy(&it.line))
+        let was_there = self
+            .node
+            .full_peer_left_at
+            .lock()
+            .is_some_and(|at| at.elapsed() < FULL_PEER_MEMORY);
+        let has_joined =
+            |connection: &&Arc<Connection>| connection.peer_has_joined.load(Ordering::Relaxed);
+        was_there
+            || self
+                .node
+                .connections()
+                .iter()
+                .filter(has_joined)
+                .any(|it| self.node.could_supply_copy(&it.line))
     }
 
     /// The rows of `siding.peers`.
@@ -148,13 +189,19 @@ impl Network {
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         // A wait for sync can end just before its connection takes note.
-        self.node.connections().iter().for_each(|connection| self.node.note_delivery(connection));
+        self.node
+            .connections()
+            .iter()
+            .for_each(|connection| self.node.note_delivery(connection));
         self.node.store.unsynced(reached)
     }
 
     /// Gives up waiting for what the named peer's held-back batches lack. Tells whether there were any.
     pub fn release(&self, name: &str) -> Result<bool> {
-        let was_held = self.node.membership.release(name, |peer| self.node.replica.awaited(&peer))?;
+        let was_held = self
+            .node
+            .membership
+            .release(name, |peer| self.node.replica.awaited(&peer))?;
         self.node.wakers.wake_all();
         Ok(was_held)
     }
@@ -171,10 +218,14 @@ impl Network {
 
     /// Says goodbye to the peers and stops all threads. Waiting calls return.
     pub fn shutdown(&self) {
-        let Some(runtimes) = self.runtimes.lock().take() else { return };
+        let Some(runtimes) = self.runtimes.lock().take() else {
+            return;
+        };
         self.node.is_stopping.store(true, Ordering::Relaxed);
         let connections = self.node.connections();
-        connections.iter().for_each(|connection| connection.end(Trouble::Link("this node is stopping".to_owned())));
+        connections.iter().for_each(|connection| {
+            connection.end(Trouble::Link("this node is stopping".to_owned()))
+        });
         if !connections.is_empty() {
             // Time for the closes to leave, which spare the peers a wait for silence.
             std::thread::sleep(Duration::from_millis(50));

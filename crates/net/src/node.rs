@@ -40,7 +40,9 @@ pub(crate) struct Wakers {
 
 impl Wakers {
     pub fn wake_all(&self) {
-        [&self.sessions, &self.publications, &self.review].into_iter().for_each(Notify::notify_one);
+        [&self.sessions, &self.publications, &self.review]
+            .into_iter()
+            .for_each(Notify::notify_one);
     }
 }
 
@@ -79,7 +81,10 @@ impl Node {
         let mut peers = Peers::new(store.node(), sightings::load(&store));
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
-                peers.add_dial(address.clone(), local::read(&store, &local::dial_key(address))?);
+                peers.add_dial(
+                    address.clone(),
+                    local::read(&store, &local::dial_key(address))?,
+                );
             }
         }
 
@@ -98,7 +103,13 @@ impl Node {
             ..siding_sync::Config::new(config.staging_folder)
         };
         let wake = Box::new(move || for_sync.wake_all());
-        let replica = Replica::open(store.clone(), authority.clone(), sync_config, wake, Instant::now())?;
+        let replica = Replica::open(
+            store.clone(),
+            authority.clone(),
+            sync_config,
+            wake,
+            Instant::now(),
+        )?;
 
         Ok(Self {
             id: store.node(),
@@ -117,7 +128,9 @@ impl Node {
             failed_join: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
             full_peer_left_at: Mutex::default(),
-            spare: config.join.and_then(|text| Some((text.parse().ok()?, config.name))),
+            spare: config
+                .join
+                .and_then(|text| Some((text.parse().ok()?, config.name))),
             store,
         })
     }
@@ -128,10 +141,14 @@ impl Node {
 
     /// Takes up the invite of the options, now that this node is known to be shut out. Tells whether there was one.
     pub fn join_again(&self) -> Result<bool> {
-        let Some((invite, name)) = &self.spare else { return Ok(false) };
+        let Some((invite, name)) = &self.spare else {
+            return Ok(false);
+        };
         let is_new = self.membership.join(invite, name)?;
         if is_new {
-            tracing::info!("this node was shut out of the fleet, and is joining again with its new invite");
+            tracing::info!(
+                "this node was shut out of the fleet, and is joining again with its new invite"
+            );
             self.authority.forget(self.id);
         }
         Ok(is_new)
@@ -141,7 +158,8 @@ impl Node {
     /// this node could never sync as it is. And one that the operator named is trusted without being listed.
     pub fn could_supply_copy(&self, line: &Line) -> bool {
         let own = self.store.snapshot().holdings().clone();
-        let is_full = |peer: Member| peer.shut_out.is_none() && peer.holdings.intersection(&own) == own;
+        let is_full =
+            |peer: Member| peer.shut_out.is_none() && peer.holdings.intersection(&own) == own;
         let peer = self.membership.roster().member(NodeId(line.peer_key));
         peer.map_or(true, |peer| peer.map_or(line.dialled, is_full))
     }
@@ -164,7 +182,9 @@ impl Node {
 }
 
 /// Runs `work`, which is short but may read the disk, in the caller's task. A panic costs only the caller's connection.
-pub(crate) fn briefly<T, E: Into<Trouble>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, Trouble> {
+pub(crate) fn briefly<T, E: Into<Trouble>>(
+    work: impl FnOnce() -> Result<T, E>,
+) -> Result<T, Trouble> {
     catch_unwind(AssertUnwindSafe(work))
         .map_err(|_| Trouble::Failed("internal error; see the log".to_owned()))?
         .map_err(Into::into)
@@ -188,9 +208,9 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
             "this folder's database is damaged; give a --peer to fetch a new copy from, put a backup in its place, \
              or run `siding salvage` to keep what can be read",
         ),
-        (None, None) if store.needs_salvage() => {
-            refuse("this folder's database is damaged, and its enrolment with it; give --join a new invite")
-        }
+        (None, None) if store.needs_salvage() => refuse(
+            "this folder's database is damaged, and its enrolment with it; give --join a new invite",
+        ),
         (None, None) if !store.snapshot().scopes()?.is_empty() => refuse(
             "this folder was seeded, and is in no fleet yet; give --join an invite from siding.create_invite(), and a --peer",
         ),

@@ -31,12 +31,18 @@ pub(crate) struct Paces {
 
 impl Paces {
     pub fn observe(&self, status: &Status) {
-        self.receiving.lock().observe(status.receiving, Instant::now());
-        self.arrived.send_if_modified(|told| std::mem::replace(told, status.receiving) != status.receiving);
+        self.receiving
+            .lock()
+            .observe(status.receiving, Instant::now());
+        self.arrived
+            .send_if_modified(|told| std::mem::replace(told, status.receiving) != status.receiving);
     }
 
     pub fn hear(&self, arrived: Option<Progress>) {
-        let arrived = arrived.map(|Progress { done, total }| Progress { done: done.min(total), total });
+        let arrived = arrived.map(|Progress { done, total }| Progress {
+            done: done.min(total),
+            total,
+        });
         self.sending.lock().observe(arrived, Instant::now());
     }
 
@@ -68,7 +74,9 @@ struct Pace(Option<(Instant, u64, Progress)>);
 impl Pace {
     fn observe(&mut self, progress: Option<Progress>, now: Instant) {
         self.0 = progress.map(|new| match self.0 {
-            Some((since, first, old)) if old.total == new.total && old.done <= new.done => (since, first, new),
+            Some((since, first, old)) if old.total == new.total && old.done <= new.done => {
+                (since, first, new)
+            }
             _ => (now, new.done, new),
         });
     }
@@ -76,8 +84,13 @@ impl Pace {
     fn transfer(&self, now: Instant) -> Option<Transfer> {
         let (since, first, Progress { done, total }) = self.0?;
         let share_left = total.saturating_sub(done) as f64 / (done - first) as f64;
-        let time_left = Duration::try_from_secs_f64(now.duration_since(since).as_secs_f64() * share_left).ok();
-        Some(Transfer { done, total, time_left })
+        let time_left =
+            Duration::try_from_secs_f64(now.duration_since(since).as_secs_f64() * share_left).ok();
+        Some(Transfer {
+            done,
+            total,
+            time_left,
+        })
     }
 }
 
@@ -91,9 +104,18 @@ mod tests {
         let mut left = |second, done, total| {
             let now = start + Duration::from_secs(second);
             pace.observe(Some(Progress { done, total }), now);
-            pace.transfer(now).unwrap().time_left.map(|time| time.as_secs())
+            pace.transfer(now)
+                .unwrap()
+                .time_left
+                .map(|time| time.as_secs())
         };
-        assert_eq!([left(0, 100, 1000), left(1, 100, 1000), left(2, 400, 1000)], [None, None, Some(4)]);
-        assert_eq!([left(3, 0, 50), left(4, 25, 50), left(5, 50, 50)], [None, Some(1), Some(0)]);
+        assert_eq!(
+            [left(0, 100, 1000), left(1, 100, 1000), left(2, 400, 1000)],
+            [None, None, Some(4)]
+        );
+        assert_eq!(
+            [left(3, 0, 50), left(4, 25, 50), left(5, 50, 50)],
+            [None, Some(1), Some(0)]
+        );
     }
 }

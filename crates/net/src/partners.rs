@@ -61,12 +61,25 @@ fn rank(one: End, other: End) -> Option<Rank> {
 /// Whether the link between two nodes may rest, given the neighbours that they share. Both ends come to the same answer.
 fn may_rest<'a>(ours: End, theirs: End, mut shared: impl Iterator<Item = &'a u64>) -> bool {
     let direct = rank(ours, theirs);
-    shared.any(|&id| [ours, theirs].into_iter().all(|end| rank(end, End { id, holds_everything: true }) < direct))
+    shared.any(|&id| {
+        [ours, theirs].into_iter().all(|end| {
+            rank(
+                end,
+                End {
+                    id,
+                    holds_everything: true,
+                },
+            ) < direct
+        })
+    })
 }
 
 impl Node {
     pub fn sync_over_a_resting_link(&self) {
-        let resting = self.connections().into_iter().filter(|connection| connection.is_resting());
+        let resting = self
+            .connections()
+            .into_iter()
+            .filter(|connection| connection.is_resting());
         if let Some(connection) = resting.choose(&mut rand::rng()) {
             connection.session.ask();
             connection.wake();
@@ -75,20 +88,40 @@ impl Node {
 
     /// Tells each peer who our neighbours are, if that has changed, and decides which links rest.
     pub fn choose_partners(&self, connections: &[Arc<Connection>]) {
-        let holds_everything = |node| self.authority.member(node).is_some_and(|it| it.holdings == Holdings::Everything);
+        let holds_everything = |node| {
+            self.authority
+                .member(node)
+                .is_some_and(|it| it.holdings == Holdings::Everything)
+        };
         let is_sound = |connection: &&Arc<Connection>| {
             let status = connection.status();
-            status.caught_up && !status.holding_back && !status.peer_holds_back && !connection.line.is_silent()
+            status.caught_up
+                && !status.holding_back
+                && !status.peer_holds_back
+                && !connection.line.is_silent()
         };
-        let hubs = connections.iter().filter(is_sound).filter(|connection| holds_everything(connection.peer));
+        let hubs = connections
+            .iter()
+            .filter(is_sound)
+            .filter(|connection| holds_everything(connection.peer));
         let neighbours: BTreeSet<u64> = hubs.map(|connection| short_id(connection.peer)).collect();
-        let end = |node| End { id: short_id(node), holds_everything: holds_everything(node) };
+        let end = |node| End {
+            id: short_id(node),
+            holds_everything: holds_everything(node),
+        };
         for connection in connections {
             let theirs = end(connection.peer);
             // A strict node names no neighbours, because its commits cannot wait for a way round.
-            let others = neighbours.iter().copied().filter(|id| *id != theirs.id && self.strict.is_none());
+            let others = neighbours
+                .iter()
+                .copied()
+                .filter(|id| *id != theirs.id && self.strict.is_none());
             connection.announce_neighbours(others.collect());
-            let may_rest = may_rest(end(self.id), theirs, neighbours.intersection(&connection.neighbours()));
+            let may_rest = may_rest(
+                end(self.id),
+                theirs,
+                neighbours.intersection(&connection.neighbours()),
+            );
             connection.set_resting(self.strict.is_none() && may_rest);
         }
     }
@@ -104,36 +137,66 @@ mod tests {
     /// The links that stay active among nodes `0..count`, where those in `depots` hold everything.
     fn active(count: u64, depots: &BTreeSet<u64>, links: &[(u64, u64)]) -> Vec<(u64, u64)> {
         let linked = |a: u64, b: u64| links.contains(&(a.min(b), a.max(b)));
-        let around: Vec<BTreeSet<u64>> =
-            (0..count).map(|id| depots.iter().copied().filter(|depot| linked(id, *depot)).collect()).collect();
-        let end = |id: u64| End { id, holds_everything: depots.contains(&id) };
+        let around: Vec<BTreeSet<u64>> = (0..count)
+            .map(|id| {
+                depots
+                    .iter()
+                    .copied()
+                    .filter(|depot| linked(id, *depot))
+                    .collect()
+            })
+            .collect();
+        let end = |id: u64| End {
+            id,
+            holds_everything: depots.contains(&id),
+        };
         let shared = |a: u64, b: u64| around[a as usize].intersection(&around[b as usize]);
-        links.iter().copied().filter(|&(a, b)| !may_rest(end(a), end(b), shared(a, b))).collect()
+        links
+            .iter()
+            .copied()
+            .filter(|&(a, b)| !may_rest(end(a), end(b), shared(a, b)))
+            .collect()
     }
 
     fn reachable(from: u64, links: &[(u64, u64)]) -> BTreeSet<u64> {
         let mut reached = BTreeSet::from([from]);
-        while let Some((a, b)) = links.iter().find(|(a, b)| reached.contains(a) != reached.contains(b)) {
+        while let Some((a, b)) = links
+            .iter()
+            .find(|(a, b)| reached.contains(a) != reached.contains(b))
+        {
             reached.extend([a, b]);
         }
         reached
     }
 
     fn mesh(count: u64) -> Vec<(u64, u64)> {
-        (0..count).flat_map(|a| (a + 1..count).map(move |b| (a, b))).collect()
+        (0..count)
+            .flat_map(|a| (a + 1..count).map(move |b| (a, b)))
+            .collect()
     }
 
     #[test]
     fn a_full_mesh_becomes_a_star_of_stars() {
-        let mut tree =
-            Vec::from_iter((1..40).map(|depot| (if depot < BRANCHES { 0 } else { depot % BRANCHES }, depot)));
+        let mut tree = Vec::from_iter((1..40).map(|depot| {
+            (
+                if depot < BRANCHES {
+                    0
+                } else {
+                    depot % BRANCHES
+                },
+                depot,
+            )
+        }));
         tree.sort();
         assert_eq!(active(40, &(0..40).collect(), &mesh(40)), tree);
     }
 
     #[test]
     fn a_tablet_with_two_linked_depots_follows_one() {
-        assert_eq!(active(3, &BTreeSet::from([1, 2]), &mesh(3)), [(0, 1), (1, 2)]);
+        assert_eq!(
+            active(3, &BTreeSet::from([1, 2]), &mesh(3)),
+            [(0, 1), (1, 2)]
+        );
     }
 
     #[test]
@@ -142,7 +205,10 @@ mod tests {
         for _ in 0..200 {
             let depots = (0..14).filter(|_| random.random_bool(0.6)).collect();
             let density = random.random_range(0.1..1.0);
-            let links: Vec<_> = mesh(14).into_iter().filter(|_| random.random_bool(density)).collect();
+            let links: Vec<_> = mesh(14)
+                .into_iter()
+                .filter(|_| random.random_bool(density))
+                .collect();
             let kept = active(14, &depots, &links);
             assert!((0..14).all(|node| reachable(node, &kept) == reachable(node, &links)));
         }

@@ -85,15 +85,30 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(own: NodeId, last_seen: Sightings) -> Self {
-        Self { own, dials: Vec::new(), met: BTreeMap::new(), last_seen }
+        Self {
+            own,
+            dials: Vec::new(),
+            met: BTreeMap::new(),
+            last_seen,
+        }
     }
 
     pub fn add_dial(&mut self, address: String, known: Option<Acquaintance>) {
-        let node = known.map(|Acquaintance { node, last_synced_at }| {
-            self.met.entry(node).or_default().last_synced_at = last_synced_at;
-            node
+        let node = known.map(
+            |Acquaintance {
+                 node,
+                 last_synced_at,
+             }| {
+                self.met.entry(node).or_default().last_synced_at = last_synced_at;
+                node
+            },
+        );
+        self.dials.push(Dial {
+            address,
+            node,
+            trouble: None,
+            greeting: false,
         });
-        self.dials.push(Dial { address, node, trouble: None, greeting: false });
     }
 
     pub fn connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
@@ -136,9 +151,16 @@ impl Peers {
     }
 
     pub fn remove(&mut self, ended: &Arc<Connection>, trouble: Trouble) {
-        self.last_seen.insert(ended.peer, Sighting { at: ended.last_heard(), by: self.own });
+        self.last_seen.insert(
+            ended.peer,
+            Sighting {
+                at: ended.last_heard(),
+                by: self.own,
+            },
+        );
         let peer = self.met.entry(ended.peer).or_default();
-        peer.connections.retain(|connection| !Arc::ptr_eq(connection, ended));
+        peer.connections
+            .retain(|connection| !Arc::ptr_eq(connection, ended));
         peer.totals.add(ended, &ended.status());
         peer.last_synced_at = peer.last_synced_at.max(ended.last_synced_at());
         if !trouble.passes() || (peer.connections.is_empty() && !trouble.is_duplicate()) {

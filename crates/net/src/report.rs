@@ -46,7 +46,13 @@ const STRANDED: &str = "this node holds scopes in which its right to write has l
 
 impl Node {
     fn has_stranded_scopes(&self) -> bool {
-        let Some(own) = self.authority.member(self.id).filter(|own| own.shut_out.is_none()) else { return false };
+        let Some(own) = self
+            .authority
+            .member(self.id)
+            .filter(|own| own.shut_out.is_none())
+        else {
+            return false;
+        };
         let writable = own.writable(self.authority.now());
         writable.union(self.store.snapshot().holdings()) != *writable
     }
@@ -57,56 +63,96 @@ impl Node {
         {
             let peers = self.peers.lock();
             for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
-                let peer = dial.node.and_then(|node| peers.met.get(&node)).cloned().unwrap_or_default();
+                let peer = dial
+                    .node
+                    .and_then(|node| peers.met.get(&node))
+                    .cloned()
+                    .unwrap_or_default();
                 rows.push((dial.node, dial.address.clone(), peer, dial.trouble.clone()));
             }
             for (node, peer) in &peers.met {
-                if let Some(address) = peer.address.filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
+                if let Some(address) = peer
+                    .address
+                    .filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
                 {
                     rows.push((Some(*node), address.to_string(), peer.clone(), None));
                 }
             }
         }
-        rows.into_iter().map(|(node, address, peer, trouble)| self.report(node, address, &peer, trouble)).collect()
+        rows.into_iter()
+            .map(|(node, address, peer, trouble)| self.report(node, address, &peer, trouble))
+            .collect()
     }
 
-    fn report(&self, node: Option<NodeId>, address: String, peer: &Peer, dialling: Option<Trouble>) -> PeerReport {
-        let live = peer.connections.last().filter(|connection| !connection.line.is_lost());
-        let status = live.map(|connection| connection.session.status()).unwrap_or_default();
+    fn report(
+        &self,
+        node: Option<NodeId>,
+        address: String,
+        peer: &Peer,
+        dialling: Option<Trouble>,
+    ) -> PeerReport {
+        let live = peer
+            .connections
+            .last()
+            .filter(|connection| !connection.line.is_lost());
+        let status = live
+            .map(|connection| connection.session.status())
+            .unwrap_or_default();
         let mut totals: Totals = peer.totals;
-        peer.connections.iter().for_each(|connection| totals.add(connection, &connection.session.status()));
-        let synced = peer.connections.iter().map(|connection| connection.last_synced_at());
-        let synced_now = live.filter(|_| status.in_sync).map(|connection| connection.last_heard());
+        peer.connections
+            .iter()
+            .for_each(|connection| totals.add(connection, &connection.session.status()));
+        let synced = peer
+            .connections
+            .iter()
+            .map(|connection| connection.last_synced_at());
+        let synced_now = live
+            .filter(|_| status.in_sync)
+            .map(|connection| connection.last_heard());
         let held_back = node.is_some_and(|node| !self.replica.awaited(&node).is_empty());
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
-        let absence = dialling.filter(|trouble| !trouble.is_duplicate()).or_else(|| peer.trouble.clone());
+        let absence = dialling
+            .filter(|trouble| !trouble.is_duplicate())
+            .or_else(|| peer.trouble.clone());
         let trouble = match (live, absence) {
             (Some(_), _) => failure,
             (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),
             (None, absence) => failure.or(absence),
         };
-        let waiting = held_back.then_some(HOLDING).or(status.peer_holds_back.then_some(HELD));
+        let waiting = held_back
+            .then_some(HOLDING)
+            .or(status.peer_holds_back.then_some(HELD));
         let waiting = waiting.or_else(|| self.has_stranded_scopes().then_some(STRANDED));
-        let [sending, receiving] = live.map(|connection| connection.paces.transfers()).unwrap_or_default();
+        let [sending, receiving] = live
+            .map(|connection| connection.paces.transfers())
+            .unwrap_or_default();
         PeerReport {
             node,
-            name: node.and_then(|node| self.authority.member(node)).map(|member| member.name.clone()),
+            name: node
+                .and_then(|node| self.authority.member(node))
+                .map(|member| member.name.clone()),
             address,
             connected: live.is_some(),
             in_sync: status.in_sync,
-            last_synced_at: synced.chain([synced_now]).fold(peer.last_synced_at, Option::max),
+            last_synced_at: synced
+                .chain([synced_now])
+                .fold(peer.last_synced_at, Option::max),
             bytes_sent: totals.bytes_sent,
             bytes_received: totals.bytes_received,
             control_bytes_received: totals.control_bytes_received,
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
-            last_error: waiting.map(str::to_owned).or(trouble.map(|trouble| trouble.to_string())),
+            last_error: waiting
+                .map(str::to_owned)
+                .or(trouble.map(|trouble| trouble.to_string())),
             sending,
             receiving,
             held_back,
-            round_trip_micros: live.map(|connection| connection.line.reading().round_trip.as_micros() as i64),
-            clock_skew_micros: live.map(|connection| connection.clock_skew_micros.load(Ordering::Relaxed)),
+            round_trip_micros: live
+                .map(|connection| connection.line.reading().round_trip.as_micros() as i64),
+            clock_skew_micros: live
+                .map(|connection| connection.clock_skew_micros.load(Ordering::Relaxed)),
         }
     }
 }

@@ -40,12 +40,17 @@ pub(crate) type Sightings = BTreeMap<NodeId, Sighting>;
 
 /// A file that cannot be read costs only the times.
 pub(crate) fn load(store: &Store) -> Sightings {
-    store.spare(FILE).and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
+    store
+        .spare(FILE)
+        .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+        .unwrap_or_default()
 }
 
 pub(crate) async fn keep_saving(node: Arc<Node>) {
     loop {
-        let has_changed = timeout(INTERVAL, node.wakers.sightings.notified()).await.is_ok();
+        let has_changed = timeout(INTERVAL, node.wakers.sightings.notified())
+            .await
+            .is_ok();
         if has_changed || !node.connections().is_empty() {
             node.wakers.gossip.send_replace(());
             let node = node.clone();
@@ -64,7 +69,11 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn new(node: &Node) -> Self {
-        Self { told: BTreeMap::new(), woken: node.wakers.gossip.subscribe(), is_due: true }
+        Self {
+            told: BTreeMap::new(),
+            woken: node.wakers.gossip.subscribe(),
+            is_due: true,
+        }
     }
 
     /// Waits until there is something to tell. A link that rests has a way round.
@@ -77,11 +86,20 @@ impl Gossip {
             sleep(PAUSE).await;
             let is_news = |(seen, sighting): &(NodeId, Sighting)| {
                 let age = |told| sighting.at.duration_since(told).unwrap_or_default();
-                *seen != connection.peer && self.told.get(seen).is_none_or(|told| age(*told) >= NEWS_AFTER)
+                *seen != connection.peer
+                    && self
+                        .told
+                        .get(seen)
+                        .is_none_or(|told| age(*told) >= NEWS_AFTER)
             };
-            let sightings = if connection.is_resting() { Sightings::new() } else { node.sightings() };
+            let sightings = if connection.is_resting() {
+                Sightings::new()
+            } else {
+                node.sightings()
+            };
             let news = Vec::from_iter(sightings.into_iter().filter(is_news).take(NOTICE_SIGHTINGS));
-            self.told.extend(news.iter().map(|(seen, sighting)| (*seen, sighting.at)));
+            self.told
+                .extend(news.iter().map(|(seen, sighting)| (*seen, sighting.at)));
             self.is_due = news.len() == NOTICE_SIGHTINGS;
             if !news.is_empty() {
                 return news;
@@ -93,14 +111,26 @@ impl Gossip {
 impl Node {
     /// Whether this node and `peer` tell each other whom they have seen.
     pub fn gossips_with(&self, peer: NodeId) -> bool {
-        let holds_everything = |node| self.authority.member(node).is_some_and(|it| it.holdings == Holdings::Everything);
+        let holds_everything = |node| {
+            self.authority
+                .member(node)
+                .is_some_and(|it| it.holdings == Holdings::Everything)
+        };
         holds_everything(self.id) && holds_everything(peer)
     }
 
     pub fn sightings(&self) -> Sightings {
         let peers = self.peers.lock();
         let mut sightings = peers.last_seen.clone();
-        sightings.extend(peers.connections().map(|it| (it.peer, Sighting { at: it.last_heard(), by: self.id })));
+        sightings.extend(peers.connections().map(|it| {
+            (
+                it.peer,
+                Sighting {
+                    at: it.last_heard(),
+                    by: self.id,
+                },
+            )
+        }));
         sightings
     }
 
@@ -110,7 +140,9 @@ impl Node {
         for (seen, Sighting { at, by }) in sightings {
             // A clock that is ahead must not hide every later sighting.
             let at = at.min(now);
-            let is_later = known.get(&seen).map_or(known.len() < SIGHTINGS_MAX, |known| known.at < at);
+            let is_later = known
+                .get(&seen)
+                .map_or(known.len() < SIGHTINGS_MAX, |known| known.at < at);
             if is_later && seen != self.id && by != self.id {
                 known.insert(seen, Sighting { at, by });
                 self.wakers.gossip.send_replace(());

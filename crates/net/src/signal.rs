@@ -23,6 +23,7 @@ impl Signal {
 
     /// Returns once the count is no longer `seen`, or after `timeout`.
     pub fn wait(&self, seen: u64, timeout: Duration) {
-        self.raised.wait_while_for(&mut self.count.lock(), |count| *count == seen, timeout);
+        self.raised
+            .wait_while_for(&mut self.count.lock(), |count| *count == seen, timeout);
     }
 }

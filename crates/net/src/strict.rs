@@ -75,24 +75,40 @@ pub(crate) async fn serve(
     }
 }
 
-async fn hear(connection: &Connection, lane: &mut FrameReader, keeper: mpsc::UnboundedSender<Queued>) -> Ending {
+async fn hear(
+    connection: &Connection,
+    lane: &mut FrameReader,
+    keeper: mpsc::UnboundedSender<Queued>,
+) -> Ending {
     let room = Arc::new(Semaphore::new(MOST_BYTES));
     loop {
         let (frame, _leave) = connection.read(lane, LARGEST_FRAME).await?;
         if let Some(request) = connection.strict.channel.receive(&frame)? {
-            let bytes = room.clone().acquire_many_owned(frame.len().min(MOST_BYTES) as u32).await;
+            let bytes = room
+                .clone()
+                .acquire_many_owned(frame.len().min(MOST_BYTES) as u32)
+                .await;
             _ = keeper.send((request, bytes.expect("the semaphore is never closed")));
         }
     }
 }
 
-async fn keep(node: &Arc<Node>, connection: &Arc<Connection>, mut inbox: mpsc::UnboundedReceiver<Queued>) -> Ending {
+async fn keep(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    mut inbox: mpsc::UnboundedReceiver<Queued>,
+) -> Ending {
     let (mut keeper, mut queued) = (Keeper::new(connection.strict.channel.clone()), Vec::new());
     loop {
         if !queued.is_empty() || keeper.is_waiting() {
-            let (connection, (requests, room)): (_, (_, Vec<_>)) = (connection.clone(), queued.drain(..).unzip());
+            let (connection, (requests, room)): (_, (_, Vec<_>)) =
+                (connection.clone(), queued.drain(..).unzip());
             let step = move |node: &Arc<Node>| {
-                let has_asked = keeper.step(requests, &connection.session, node.catch_up.waiting().is_none())?;
+                let has_asked = keeper.step(
+                    requests,
+                    &connection.session,
+                    node.catch_up.waiting().is_none(),
+                )?;
                 has_asked.then(|| connection.wake());
                 Ok::<_, Error>(keeper)
             };
@@ -125,20 +141,46 @@ impl Node {
         let roster = self.membership.roster();
         let describe = |copy: KeptCopy| {
             let since_1970 = Duration::from_micros(copy.id.time.micros);
-            let written_at = SystemTime::UNIX_EPOCH.checked_add(since_1970).unwrap_or(SystemTime::UNIX_EPOCH);
-            Ok(InDoubt { id: name_of(&copy), writer: roster.name(copy.writer)?, written_at, rows: copy.rows })
+            let written_at = SystemTime::UNIX_EPOCH
+                .checked_add(since_1970)
+                .unwrap_or(SystemTime::UNIX_EPOCH);
+            Ok(InDoubt {
+                id: name_of(&copy),
+                writer: roster.name(copy.writer)?,
+                written_at,
+                rows: copy.rows,
+            })
         };
         self.clerk.copies()?.into_iter().map(describe).collect()
     }
 
     pub fn settle(&self, name: &str, commit: bool) -> Result<bool> {
-        let Some(copy) = self.clerk.copies()?.into_iter().find(|copy| name_of(copy) == name) else { return Ok(false) };
-        if self.peers.lock().connection_to(copy.writer).is_some_and(|connection| !connection.line.is_lost()) {
-            return Err(Error::Unsettled("its writer is connected, and will settle it by itself"));
+        let Some(copy) = self
+            .clerk
+            .copies()?
+            .into_iter()
+            .find(|copy| name_of(copy) == name)
+        else {
+            return Ok(false);
+        };
+        if self
+            .peers
+            .lock()
+            .connection_to(copy.writer)
+            .is_some_and(|connection| !connection.line.is_lost())
+        {
+            return Err(Error::Unsettled(
+                "its writer is connected, and will settle it by itself",
+            ));
         }
         if commit {
-            let writer = self.authority.member(copy.writer).ok_or(Error::Unsettled("its writer is unknown"))?;
-            self.clerk.commit_copy(&copy, writer.writable(self.authority.now()))?.map_err(Error::Unsettled)?;
+            let writer = self
+                .authority
+                .member(copy.writer)
+                .ok_or(Error::Unsettled("its writer is unknown"))?;
+            self.clerk
+                .commit_copy(&copy, writer.writable(self.authority.now()))?
+                .map_err(Error::Unsettled)?;
         }
         // A crash just here leaves it listed. Committing it again changes nothing, since its cells keep their versions.
         self.clerk.discard_copy(&copy)?;

@@ -31,7 +31,9 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, Position};
 use siding_tables::catalog::View;
 use siding_tables::{Catalog, Oid, TableLock};
-use siding_values::{Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, Volatility, bail, error};
+use siding_values::{
+    Coercion, Context, Error, Expr, ExprKind, Field, Result, Text, Type, Volatility, bail, error,
+};
 
 pub use collation::check_collation;
 pub use naming::column_name;
@@ -93,11 +95,17 @@ impl Context for Binder<'_> {
 
     fn infer_parameter(&self, index: usize, ty: &Type) -> Result<()> {
         let mut types = self.parameter_types.borrow_mut();
-        let Some(known) = types.get_mut(index) else { return Ok(()) };
+        let Some(known) = types.get_mut(index) else {
+            return Ok(());
+        };
         if known.is_unknown() {
             *known = ty.without_typmod();
         } else if !known.is(ty) {
-            let error = error!(AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter ${}", index + 1);
+            let error = error!(
+                AMBIGUOUS_PARAMETER,
+                "inconsistent types deduced for parameter ${}",
+                index + 1
+            );
             return Err(error.with_detail(format!("{known} versus {ty}")));
         }
         Ok(())
@@ -128,16 +136,27 @@ impl<'a> Binder<'a> {
 
     /// Binds `SELECT expr`, and casts the result as PL/pgSQL's assignments do: through text if there is no other way.
     pub fn bind_value(mut self, expr: &ast::Expr, target: Option<&Type>) -> Result<Bound> {
-        let select =
-            ast::Select { targets: vec![ast::Target { expr: expr.clone(), alias: None }], ..ast::Select::default() };
+        let select = ast::Select {
+            targets: vec![ast::Target {
+                expr: expr.clone(),
+                alias: None,
+            }],
+            ..ast::Select::default()
+        };
         let mut output = self.query(&ast::QueryBody::Select(Box::new(select)).into())?;
         let [column] = output.columns.as_mut_slice() else {
-            bail!(SYNTAX_ERROR, "query returned {} columns", output.columns.len());
+            bail!(
+                SYNTAX_ERROR,
+                "query returned {} columns",
+                output.columns.len()
+            );
         };
         if let Some(ty) = target {
             let mut value = column.expr.clone();
             if !siding_values::can_coerce(&value.ty, ty, Coercion::Assignment) {
-                value = value.coerce(&Type::TEXT, Coercion::Explicit, &self)?.coerce(ty, Coercion::Explicit, &self)?;
+                value = value
+                    .coerce(&Type::TEXT, Coercion::Explicit, &self)?
+                    .coerce(ty, Coercion::Explicit, &self)?;
             }
             column.expr = value.coerce(ty, Coercion::Assignment, &self)?;
         }
@@ -152,7 +171,10 @@ impl<'a> Binder<'a> {
         fields: &[Field],
         place: &'static str,
     ) -> Result<Expr> {
-        let columns = fields.iter().map(|field| self.new_column(relation, &field.name, field.ty.clone())).collect();
+        let columns = fields
+            .iter()
+            .map(|field| self.new_column(relation, &field.name, field.ty.clone()))
+            .collect();
         self.levels.push(Level::default());
         self.level().items.push(Item::new(relation, columns));
         self.expression_in(Place::stored(place), expr)
@@ -161,15 +183,27 @@ impl<'a> Binder<'a> {
     fn statement(&mut self, statement: &ast::DataStatement) -> Result<Output> {
         match statement {
             ast::DataStatement::Query(query) => self.query(query),
-            ast::DataStatement::Insert(insert) => self.within(&insert.with, |binder| binder.insert(insert)),
-            ast::DataStatement::Update(update) => self.within(&update.with, |binder| binder.update(update)),
-            ast::DataStatement::Delete(delete) => self.within(&delete.with, |binder| binder.delete(delete)),
-            ast::DataStatement::Merge(merge) => self.within(&merge.with, |binder| binder.merge(merge)),
+            ast::DataStatement::Insert(insert) => {
+                self.within(&insert.with, |binder| binder.insert(insert))
+            }
+            ast::DataStatement::Update(update) => {
+                self.within(&update.with, |binder| binder.update(update))
+            }
+            ast::DataStatement::Delete(delete) => {
+                self.within(&delete.with, |binder| binder.delete(delete))
+            }
+            ast::DataStatement::Merge(merge) => {
+                self.within(&merge.with, |binder| binder.merge(merge))
+            }
         }
     }
 
     /// Binds a query or a write in a level of its own.
-    fn within(&mut self, with: &Option<ast::With>, bind: impl FnOnce(&mut Self) -> Result<Output>) -> Result<Output> {
+    fn within(
+        &mut self,
+        with: &Option<ast::With>,
+        bind: impl FnOnce(&mut Self) -> Result<Output>,
+    ) -> Result<Output> {
         crate::check_stack()?;
         self.levels.push(Level::default());
         if let Some(with) = with {
@@ -185,24 +219,53 @@ impl<'a> Binder<'a> {
         let (mut outputs, mut columns) = (Vec::new(), Vec::new());
         for column in output.columns {
             let expr = column.expr.settle(&self)?;
-            columns.push(OutputColumn { name: column.name.into(), ty: expr.ty.clone(), origin: column.origin });
+            columns.push(OutputColumn {
+                name: column.name.into(),
+                ty: expr.ty.clone(),
+                origin: column.origin,
+            });
             outputs.push(expr);
         }
         let parameter_types = self.parameter_types.into_inner();
         if let Some(index) = parameter_types.iter().position(Type::is_unknown) {
-            bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
+            bail!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                index + 1
+            );
         }
-        let (subqueries, common_tables, slots) = (self.subqueries, self.common_tables, Arc::new(self.slots));
-        let plan = Plan { root: output.node, outputs, subqueries, common_tables, slots, hoisted: Vec::new() };
-        Ok(Bound { plan, columns, parameter_types, catalog: self.catalog, uses: self.uses })
+        let (subqueries, common_tables, slots) =
+            (self.subqueries, self.common_tables, Arc::new(self.slots));
+        let plan = Plan {
+            root: output.node,
+            outputs,
+            subqueries,
+            common_tables,
+            slots,
+            hoisted: Vec::new(),
+        };
+        Ok(Bound {
+            plan,
+            columns,
+            parameter_types,
+            catalog: self.catalog,
+            uses: self.uses,
+        })
     }
 
     fn level(&mut self) -> &mut Level {
-        self.levels.last_mut().expect("binding happens within a level")
+        self.levels
+            .last_mut()
+            .expect("binding happens within a level")
     }
 
     fn new_slot(&mut self, relation: &str, name: &str, ty: Type) -> Slot {
-        self.slots.push(SlotInfo { ty, relation: Text::new(relation), name: Text::new(name), source: None });
+        self.slots.push(SlotInfo {
+            ty,
+            relation: Text::new(relation),
+            name: Text::new(name),
+            source: None,
+        });
         self.slots.len() - 1
     }
 
@@ -229,7 +292,10 @@ impl<'a> Binder<'a> {
                 assignments.push((slot, expr));
             }
         }
-        Ok(Output { node: output.node.project(assignments), columns })
+        Ok(Output {
+            node: output.node.project(assignments),
+            columns,
+        })
     }
 
     fn parameter(&self, number: u32) -> Result<Expr> {
@@ -245,7 +311,10 @@ impl<'a> Binder<'a> {
 
     /// What the view or function body that is being bound depended on when it was stored.
     fn used_when_stored(&self) -> Option<&[Oid]> {
-        self.views.last().map(|view| view.query.depends_on.as_slice()).or(self.used)
+        self.views
+            .last()
+            .map(|view| view.query.depends_on.as_slice())
+            .or(self.used)
     }
 
     /// Notes that the statement itself, rather than a view that it reads, names an object.
@@ -259,14 +328,21 @@ impl<'a> Binder<'a> {
     fn is_volatile<'e>(&self, node: &Node, outputs: impl IntoIterator<Item = &'e Expr>) -> bool {
         let is_volatile = |expr: &Expr| is_volatile(expr, &self.subqueries);
         let mut volatile = outputs.into_iter().any(is_volatile);
-        node.walk(&mut |node| node.step.for_each_expression(&mut |expr| volatile |= is_volatile(expr)));
+        node.walk(&mut |node| {
+            node.step
+                .for_each_expression(&mut |expr| volatile |= is_volatile(expr))
+        });
         volatile
     }
 }
 
 /// Whether an expression calls a volatile function, itself or in a subquery.
 pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
-    let volatile_subquery = |id: usize| subqueries[id].as_ref().is_some_and(|subquery| subquery.volatile);
+    let volatile_subquery = |id: usize| {
+        subqueries[id]
+            .as_ref()
+            .is_some_and(|subquery| subquery.volatile)
+    };
     expr.volatility() == Volatility::Volatile
         || (!subqueries.is_empty()
             && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
@@ -274,7 +350,10 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
 
 fn check_height(node: &Node) -> Result<()> {
     if node.height > HEIGHT_LIMIT {
-        return Err(error!(STATEMENT_TOO_COMPLEX, "the statement is too complex").with_hint("Split it into several."));
+        return Err(
+            error!(STATEMENT_TOO_COMPLEX, "the statement is too complex")
+                .with_hint("Split it into several."),
+        );
     }
     Ok(())
 }

@@ -63,7 +63,12 @@ trait Operator<'p> {
     }
 
     /// After [`Self::open`], has a hash join use its table among these, which it builds if that is missing.
-    fn share_table(&mut self, _: &mut join::Tables, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+    fn share_table(
+        &mut self,
+        _: &mut join::Tables,
+        _: &Run<'_, 'p>,
+        _: &mut [Value],
+    ) -> Result<()> {
         Ok(())
     }
 }
@@ -100,11 +105,16 @@ struct Run<'a, 'p> {
 
 impl<'a, 'p> Run<'a, 'p> {
     fn new(host: &'a dyn Host, shared: &'a Shared<'p>) -> Self {
-        Self { host, session: Some(host), shared }
+        Self {
+            host,
+            session: Some(host),
+            shared,
+        }
     }
 
     fn session(&self) -> &'a dyn Host {
-        self.session.expect("the planner gives helpers no step that needs the session")
+        self.session
+            .expect("the planner gives helpers no step that needs the session")
     }
 }
 
@@ -112,7 +122,9 @@ impl Context for Run<'_, '_> {
     forward_to_host!();
 
     fn parameter(&self, index: usize) -> Result<Value> {
-        let Some(place) = index.checked_sub(FIRST_HOISTED) else { return parameter(&self.shared.parameters, index) };
+        let Some(place) = index.checked_sub(FIRST_HOISTED) else {
+            return parameter(&self.shared.parameters, index);
+        };
         if let Some(known) = self.shared.hoisted[place].get() {
             return Ok(known.clone());
         }
@@ -121,7 +133,12 @@ impl Context for Run<'_, '_> {
     }
 
     fn lend_parameter(&self, index: usize) -> Option<&Value> {
-        let hoisted = || self.shared.hoisted.get(index.checked_sub(FIRST_HOISTED)?)?.get();
+        let hoisted = || {
+            self.shared
+                .hoisted
+                .get(index.checked_sub(FIRST_HOISTED)?)?
+                .get()
+        };
         self.shared.parameters.get(index).or_else(hoisted)
     }
 
@@ -141,18 +158,30 @@ impl Context for WithParameters<'_> {
     forward_to_host!();
 
     fn parameter(&self, index: usize) -> Result<Value> {
-        index
-            .checked_sub(FIRST_HOISTED)
-            .map_or_else(|| parameter(self.parameters, index), |place| self.hoisted[place].eval(&[], self))
+        index.checked_sub(FIRST_HOISTED).map_or_else(
+            || parameter(self.parameters, index),
+            |place| self.hoisted[place].eval(&[], self),
+        )
     }
 }
 
 fn parameter(values: &[Value], index: usize) -> Result<Value> {
-    values.get(index).cloned().ok_or_else(|| error!(UNDEFINED_PARAMETER, "no value found for parameter {}", index + 1))
+    values.get(index).cloned().ok_or_else(|| {
+        error!(
+            UNDEFINED_PARAMETER,
+            "no value found for parameter {}",
+            index + 1
+        )
+    })
 }
 
 impl<'p> Shared<'p> {
-    fn new(planned: &'p Arc<Planned>, snapshot: Snapshot, parameters: Vec<Value>, memory: Memory) -> Self {
+    fn new(
+        planned: &'p Arc<Planned>,
+        snapshot: Snapshot,
+        parameters: Vec<Value>,
+        memory: Memory,
+    ) -> Self {
         let plan = &planned.plan;
         Self {
             planned,
@@ -162,7 +191,11 @@ impl<'p> Shared<'p> {
             parameters,
             memory,
             subqueries: plan.subqueries.iter().map(|_| RefCell::new(None)).collect(),
-            common_tables: plan.common_tables.iter().map(|_| RefCell::new(None)).collect(),
+            common_tables: plan
+                .common_tables
+                .iter()
+                .map(|_| RefCell::new(None))
+                .collect(),
             rounds: RefCell::default(),
             generations: Cell::new(0),
             virtual_rows: RefCell::default(),
@@ -179,39 +212,77 @@ impl<'p> Shared<'p> {
             Step::Unit => Box::new(simple::Unit::default()),
             Step::Scan(scan) => Box::new(scan::TableScan::new(scan)),
             Step::Fetch(scan) => Box::new(scan::FetchColumns::new(input(0), scan)),
-            Step::Gather(gather) => Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather)),
+            Step::Gather(gather) => {
+                Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))
+            }
             Step::Virtual(scan) => Box::new(scan::VirtualRows::new(scan)),
             Step::Values(values) => Box::new(simple::ValueRows::new(values)),
             Step::Common(scan) => Box::new(common::CommonRows::new(scan)),
-            Step::Work { generation, slots, .. } => Box::new(common::WorkRows::new(*generation, slots)),
+            Step::Work {
+                generation, slots, ..
+            } => Box::new(common::WorkRows::new(*generation, slots)),
             Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
             Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
             Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
             Step::Expand(expand) => Box::new(expand::ExpandSets::new(input(0), expand, memory)),
             Step::Limit(limit) => Box::new(simple::LimitRows::new(input(0), limit)),
             Step::Join(join) => match &join.hash {
-                Some(pairs) if join.is_merge => {
-                    Box::new(join::MergeJoin::new([input(0), input(1)], join, &pairs[0], memory))
-                }
-                Some(hash) => Box::new(join::HashJoin::new([input(0), input(1)], join, hash, memory)),
+                Some(pairs) if join.is_merge => Box::new(join::MergeJoin::new(
+                    [input(0), input(1)],
+                    join,
+                    &pairs[0],
+                    memory,
+                )),
+                Some(hash) => Box::new(join::HashJoin::new(
+                    [input(0), input(1)],
+                    join,
+                    hash,
+                    memory,
+                )),
                 None => Box::new(join::NestedLoop::new([input(0), input(1)], join, memory)),
             },
-            Step::Aggregate(aggregate) => match aggregate::known_count(aggregate, &node.inputs[0], &self.snapshot) {
-                Some(count) => Box::new(count),
-                None => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
-            },
+            Step::Aggregate(aggregate) => {
+                match aggregate::known_count(aggregate, &node.inputs[0], &self.snapshot) {
+                    Some(count) => Box::new(count),
+                    None => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
+                }
+            }
             Step::Window(window) => Box::new(window::Windowing::new(input(0), window, memory)),
             Step::Sort(sort) => Box::new(sort::Sorting::new(input(0), sort, memory)),
-            Step::Distinct { keys, adjacent } => Box::new(sets::Distinct::new(input(0), keys, *adjacent, memory)),
-            Step::Append => Box::new(sets::Append::new((0..node.inputs.len()).map(input).collect())),
-            Step::Compare { intersect, all, slots } => {
-                Box::new(sets::Compare::new([input(0), input(1)], *intersect, *all, slots, memory))
+            Step::Distinct { keys, adjacent } => {
+                Box::new(sets::Distinct::new(input(0), keys, *adjacent, memory))
             }
-            Step::Recursive { all, generation, slots } => {
-                Box::new(common::Recursion::new([input(0), input(1)], *all, *generation, slots, memory))
-            }
+            Step::Append => Box::new(sets::Append::new(
+                (0..node.inputs.len()).map(input).collect(),
+            )),
+            Step::Compare {
+                intersect,
+                all,
+                slots,
+            } => Box::new(sets::Compare::new(
+                [input(0), input(1)],
+                *intersect,
+                *all,
+                slots,
+                memory,
+            )),
+            Step::Recursive {
+                all,
+                generation,
+                slots,
+            } => Box::new(common::Recursion::new(
+                [input(0), input(1)],
+                *all,
+                *generation,
+                slots,
+                memory,
+            )),
             Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock)),
-            Step::Write(write) => Box::new(write::WriteRows::new(input(0), write, std::ptr::eq(node, &self.plan.root))),
+            Step::Write(write) => Box::new(write::WriteRows::new(
+                input(0),
+                write,
+                std::ptr::eq(node, &self.plan.root),
+            )),
         };
         match &self.measurements {
             Some(measurements) => measurements.wrap(node, operator),
@@ -281,14 +352,27 @@ impl<'p> Execution<'p> {
         measurements: Option<Rc<Measurements>>,
     ) -> Self {
         let memory = Memory::new(host.memory_pool());
-        let shared = Shared { measurements, ..Shared::new(planned, snapshot, parameters, memory) };
+        let shared = Shared {
+            measurements,
+            ..Shared::new(planned, snapshot, parameters, memory)
+        };
         let plan = shared.plan;
-        Self { root: shared.operator(&plan.root), frame: shared.new_frame(), shared, phase: Phase::Ready, returned: 0 }
+        Self {
+            root: shared.operator(&plan.root),
+            frame: shared.new_frame(),
+            shared,
+            phase: Phase::Ready,
+            returned: 0,
+        }
     }
 
     /// The number for the command tag.
     pub fn count(&self) -> u64 {
-        if matches!(self.shared.plan.root.step, Step::Write(_)) { self.shared.written.get() } else { self.returned }
+        if matches!(self.shared.plan.root.step, Step::Write(_)) {
+            self.shared.written.get()
+        } else {
+            self.returned
+        }
     }
 
     /// The id of the row of a table that the last row came from, if the plan keeps that and reads the table once.
@@ -296,16 +380,23 @@ impl<'p> Execution<'p> {
         let mut node = &self.shared.plan.root;
         let candidates = loop {
             match &node.step {
-                Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Fetch(_) | Step::Limit(_) => {
-                    node = &node.inputs[0]
-                }
+                Step::Filter(_)
+                | Step::Gate(_)
+                | Step::Project(_)
+                | Step::Fetch(_)
+                | Step::Limit(_) => node = &node.inputs[0],
                 Step::Scan(scan) => break vec![&scan.slots],
                 Step::Lock(lock) => break lock.tables.iter().map(|(slots, ..)| slots).collect(),
                 _ => return None,
             }
         };
-        let mut fitting = candidates.into_iter().filter(|slots| slots.table.oid == table);
-        fitting.next().filter(|_| fitting.next().is_none()).map(|slots| &self.frame[slots.row_id()])
+        let mut fitting = candidates
+            .into_iter()
+            .filter(|slots| slots.table.oid == table);
+        fitting
+            .next()
+            .filter(|_| fitting.next().is_none())
+            .map(|slots| &self.frame[slots.row_id()])
     }
 
     /// Puts the next row into `row`, if there is one. After an error there is none.
@@ -340,21 +431,29 @@ impl<'p> Execution<'p> {
         crate::check_stack()?;
         let (run, plan) = (&Run::new(host, &self.shared), self.shared.plan);
         let is_write = |node: &Node| matches!(node.step, Step::Write(_));
-        let writing =
-            || (0..plan.common_tables.len()).filter(|id| plan.common_tables[*id].iter().any(|it| is_write(&it.node)));
+        let writing = || {
+            (0..plan.common_tables.len())
+                .filter(|id| plan.common_tables[*id].iter().any(|it| is_write(&it.node)))
+        };
         if !is_write(&plan.root) && writing().next().is_none() {
             self.root.open(run, &mut self.frame)?;
             return Ok(Phase::Streaming);
         }
         *self.shared.effects.borrow_mut() = Some(effects::Effects::new(host, &self.shared.memory));
-        let (mut rows, mut row) = (Buffer::new(plan.outputs.len(), &self.shared.memory), Vec::new());
+        let (mut rows, mut row) = (
+            Buffer::new(plan.outputs.len(), &self.shared.memory),
+            Vec::new(),
+        );
         self.root.open(run, &mut self.frame)?;
         while self.root.next(run, &mut self.frame)? {
             evaluate_into(&mut row, &plan.outputs, &self.frame, run)?;
             rows.push(row.drain(..))?;
         }
         writing().try_for_each(|id| common::run_to_end(run, id))?;
-        self.shared.effects.take().map_or(Ok(()), |effects| effects.finish(host))?;
+        self.shared
+            .effects
+            .take()
+            .map_or(Ok(()), |effects| effects.finish(host))?;
         Ok(Phase::Buffered(rows))
     }
 }

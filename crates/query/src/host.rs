@@ -128,7 +128,11 @@ macro_rules! forward_to_host {
             self.host.note_literal(text, ty)
         }
 
-        fn check_label(&self, label: &siding_values::EnumLabel, ty: &siding_values::Type) -> Result<()> {
+        fn check_label(
+            &self,
+            label: &siding_values::EnumLabel,
+            ty: &siding_values::Type,
+        ) -> Result<()> {
             self.host.check_label(label, ty)
         }
 

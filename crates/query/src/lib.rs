@@ -23,7 +23,9 @@ pub use explain::ExplainOptions;
 use host::fires;
 pub use host::{Event, Firing, Host, Relation, VirtualRelation};
 pub use memory::{Memory, MemoryPool, Reservation};
-pub use statement::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression};
+pub use statement::{
+    Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression,
+};
 
 /// The stack that must be left whenever a query or an expression is entered, for all that does not look again.
 const STACK_RESERVE: usize = 1 << 20;

@@ -22,7 +22,10 @@ pub struct MemoryPool {
 
 impl MemoryPool {
     pub fn new(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { size: bytes, drawn: AtomicUsize::new(0) })
+        Arc::new(Self {
+            size: bytes,
+            drawn: AtomicUsize::new(0),
+        })
     }
 }
 
@@ -38,7 +41,11 @@ struct Budget {
 
 impl Memory {
     pub fn new(pool: &Arc<MemoryPool>) -> Self {
-        Self(Rc::new(Budget { pool: Arc::clone(pool), used: Cell::new(0), drawn: Cell::new(0) }))
+        Self(Rc::new(Budget {
+            pool: Arc::clone(pool),
+            used: Cell::new(0),
+            drawn: Cell::new(0),
+        }))
     }
 
     pub fn limit(&self) -> usize {
@@ -46,7 +53,10 @@ impl Memory {
     }
 
     pub fn reserve(&self) -> Reservation {
-        Reservation { memory: self.clone(), bytes: 0 }
+        Reservation {
+            memory: self.clone(),
+            bytes: 0,
+        }
     }
 
     /// Draws what is used, or gives back what is not. Says how much is then drawn by all.
@@ -54,7 +64,11 @@ impl Memory {
     fn settle(&self) -> usize {
         let drawn = self.0.used.get() / STEP * STEP;
         let change = drawn.wrapping_sub(self.0.drawn.replace(drawn));
-        self.0.pool.drawn.fetch_add(change, Ordering::Relaxed).wrapping_add(change)
+        self.0
+            .pool
+            .drawn
+            .fetch_add(change, Ordering::Relaxed)
+            .wrapping_add(change)
     }
 
     #[cold]
@@ -62,15 +76,24 @@ impl Memory {
         let (total, size) = (self.settle(), self.0.pool.size);
         let detail = match self.limit() {
             limit if self.0.used.get() > limit => {
-                format!("The statement needs more than its limit of {} MB.", limit >> 20)
+                format!(
+                    "The statement needs more than its limit of {} MB.",
+                    limit >> 20
+                )
             }
             _ if total > size => {
-                format!("Running statements together need more than their limit of {} MB.", size >> 20)
+                format!(
+                    "Running statements together need more than their limit of {} MB.",
+                    size >> 20
+                )
             }
             _ => return Ok(()),
         };
-        let hint = "Make it work on fewer rows at a time, or start the node with a larger --cache-mb.";
-        Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(detail).with_hint(hint))
+        let hint =
+            "Make it work on fewer rows at a time, or start the node with a larger --cache-mb.";
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail(detail)
+            .with_hint(hint))
     }
 }
 
@@ -94,12 +117,18 @@ impl Reservation {
         let budget = &*self.memory.0;
         self.bytes += bytes;
         budget.used.set(budget.used.get() + bytes);
-        if budget.used.get() >= budget.drawn.get() + STEP { self.memory.draw() } else { Ok(()) }
+        if budget.used.get() >= budget.drawn.get() + STEP {
+            self.memory.draw()
+        } else {
+            Ok(())
+        }
     }
 
     pub fn release(&mut self) {
         let budget = &*self.memory.0;
-        budget.used.set(budget.used.get() - std::mem::take(&mut self.bytes));
+        budget
+            .used
+            .set(budget.used.get() - std::mem::take(&mut self.bytes));
         if budget.used.get() < budget.drawn.get() {
             self.memory.settle();
         }

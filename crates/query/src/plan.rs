@@ -59,9 +59,17 @@ pub const FIRST_HOISTED: usize = 1 << 20;
 impl Plan {
     /// Visits the nodes of the statement itself, of its subqueries and of its WITH clauses.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
-        let subqueries = self.subqueries.iter().flatten().map(|subquery| &subquery.node);
+        let subqueries = self
+            .subqueries
+            .iter()
+            .flatten()
+            .map(|subquery| &subquery.node);
         let tables = self.common_tables.iter().flatten().map(|table| &table.node);
-        [&self.root].into_iter().chain(subqueries).chain(tables).for_each(|root| root.walk(visit));
+        [&self.root]
+            .into_iter()
+            .chain(subqueries)
+            .chain(tables)
+            .for_each(|root| root.walk(visit));
     }
 }
 
@@ -255,7 +263,15 @@ pub struct Join {
 impl Join {
     pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Self {
         let (carried, outer) = Default::default();
-        Self { kind, conditions, hash: None, is_merge: false, carried, outer, is_repeatable: false }
+        Self {
+            kind,
+            conditions,
+            hash: None,
+            is_merge: false,
+            carried,
+            outer,
+            is_repeatable: false,
+        }
     }
 }
 
@@ -267,7 +283,10 @@ pub struct SortKey {
 
 impl SortKey {
     pub fn ascending(expr: Expr) -> Self {
-        Self { expr, order: Order::ASCENDING }
+        Self {
+            expr,
+            order: Order::ASCENDING,
+        }
     }
 }
 
@@ -334,7 +353,12 @@ pub struct CommonTable {
 impl Node {
     pub fn new(step: Step, inputs: Vec<Node>) -> Self {
         let height = 1 + inputs.iter().map(|input| input.height).max().unwrap_or(0);
-        Self { step, inputs, estimate: Estimate::default(), height }
+        Self {
+            step,
+            inputs,
+            estimate: Estimate::default(),
+            height,
+        }
     }
 
     pub fn leaf(step: Step) -> Self {
@@ -347,15 +371,31 @@ impl Node {
     }
 
     pub fn filter(self, conditions: Vec<Expr>) -> Self {
-        if conditions.is_empty() { self } else { self.then(Step::Filter(conditions)) }
+        if conditions.is_empty() {
+            self
+        } else {
+            self.then(Step::Filter(conditions))
+        }
     }
 
     pub fn project(self, assignments: Vec<(Slot, Expr)>) -> Self {
-        if assignments.is_empty() { self } else { self.then(Step::Project(assignments)) }
+        if assignments.is_empty() {
+            self
+        } else {
+            self.then(Step::Project(assignments))
+        }
     }
 
     pub fn sort(self, keys: Vec<SortKey>) -> Self {
-        if keys.is_empty() { self } else { self.then(Step::Sort(Sort { keys, presorted: 0, carried: Vec::new() })) }
+        if keys.is_empty() {
+            self
+        } else {
+            self.then(Step::Sort(Sort {
+                keys,
+                presorted: 0,
+                carried: Vec::new(),
+            }))
+        }
     }
 
     pub fn join(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Self {

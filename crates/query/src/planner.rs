@@ -35,8 +35,8 @@ use statistics::Question;
 
 use crate::bind::is_volatile;
 use crate::plan::{
-    CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Sort, SortKey, Step, Subquery, SubqueryKind, reads_any,
-    substitute,
+    CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Sort, SortKey, Step, Subquery,
+    SubqueryKind, reads_any, substitute,
 };
 
 /// How many nodes may be planned before the planner stops comparing alternatives, which nesting multiplies.
@@ -62,7 +62,11 @@ impl Planned {
             answers: RefCell::default(),
             effort: Cell::new(0),
             subqueries: bound.subqueries.iter().map(|_| OnceCell::new()).collect(),
-            common_tables: bound.common_tables.iter().map(|_| OnceCell::new()).collect(),
+            common_tables: bound
+                .common_tables
+                .iter()
+                .map(|_| OnceCell::new())
+                .collect(),
         };
         let root = planner.plan(&bound.root, Vec::new(), &Goal::default());
         let mut plan = Plan {
@@ -74,12 +78,17 @@ impl Planned {
             hoisted: bound.hoisted.clone(),
         };
         planner.finish(&mut plan);
-        Self { plan, answers: planner.answers.into_inner() }
+        Self {
+            plan,
+            answers: planner.answers.into_inner(),
+        }
     }
 
     /// Whether planning anew would give this very plan.
     pub fn is_current(&self, facts: &Facts) -> bool {
-        self.answers.iter().all(|(table, question, answer)| facts.answer(table, question) == *answer)
+        self.answers
+            .iter()
+            .all(|(table, question, answer)| facts.answer(table, question) == *answer)
     }
 }
 
@@ -100,12 +109,22 @@ impl Planner<'_> {
         match &node.step {
             Step::Scan(scan) => self.scan(scan, conditions, goal),
             Step::Filter(own) => {
-                let (volatile, stable): (Vec<_>, Vec<_>) = own.iter().cloned().partition(|it| self.is_volatile(it));
-                self.filter(self.plan(&node.inputs[0], [stable, conditions].concat(), goal), volatile)
+                let (volatile, stable): (Vec<_>, Vec<_>) =
+                    own.iter().cloned().partition(|it| self.is_volatile(it));
+                self.filter(
+                    self.plan(&node.inputs[0], [stable, conditions].concat(), goal),
+                    volatile,
+                )
             }
             Step::Join(join) => {
-                let is_full = region::reduced(join.kind, &node.inputs, conditions.iter()).0 == JoinKind::Full;
-                match is_full || join.conditions.iter().any(|condition| self.is_volatile(condition)) {
+                let is_full =
+                    region::reduced(join.kind, &node.inputs, conditions.iter()).0 == JoinKind::Full;
+                match is_full
+                    || join
+                        .conditions
+                        .iter()
+                        .any(|condition| self.is_volatile(condition))
+                {
                     true => self.filter(self.join_as_written(node, join), conditions),
                     false => self.region(node, conditions, goal),
                 }
@@ -118,15 +137,25 @@ impl Planner<'_> {
                 self.streaming(node, conditions, goal)
             }
             Step::Append | Step::Compare { .. } => self.combine(node, &conditions),
-            Step::Recursive { .. } | Step::Write(_) | Step::Gate(_) | Step::Fetch(_) | Step::Gather(_) => {
-                self.filter(self.combine(node, &[]), conditions)
-            }
-            Step::Virtual(_) | Step::Common(_) => {
-                self.filter_whole(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
-            }
-            Step::Unit | Step::Values(_) | Step::Work { .. } => {
-                self.filter(Node { estimate: self.leaf_estimate(&node.step), ..node.clone() }, conditions)
-            }
+            Step::Recursive { .. }
+            | Step::Write(_)
+            | Step::Gate(_)
+            | Step::Fetch(_)
+            | Step::Gather(_) => self.filter(self.combine(node, &[]), conditions),
+            Step::Virtual(_) | Step::Common(_) => self.filter_whole(
+                Node {
+                    estimate: self.leaf_estimate(&node.step),
+                    ..node.clone()
+                },
+                conditions,
+            ),
+            Step::Unit | Step::Values(_) | Step::Work { .. } => self.filter(
+                Node {
+                    estimate: self.leaf_estimate(&node.step),
+                    ..node.clone()
+                },
+                conditions,
+            ),
         }
     }
 
@@ -139,7 +168,8 @@ impl Planner<'_> {
         let mut is_repeatable = true;
         node.walk(&mut |node| {
             is_repeatable &= !matches!(node.step, Step::Lock(_));
-            node.step.for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr));
+            node.step
+                .for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr));
         });
         is_repeatable
     }
@@ -155,18 +185,37 @@ impl Planner<'_> {
         }
         let written = node.writes();
         let is_local = |slot| written.contains(&slot);
-        let (mut each_row, once): (Vec<_>, Vec<_>) =
-            conditions.into_iter().partition(|condition| reads_any(condition, is_local) || self.is_volatile(condition));
+        let (mut each_row, once): (Vec<_>, Vec<_>) = conditions
+            .into_iter()
+            .partition(|condition| reads_any(condition, is_local) || self.is_volatile(condition));
         each_row.sort_by_cached_key(|condition| self.expression_cost(condition) > 1.0);
         let mut estimate = node.estimate;
-        estimate.total += estimate.rows * each_row.iter().map(|condition| self.expression_cost(condition)).sum::<f64>();
+        estimate.total += estimate.rows
+            * each_row
+                .iter()
+                .map(|condition| self.expression_cost(condition))
+                .sum::<f64>();
         estimate.rows = (estimate.rows * self.selectivity(&each_row, &is_local)).max(1.0);
-        let node = Node { estimate, ..node.filter(each_row) };
-        if once.is_empty() { node } else { Node { estimate, ..node.then(Step::Gate(once)) } }
+        let node = Node {
+            estimate,
+            ..node.filter(each_row)
+        };
+        if once.is_empty() {
+            node
+        } else {
+            Node {
+                estimate,
+                ..node.then(Step::Gate(once))
+            }
+        }
     }
 
     /// Splits conditions on assigned slots into those that can be rewritten for the input, and the others.
-    fn push_through(&self, assignments: &[(Slot, Expr)], conditions: Vec<Expr>) -> (Vec<Expr>, Vec<Expr>) {
+    fn push_through(
+        &self,
+        assignments: &[(Slot, Expr)],
+        conditions: Vec<Expr>,
+    ) -> (Vec<Expr>, Vec<Expr>) {
         let (mut below, mut above) = (Vec::new(), Vec::new());
         for condition in conditions {
             match self.rewritten(&condition, assignments) {
@@ -183,30 +232,66 @@ impl Planner<'_> {
         let weight = |expr: &Expr| {
             let mut weight = 0;
             expr.walk(&mut |part| {
-                weight += if matches!(part.kind, ExprKind::Subquery { .. }) { SUBSTITUTION_LIMIT + 1 } else { 1 }
+                weight += if matches!(part.kind, ExprKind::Subquery { .. }) {
+                    SUBSTITUTION_LIMIT + 1
+                } else {
+                    1
+                }
             });
             weight
         };
         let (before, after) = (weight(expr), weight(&rewritten));
-        (after <= before.max(SUBSTITUTION_LIMIT) && !self.is_volatile(&rewritten)).then_some(rewritten)
+        (after <= before.max(SUBSTITUTION_LIMIT) && !self.is_volatile(&rewritten))
+            .then_some(rewritten)
     }
 
-    fn project(&self, node: &Node, assignments: &[(Slot, Expr)], conditions: Vec<Expr>, goal: &Goal) -> Node {
+    fn project(
+        &self,
+        node: &Node,
+        assignments: &[(Slot, Expr)],
+        conditions: Vec<Expr>,
+        goal: &Goal,
+    ) -> Node {
         let (below, above) = self.push_through(assignments, conditions);
-        let rewrite = |key: &SortKey| Some(SortKey { expr: self.rewritten(&key.expr, assignments)?, order: key.order });
-        let goal = Goal { order: goal.order.iter().map_while(rewrite).collect(), rows: goal.rows };
+        let rewrite = |key: &SortKey| {
+            Some(SortKey {
+                expr: self.rewritten(&key.expr, assignments)?,
+                order: key.order,
+            })
+        };
+        let goal = Goal {
+            order: goal.order.iter().map_while(rewrite).collect(),
+            rows: goal.rows,
+        };
         let input = self.plan(&node.inputs[0], below, &goal);
         let mut estimate = input.estimate;
         estimate.total += estimate.rows * OPERATION * assignments.len() as f64;
-        self.filter(Node { estimate, ..input.then(node.step.clone()) }, above)
+        self.filter(
+            Node {
+                estimate,
+                ..input.then(node.step.clone())
+            },
+            above,
+        )
     }
 
     fn sort(&self, node: &Node, sort: &Sort, conditions: Vec<Expr>, goal: &Goal) -> Node {
-        let own = Goal { order: sort.keys.clone(), rows: goal.rows };
+        let own = Goal {
+            order: sort.keys.clone(),
+            rows: goal.rows,
+        };
         let input = self.plan(&node.inputs[0], conditions, &own);
         let presorted = input.estimate.sorted;
-        let sorted = goal.order.iter().zip(&sort.keys).take_while(|(wanted, key)| wanted == key).count();
-        let mut estimate = Estimate { sorted, ..input.estimate };
+        let sorted = goal
+            .order
+            .iter()
+            .zip(&sort.keys)
+            .take_while(|(wanted, key)| wanted == key)
+            .count();
+        let mut estimate = Estimate {
+            sorted,
+            ..input.estimate
+        };
         if presorted == sort.keys.len() {
             return Node { estimate, ..input };
         }
@@ -214,19 +299,43 @@ impl Planner<'_> {
         if presorted == 0 {
             estimate.startup = estimate.total;
         }
-        Node { estimate, ..input.then(Step::Sort(Sort { presorted, ..sort.clone() })) }
+        Node {
+            estimate,
+            ..input.then(Step::Sort(Sort {
+                presorted,
+                ..sort.clone()
+            }))
+        }
     }
 
     fn limit(&self, node: &Node, limit: &Limit, goal: &Goal) -> Node {
         // A limit that is not known yet is most likely the size of a page.
-        let number = |expr: &Expr| expr.as_constant().map_or(Some(100.0), |value| Some(value.as_int()?.max(0) as f64));
-        let (count, offset) =
-            (limit.count.as_ref().and_then(number), limit.offset.as_ref().and_then(number).unwrap_or(0.0));
-        let own = Goal { order: Vec::new(), rows: count.or(goal.rows).map(|count| count + offset) };
+        let number = |expr: &Expr| {
+            expr.as_constant()
+                .map_or(Some(100.0), |value| Some(value.as_int()?.max(0) as f64))
+        };
+        let (count, offset) = (
+            limit.count.as_ref().and_then(number),
+            limit.offset.as_ref().and_then(number).unwrap_or(0.0),
+        );
+        let own = Goal {
+            order: Vec::new(),
+            rows: count.or(goal.rows).map(|count| count + offset),
+        };
         let input = self.plan(&node.inputs[0], Vec::new(), &own);
-        let rows = (input.estimate.rows - offset).min(count.unwrap_or(f64::MAX)).max(1.0);
-        let estimate = Estimate { rows, total: own.cost(&input.estimate), sorted: 0, ..input.estimate };
-        Node { estimate, ..input.then(node.step.clone()) }
+        let rows = (input.estimate.rows - offset)
+            .min(count.unwrap_or(f64::MAX))
+            .max(1.0);
+        let estimate = Estimate {
+            rows,
+            total: own.cost(&input.estimate),
+            sorted: 0,
+            ..input.estimate
+        };
+        Node {
+            estimate,
+            ..input.then(node.step.clone())
+        }
     }
 
     /// Steps that keep their input's order, and let through the conditions that their result does not depend on.
@@ -239,17 +348,32 @@ impl Planner<'_> {
                 written.contains(&slot) && keys.iter().all(|key| key.as_column() != Some(slot))
             })
         };
-        let (below, mut above): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|condition| match &node.step {
-            Step::Window(window) => only_keys(&window.partition, condition),
-            Step::Distinct { keys, .. } => only_keys(keys, condition),
-            _ => !reads_any(condition, is_own),
-        });
+        let (below, mut above): (Vec<_>, Vec<_>) =
+            conditions
+                .into_iter()
+                .partition(|condition| match &node.step {
+                    Step::Window(window) => only_keys(&window.partition, condition),
+                    Step::Distinct { keys, .. } => only_keys(keys, condition),
+                    _ => !reads_any(condition, is_own),
+                });
         if matches!(node.step, Step::Lock(_)) {
             // A row may have changed by the time that it is locked.
             above.extend_from_slice(&below);
         }
-        let order = goal.order.iter().take_while(|key| !reads_any(&key.expr, is_own)).cloned().collect();
-        let input = self.plan(&node.inputs[0], below, &Goal { order, rows: goal.rows });
+        let order = goal
+            .order
+            .iter()
+            .take_while(|key| !reads_any(&key.expr, is_own))
+            .cloned()
+            .collect();
+        let input = self.plan(
+            &node.inputs[0],
+            below,
+            &Goal {
+                order,
+                rows: goal.rows,
+            },
+        );
         let mut estimate = input.estimate;
         match &node.step {
             Step::Expand(_) => estimate.rows *= 100.0,
@@ -257,38 +381,96 @@ impl Planner<'_> {
             _ => {}
         }
         estimate.total += HASH_BUILD * estimate.rows.max(input.estimate.rows);
-        self.filter(Node { estimate, ..input.then(node.step.clone()) }, above)
+        self.filter(
+            Node {
+                estimate,
+                ..input.then(node.step.clone())
+            },
+            above,
+        )
     }
 
     /// Steps whose inputs are planned each by itself, with the same conditions.
     fn combine(&self, node: &Node, conditions: &[Expr]) -> Node {
-        let inputs: Vec<Node> =
-            node.inputs.iter().map(|input| self.plan(input, conditions.to_vec(), &Goal::default())).collect();
-        let sum = |part: fn(&Estimate) -> f64| inputs.iter().map(|input| part(&input.estimate)).sum::<f64>();
-        let (rows, total) = (sum(|estimate| estimate.rows), sum(|estimate| estimate.total));
-        let estimate = match node.step {
-            Step::Append => Estimate { rows, total, startup: inputs[0].estimate.startup, sorted: 0 },
-            Step::Recursive { .. } => Estimate { rows: 10.0 * rows, total: 10.0 * total, startup: total, sorted: 0 },
-            _ => Estimate { rows: inputs[0].estimate.rows, total, startup: total, sorted: 0 },
+        let inputs: Vec<Node> = node
+            .inputs
+            .iter()
+            .map(|input| self.plan(input, conditions.to_vec(), &Goal::default()))
+            .collect();
+        let sum = |part: fn(&Estimate) -> f64| {
+            inputs
+                .iter()
+                .map(|input| part(&input.estimate))
+                .sum::<f64>()
         };
-        Node { estimate, ..Node::new(node.step.clone(), inputs) }
+        let (rows, total) = (
+            sum(|estimate| estimate.rows),
+            sum(|estimate| estimate.total),
+        );
+        let estimate = match node.step {
+            Step::Append => Estimate {
+                rows,
+                total,
+                startup: inputs[0].estimate.startup,
+                sorted: 0,
+            },
+            Step::Recursive { .. } => Estimate {
+                rows: 10.0 * rows,
+                total: 10.0 * total,
+                startup: total,
+                sorted: 0,
+            },
+            _ => Estimate {
+                rows: inputs[0].estimate.rows,
+                total,
+                startup: total,
+                sorted: 0,
+            },
+        };
+        Node {
+            estimate,
+            ..Node::new(node.step.clone(), inputs)
+        }
     }
 
     fn subquery(&self, id: usize) -> &Subquery {
         self.subqueries[id].get_or_init(|| {
-            let bound = self.bound.subqueries[id].as_ref().expect("the binder keeps every subquery");
+            let bound = self.bound.subqueries[id]
+                .as_ref()
+                .expect("the binder keeps every subquery");
             let rows = matches!(bound.kind, SubqueryKind::Exists).then_some(1.0);
-            let node = self.plan(&bound.node, Vec::new(), &Goal { order: Vec::new(), rows });
+            let node = self.plan(
+                &bound.node,
+                Vec::new(),
+                &Goal {
+                    order: Vec::new(),
+                    rows,
+                },
+            );
             let (outer, operands) = (bound.outer.clone(), bound.operands.clone());
-            Subquery { kind: bound.kind, node, result: bound.result.clone(), outer, operands, volatile: bound.volatile }
+            Subquery {
+                kind: bound.kind,
+                node,
+                result: bound.result.clone(),
+                outer,
+                operands,
+                volatile: bound.volatile,
+            }
         })
     }
 
     fn common_table(&self, id: usize) -> &CommonTable {
         self.common_tables[id].get_or_init(|| {
-            let bound = self.bound.common_tables[id].as_ref().expect("a query that is still read was not inlined");
+            let bound = self.bound.common_tables[id]
+                .as_ref()
+                .expect("a query that is still read was not inlined");
             let node = self.plan(&bound.node, Vec::new(), &Goal::default());
-            CommonTable { name: bound.name.clone(), node, slots: bound.slots.clone(), inline: false }
+            CommonTable {
+                name: bound.name.clone(),
+                node,
+                slots: bound.slots.clone(),
+                inline: false,
+            }
         })
     }
 }

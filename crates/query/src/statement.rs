@@ -81,8 +81,15 @@ pub struct Prepared {
 
 impl Prepared {
     /// Binds a statement. An error's position is a byte offset into the statement's text, plus one.
-    pub fn new(host: &dyn Host, statement: &ast::DataStatement, parameters: &Parameters) -> Result<Self> {
-        Ok(Self::simplified(Binder::new(host, parameters).bind_statement(statement)?, host))
+    pub fn new(
+        host: &dyn Host,
+        statement: &ast::DataStatement,
+        parameters: &Parameters,
+    ) -> Result<Self> {
+        Ok(Self::simplified(
+            Binder::new(host, parameters).bind_statement(statement)?,
+            host,
+        ))
     }
 
     /// Binds `SELECT expression`, for [`Self::evaluate`]. With a `target`, the result is cast to it as if assigned.
@@ -92,16 +99,26 @@ impl Prepared {
         parameters: &Parameters,
         target: Option<&Type>,
     ) -> Result<Self> {
-        Ok(Self::simplified(Binder::new(host, parameters).bind_value(expression, target)?, host))
+        Ok(Self::simplified(
+            Binder::new(host, parameters).bind_value(expression, target)?,
+            host,
+        ))
     }
 
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
-        Self { bound, plans: Mutex::default() }
+        Self {
+            bound,
+            plans: Mutex::default(),
+        }
     }
 
     pub fn command(&self) -> Command {
-        if let Step::Write(write) = &self.bound.plan.root.step { write.command } else { Command::Select }
+        if let Step::Write(write) = &self.bound.plan.root.step {
+            write.command
+        } else {
+            Command::Select
+        }
     }
 
     pub fn parameter_types(&self) -> &[Type] {
@@ -110,7 +127,8 @@ impl Prepared {
 
     /// The result's columns. A write without RETURNING has no result.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
-        (self.command() == Command::Select || !self.bound.columns.is_empty()).then_some(&self.bound.columns)
+        (self.command() == Command::Select || !self.bound.columns.is_empty())
+            .then_some(&self.bound.columns)
     }
 
     /// Whether this writes or locks rows that are not temporary, and so cannot run in a read-only transaction.
@@ -142,13 +160,20 @@ impl Prepared {
     }
 
     fn plan(&self, host: &dyn Host, snapshot: &Snapshot, parameters: &[Value]) -> Arc<Planned> {
-        let context = WithParameters { host, parameters, hoisted: &self.bound.plan.hoisted };
+        let context = WithParameters {
+            host,
+            parameters,
+            hoisted: &self.bound.plan.hoisted,
+        };
         let (facts, mut plans) = (Facts::new(snapshot, &context), self.plans.lock());
         match plans.iter().position(|planned| planned.is_current(&facts)) {
             Some(place) => plans[..=place].rotate_right(1),
             None => {
                 plans.truncate(PLANS_MAX - 1);
-                plans.insert(0, Arc::new(Planned::new(&self.bound.plan, &self.bound.catalog, &facts)));
+                plans.insert(
+                    0,
+                    Arc::new(Planned::new(&self.bound.plan, &self.bound.catalog, &facts)),
+                );
             }
         }
         plans[0].clone()
@@ -159,7 +184,10 @@ impl Prepared {
         let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
         });
-        Ok(Rows { running, row: Vec::new() })
+        Ok(Rows {
+            running,
+            row: Vec::new(),
+        })
     }
 
     /// The value of an [`expression`](Self::expression), once it is locked. Only a subquery makes it take a snapshot.
@@ -170,9 +198,20 @@ impl Prepared {
         snapshot: impl FnOnce() -> Snapshot,
     ) -> Result<Value> {
         let plan = &self.bound.plan;
-        if let (Step::Unit, [value], []) = (&plan.root.step, plan.outputs.as_slice(), plan.subqueries.as_slice()) {
+        if let (Step::Unit, [value], []) = (
+            &plan.root.step,
+            plan.outputs.as_slice(),
+            plan.subqueries.as_slice(),
+        ) {
             crate::check_stack()?;
-            return value.eval(&[], &WithParameters { host, parameters, hoisted: &self.bound.plan.hoisted });
+            return value.eval(
+                &[],
+                &WithParameters {
+                    host,
+                    parameters,
+                    hoisted: &self.bound.plan.hoisted,
+                },
+            );
         }
         let mut rows = self.run(host, snapshot(), parameters.to_vec())?;
         let value = rows.next(host)?.and_then(|row| row.first().cloned());
@@ -197,7 +236,13 @@ impl Prepared {
         let mut counts = Vec::new();
         if options.analyze {
             let (start, before, mut row) = (Instant::now(), snapshot.keys_read(), Vec::new());
-            let mut execution = Execution::new(&planned, host, snapshot.clone(), parameters, measurements.clone());
+            let mut execution = Execution::new(
+                &planned,
+                host,
+                snapshot.clone(),
+                parameters,
+                measurements.clone(),
+            );
             let (outcome, passed) = siding_tables::count_stored_keys(|| -> Result<()> {
                 while execution.next(host, &mut row)? {}
                 Ok(())
@@ -205,10 +250,18 @@ impl Prepared {
             outcome?;
             drop(execution);
             times.push(("Execution Time", start.elapsed()));
-            counts = vec![("Keys Read", snapshot.keys_read() - before), ("Stored Keys Passed", passed)];
+            counts = vec![
+                ("Keys Read", snapshot.keys_read() - before),
+                ("Stored Keys Passed", passed),
+            ];
         }
-        Ok(Explainer { plan: &planned.plan, context: host, options, measurements: measurements.as_deref() }
-            .lines(&times, &counts))
+        Ok(Explainer {
+            plan: &planned.plan,
+            context: host,
+            options,
+            measurements: measurements.as_deref(),
+        }
+        .lines(&times, &counts))
     }
 }
 
@@ -230,19 +283,23 @@ pub struct Rows {
 impl Rows {
     /// The next row. A write does all of its work, triggers and constraint checks included, in the first call.
     pub fn next(&mut self, host: &dyn Host) -> Result<Option<&[Value]>> {
-        let found = self.running.with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
+        let found = self
+            .running
+            .with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
         Ok(found.then_some(&self.row))
     }
 
     /// For `WHERE CURRENT OF`: the `_row_id` of the row of a table that the last row came from. `None` unless the query
     /// simply scans that table or locks its rows.
     pub fn current_row(&self, table: Oid) -> Option<Value> {
-        self.running.with_dependent(|_, execution| execution.current_row(table).cloned())
+        self.running
+            .with_dependent(|_, execution| execution.current_row(table).cloned())
     }
 
     /// The number for the command tag: the rows that a write has written, or that a query has returned so far.
     pub fn count(&self) -> u64 {
-        self.running.with_dependent(|_, execution| execution.count())
+        self.running
+            .with_dependent(|_, execution| execution.count())
     }
 }
 

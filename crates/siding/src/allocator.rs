@@ -17,7 +17,8 @@ use rustix::time::{ClockId, Timespec, clock_gettime};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[unsafe(export_name = "malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 66] = b"max_background_threads:1,dirty_decay_ms:2000,oversize_threshold:0\0";
+static ALLOCATOR_OPTIONS: &[u8; 66] =
+    b"max_background_threads:1,dirty_decay_ms:2000,oversize_threshold:0\0";
 
 /// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that had just enrolled
 /// then kept 23 MB of private memory for good, and with this it is down to 17 MB within seconds.
@@ -34,20 +35,41 @@ pub fn start_returning_memory() {
 pub fn keep_freed_memory(cache_bytes: usize) {
     let milliseconds = (cache_bytes >> 28).clamp(1, 15) as isize * 2000;
     // The first two arenas exist already.
-    for name in [c"arenas.dirty_decay_ms", c"arena.0.dirty_decay_ms", c"arena.1.dirty_decay_ms"] {
+    for name in [
+        c"arenas.dirty_decay_ms",
+        c"arena.0.dirty_decay_ms",
+        c"arena.1.dirty_decay_ms",
+    ] {
         set(name, milliseconds);
     }
 }
 
 fn set<T: Copy>(name: &CStr, mut value: T) {
     // SAFETY: `value` outlives the call, and jemalloc refuses one of the wrong size.
-    unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), (&raw mut value).cast(), size_of::<T>()) };
+    unsafe {
+        mallctl(
+            name.as_ptr(),
+            null_mut(),
+            null_mut(),
+            (&raw mut value).cast(),
+            size_of::<T>(),
+        )
+    };
 }
 
 unsafe extern "C" {
-    fn mallctl(name: *const c_char, old: *mut c_void, old_len: *mut usize, new: *mut c_void, new_len: usize) -> c_int;
+    fn mallctl(
+        name: *const c_char,
+        old: *mut c_void,
+        old_len: *mut usize,
+        new: *mut c_void,
+        new_len: usize,
+    ) -> c_int;
     safe fn __real_clock_gettime(clock: c_int, time: &mut Timespec) -> c_int;
-    fn __real_pthread_cond_init(condition: *mut pthread_cond_t, attributes: *const pthread_condattr_t) -> c_int;
+    fn __real_pthread_cond_init(
+        condition: *mut pthread_cond_t,
+        attributes: *const pthread_condattr_t,
+    ) -> c_int;
 }
 
 #[unsafe(no_mangle)]

@@ -31,10 +31,12 @@ pub struct Backup {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "The file has rows only, and no key or login. One seed serves any number of new nodes.\n\n\
+#[command(
+    after_help = "The file has rows only, and no key or login. One seed serves any number of new nodes.\n\n\
                         Example:\n  siding seed --data depot --scopes 3,4 crew.seed\n  \
                         siding restore --data tablet crew.seed\n  \
-                        siding serve --data tablet --peer depot:7432 --join INVITE")]
+                        siding serve --data tablet --peer depot:7432 --join INVITE"
+)]
 pub struct Seed {
     #[command(flatten)]
     target: Backup,
@@ -44,9 +46,11 @@ pub struct Seed {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "A backup brings back the node that it was taken of: start it with that node's options. \
+#[command(
+    after_help = "A backup brings back the node that it was taken of: start it with that node's options. \
                         A seed makes a new node: start it with --join and --peer.\n\n\
-                        Example:\n  siding restore --data /var/lib/siding depot.backup")]
+                        Example:\n  siding restore --data /var/lib/siding depot.backup"
+)]
 pub struct Restore {
     /// The folder to fill. It must be empty or missing.
     #[arg(long, env = "SIDING_DATA", value_name = "DIR")]
@@ -70,14 +74,23 @@ impl Backup {
     fn fetch(&self, request: &Request) -> Result<()> {
         let ask = |out: &mut dyn io::Write| {
             let mut progress = Progress::start("Reading the node");
-            control::ask(&self.folder.data, request, out, |done, total| progress.show(done, total, "rows"))
+            control::ask(&self.folder.data, request, out, |done, total| {
+                progress.show(done, total, "rows")
+            })
         };
         if self.file == Path::new("-") {
-            ensure!(!io::stdout().is_terminal(), "standard output is a terminal; send it to a file or a program");
+            ensure!(
+                !io::stdout().is_terminal(),
+                "standard output is a terminal; send it to a file or a program"
+            );
             return ask(&mut io::stdout());
         }
         let path = std::path::absolute(&self.file)?;
-        ensure!(!path.exists() || path.is_file(), "{} is not a plain file; name one, or -", path.display());
+        ensure!(
+            !path.exists() || path.is_file(),
+            "{} is not a plain file; name one, or -",
+            path.display()
+        );
         let parent = path.parent().unwrap_or(&path);
         let mut file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
             .with_context(|| format!("could not write in {}", parent.display()))?;
@@ -92,22 +105,33 @@ impl Backup {
 
 impl Seed {
     pub fn run(&self) -> Result<()> {
-        self.target.fetch(&Request::Seed { scopes: self.scopes.clone() })
+        self.target.fetch(&Request::Seed {
+            scopes: self.scopes.clone(),
+        })
     }
 }
 
 /// The node's side of a backup, or of a seed with these scopes.
-pub fn answer(store: &Store, network: &Network, seed: Option<Vec<String>>, answer: Answer) -> Result<()> {
+pub fn answer(
+    store: &Store,
+    network: &Network,
+    seed: Option<Vec<String>>,
+    answer: Answer,
+) -> Result<()> {
     network.readiness().map_err(anyhow::Error::msg)?;
     let name = network.membership().roster().name(store.node())?;
     let kind = if seed.is_some() { "seed" } else { "backup" };
     let contents = seed.map_or(Contents::Backup, |scopes| {
         Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
     });
-    let saved = siding_backup::save(store, &name, contents, answer, &mut |done, total| answer.progress(done, total));
+    let saved = siding_backup::save(store, &name, contents, answer, &mut |done, total| {
+        answer.progress(done, total)
+    });
     match &saved {
         Ok(()) => tracing::info!(kind, "wrote a file of this node's rows"),
-        Err(error) => tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again"),
+        Err(error) => {
+            tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again")
+        }
     }
     saved
 }
@@ -117,14 +141,27 @@ impl Restore {
         let (input, length): (Box<dyn Read>, _) = if self.file == Path::new("-") {
             (Box::new(io::stdin()), 0)
         } else {
-            let file = File::open(&self.file).with_context(|| format!("could not read {}", self.file.display()))?;
+            let file = File::open(&self.file)
+                .with_context(|| format!("could not read {}", self.file.display()))?;
             let length = file.metadata()?.len();
             (Box::new(file), length)
         };
         let progress = RefCell::new(Some(Progress::start("Reading the file")));
-        let input = Counted { input, done: 0, length, progress: &progress };
-        let purpose = if self.as_seed { Purpose::NewNode } else { Purpose::AsWritten };
-        let options = siding_store::Options { cache_bytes: (self.cache_mb as usize) << 20, ..Default::default() };
+        let input = Counted {
+            input,
+            done: 0,
+            length,
+            progress: &progress,
+        };
+        let purpose = if self.as_seed {
+            Purpose::NewNode
+        } else {
+            Purpose::AsWritten
+        };
+        let options = siding_store::Options {
+            cache_bytes: (self.cache_mb as usize) << 20,
+            ..Default::default()
+        };
         keep_files_private();
         let header = siding_backup::load(input, &self.data, options, purpose, || {
             progress.take();
@@ -132,7 +169,8 @@ impl Restore {
         })?;
         let owner = self.data.metadata()?;
         if rustix::process::geteuid().is_root() && owner.uid() != 0 {
-            hand_over(&self.data, &owner).context("could not give the files to the folder's owner")?;
+            hand_over(&self.data, &owner)
+                .context("could not give the files to the folder's owner")?;
         }
         let (folder, node) = (self.data.display(), &header.node);
         match header.is_seed() {
@@ -172,7 +210,10 @@ impl Read for Counted<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.input.read(buffer)?;
         self.done += count as u64;
-        self.progress.borrow_mut().iter_mut().for_each(|it| it.show(self.done / 1000, self.length / 1000, "kB"));
+        self.progress
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|it| it.show(self.done / 1000, self.length / 1000, "kB"));
         Ok(count)
     }
 }

@@ -27,9 +27,14 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    Status { selection: siding_status::Selection, json: bool },
+    Status {
+        selection: siding_status::Selection,
+        json: bool,
+    },
     Backup,
-    Seed { scopes: Vec<String> },
+    Seed {
+        scopes: Vec<String>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,23 +82,33 @@ fn address(folder: &Path) -> io::Result<SocketAddr> {
 }
 
 /// Answers each request on a thread of its own.
-pub fn listen(folder: &Path, answer: impl Fn(Request, Answer) -> Result<()> + Send + Sync + 'static) -> Result<()> {
-    let (listener, answer) = (UnixListener::bind_addr(&address(folder)?)?, Arc::new(answer));
-    thread::Builder::new().name("control".into()).spawn(move || {
-        loop {
-            let Ok((stream, _)) = listener.accept() else {
-                thread::sleep(Duration::from_millis(100));
-                continue;
-            };
-            if socket_peercred(&stream)
-                .is_ok_and(|caller| caller.uid.is_root() || caller.uid == rustix::process::geteuid())
-            {
-                let answer = answer.clone();
-                let worker = thread::Builder::new().name("control".into()).stack_size(siding_store::STACK_BYTES);
-                _ = worker.spawn(move || serve(&stream, &*answer));
+pub fn listen(
+    folder: &Path,
+    answer: impl Fn(Request, Answer) -> Result<()> + Send + Sync + 'static,
+) -> Result<()> {
+    let (listener, answer) = (
+        UnixListener::bind_addr(&address(folder)?)?,
+        Arc::new(answer),
+    );
+    thread::Builder::new()
+        .name("control".into())
+        .spawn(move || {
+            loop {
+                let Ok((stream, _)) = listener.accept() else {
+                    thread::sleep(Duration::from_millis(100));
+                    continue;
+                };
+                if socket_peercred(&stream).is_ok_and(|caller| {
+                    caller.uid.is_root() || caller.uid == rustix::process::geteuid()
+                }) {
+                    let answer = answer.clone();
+                    let worker = thread::Builder::new()
+                        .name("control".into())
+                        .stack_size(siding_store::STACK_BYTES);
+                    _ = worker.spawn(move || serve(&stream, &*answer));
+                }
             }
-        }
-    })?;
+        })?;
     Ok(())
 }
 
@@ -102,16 +117,22 @@ fn serve(stream: &UnixStream, answer: &dyn Fn(Request, Answer) -> Result<()>) ->
     stream.set_write_timeout(Some(PATIENCE))?;
     let mut request = String::new();
     BufReader::new(stream).read_line(&mut request)?;
-    let request = serde_json::from_str(&request).context("the node runs another version of Siding; restart it");
+    let request = serde_json::from_str(&request)
+        .context("the node runs another version of Siding; restart it");
     let outcome = request.and_then(|request| answer(request, Answer(stream)));
     Answer(stream).send(&Reply::End(outcome.map_err(|error| format!("{error:#}"))))
 }
 
 /// Sends a request to the node in `folder`, and copies its output to `out`.
-pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl FnMut(u64, u64)) -> Result<()> {
+pub fn ask(
+    folder: &Path,
+    request: &Request,
+    out: impl Write,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<()> {
     let place = folder.display();
-    let address =
-        address(folder).with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
+    let address = address(folder)
+        .with_context(|| format!("could not look at {place}; --data names a node's folder"))?;
     let mut stream = UnixStream::connect_addr(&address)
         .map_err(|_| anyhow!("no node is running in {place}; start it, or check --data"))?;
     // Anybody can take an abstract name, and must not get to pass their own bytes off as a backup.
@@ -120,7 +141,10 @@ pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl
         node.is_root() || node.as_raw() == folder.metadata()?.uid() || node == own,
         "no node is running in {place}"
     );
-    ensure!(own.is_root() || own == node, "the node in {place} answers only its own user and root; try sudo");
+    ensure!(
+        own.is_root() || own == node,
+        "the node in {place} answers only its own user and root; try sudo"
+    );
     stream.write_all(&line(request))?;
 
     let (mut replies, mut out) = (BufReader::new(stream), BufWriter::new(out));
@@ -130,7 +154,11 @@ pub fn ask(folder: &Path, request: &Request, out: impl Write, mut progress: impl
         match serde_json::from_str(&reply) {
             Ok(Reply::Output(length)) => _ = io::copy(&mut (&mut replies).take(length), &mut out)?,
             Ok(Reply::Progress(done, total)) => progress(done, total),
-            Ok(Reply::End(outcome)) => return outcome.map_err(anyhow::Error::msg).and_then(|()| Ok(out.flush()?)),
+            Ok(Reply::End(outcome)) => {
+                return outcome
+                    .map_err(anyhow::Error::msg)
+                    .and_then(|()| Ok(out.flush()?));
+            }
             Err(_) => bail!("the node stopped before it had finished"),
         }
     }

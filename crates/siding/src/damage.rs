@@ -41,11 +41,13 @@ pub struct Options {
 pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Result<Arc<AtomicBool>> {
     let should_restart = Arc::new(AtomicBool::new(false));
     let (store, network, flag) = (store.clone(), network.clone(), should_restart.clone());
-    std::thread::Builder::new().name("damage".into()).spawn(move || {
-        wait_until_a_restart_helps(&store, &network);
-        flag.store(true, Ordering::SeqCst);
-        stop.close();
-    })?;
+    std::thread::Builder::new()
+        .name("damage".into())
+        .spawn(move || {
+            wait_until_a_restart_helps(&store, &network);
+            flag.store(true, Ordering::SeqCst);
+            stop.close();
+        })?;
     Ok(should_restart)
 }
 
@@ -71,7 +73,8 @@ fn wait_until_a_restart_helps(store: &Store, network: &Network) {
             Writing::IsStuck(error) => {
                 let may_pass = matches!(error, Error::DiskFull) && !store.is_read_only();
                 let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
-                if started.elapsed() > SHORTEST_RUN && (!may_pass || stuck_for > FULL_DISK_PATIENCE) {
+                if started.elapsed() > SHORTEST_RUN && (!may_pass || stuck_for > FULL_DISK_PATIENCE)
+                {
                     return tracing::error!(%error, "the disk works, and the database takes no writes");
                 }
             }
@@ -89,7 +92,9 @@ fn wait_until_a_restart_helps(store: &Store, network: &Network) {
 
 /// A node that cannot even start for damage has nothing to lose by setting its database aside. Returns any other error.
 pub fn after_failed_start(store: &Store, error: anyhow::Error) -> anyhow::Error {
-    if !store.is_damaged() || !format!("{error:#}").contains(&Error::Damaged(String::new()).to_string()) {
+    if !store.is_damaged()
+        || !format!("{error:#}").contains(&Error::Damaged(String::new()).to_string())
+    {
         return error;
     }
     tracing::error!("{error:#}");
@@ -102,8 +107,10 @@ pub fn restart() -> anyhow::Error {
     let mut arguments = std::env::args_os();
     // After an upgrade the running program's file is gone, and the name that it was started by leads to the new one.
     let name = arguments.next().unwrap_or_default();
-    let program =
-        std::env::current_exe().ok().filter(|program| program.exists()).unwrap_or_else(|| name.clone().into());
+    let program = std::env::current_exe()
+        .ok()
+        .filter(|program| program.exists())
+        .unwrap_or_else(|| name.clone().into());
     anyhow::Error::from(Command::new(program).arg0(name).args(arguments).exec())
         .context("could not restart; start the node again")
 }
@@ -130,7 +137,12 @@ pub fn salvage(options: &Options) -> Result<()> {
     }
     eprintln!("Copying what can be read...");
     let salvaged = store.salvage()?;
-    println!("Kept {} rows. At least {} could not be read.", salvaged.rows, salvaged.unreadable);
-    println!("The damaged files are still in the folder, under salvaged-*. Delete them when you are content.");
+    println!(
+        "Kept {} rows. At least {} could not be read.",
+        salvaged.rows, salvaged.unreadable
+    );
+    println!(
+        "The damaged files are still in the folder, under salvaged-*. Delete them when you are content."
+    );
     Ok(())
 }

@@ -48,7 +48,10 @@ pub fn run(options: &Options) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     control.serve(links);
     let example = nodes.last().map_or("", Node::name);
-    println!("\nCut and heal a node's links:  siding link --dir {} {example} cut|heal|PROFILE", options.dir.display());
+    println!(
+        "\nCut and heal a node's links:  siding link --dir {} {example} cut|heal|PROFILE",
+        options.dir.display()
+    );
     println!("The fleet is ready. Ctrl-C stops it.");
     signals.forever().next();
 
@@ -57,8 +60,17 @@ pub fn run(options: &Options) -> Result<()> {
     outcomes.into_iter().collect()
 }
 
-fn start_depots(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links: &mut Vec<NamedLink>) -> Result<()> {
-    let profile = if options.link == Profile::PERFECT { Profile::PERFECT } else { Profile::BACKBONE };
+fn start_depots(
+    fleet: &Fleet,
+    options: &Options,
+    nodes: &mut Vec<Node>,
+    links: &mut Vec<NamedLink>,
+) -> Result<()> {
+    let profile = if options.link == Profile::PERFECT {
+        Profile::PERFECT
+    } else {
+        Profile::BACKBONE
+    };
     for number in 1..=options.depots {
         let name = format!("depot-{number}");
         let mut depot = fleet.node(&name).status_page();
@@ -68,33 +80,68 @@ fn start_depots(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links: 
         for older in nodes.iter() {
             let link = Link::start(older.sync_address(), profile, links.len() as u64)?;
             depot = depot.peer(link.address());
-            links.push(NamedLink { ends: [name.clone(), older.name().into()], link });
+            links.push(NamedLink {
+                ends: [name.clone(), older.name().into()],
+                link,
+            });
         }
         nodes.push(announce(depot.start()?, "everything"));
     }
     Ok(())
 }
 
-fn start_tablets(fleet: &Fleet, options: &Options, nodes: &mut Vec<Node>, links: &mut Vec<NamedLink>) -> Result<()> {
+fn start_tablets(
+    fleet: &Fleet,
+    options: &Options,
+    nodes: &mut Vec<Node>,
+    links: &mut Vec<NamedLink>,
+) -> Result<()> {
     for number in 0..options.tablets {
-        let (name, scope) = (format!("tablet-{}", number + 1), (number % options.scopes + 1).to_string());
+        let (name, scope) = (
+            format!("tablet-{}", number + 1),
+            (number % options.scopes + 1).to_string(),
+        );
         let depot = &nodes[usize::from(number % options.depots)];
         // Tablets are enrolled in the workshop, and meet their poor links afterwards.
         let link = Link::start(depot.sync_address(), Profile::PERFECT, links.len() as u64)?;
-        let tablet = fleet.node(&name).dial_only().arguments(["--cache-mb", "256"]);
-        let tablet = if number < TABLETS_WITH_PAGES { tablet.status_page() } else { tablet };
-        let tablet = tablet.join(depot.invite(&[&scope])?).peer(link.address()).start()?;
+        let tablet = fleet
+            .node(&name)
+            .dial_only()
+            .arguments(["--cache-mb", "256"]);
+        let tablet = if number < TABLETS_WITH_PAGES {
+            tablet.status_page()
+        } else {
+            tablet
+        };
+        let tablet = tablet
+            .join(depot.invite(&[&scope])?)
+            .peer(link.address())
+            .start()?;
         link.set_profile(options.link);
-        let role = format!("scope {scope}, {} link to {}", options.link.name, depot.name());
-        links.push(NamedLink { ends: [name, depot.name().into()], link });
+        let role = format!(
+            "scope {scope}, {} link to {}",
+            options.link.name,
+            depot.name()
+        );
+        links.push(NamedLink {
+            ends: [name, depot.name().into()],
+            link,
+        });
         nodes.push(announce(tablet, &role));
     }
     Ok(())
 }
 
 fn announce(node: Node, role: &str) -> Node {
-    let page = node.status_address().map(|address| format!("; status at http://{address}/")).unwrap_or_default();
+    let page = node
+        .status_address()
+        .map(|address| format!("; status at http://{address}/"))
+        .unwrap_or_default();
     let process = node.process_id().unwrap_or_default();
-    println!("{:<11} psql {}  # {role}; process {process}{page}", node.name(), node.url());
+    println!(
+        "{:<11} psql {}  # {role}; process {process}{page}",
+        node.name(),
+        node.url()
+    );
     node
 }

@@ -19,7 +19,11 @@ pub struct Options {
     #[arg(long, value_name = "URL")]
     from: String,
     /// The running depot. Its password may be in SIDING_PASSWORD.
-    #[arg(long, value_name = "URL", default_value = "postgresql://siding@127.0.0.1:5432/siding")]
+    #[arg(
+        long,
+        value_name = "URL",
+        default_value = "postgresql://siding@127.0.0.1:5432/siding"
+    )]
     to: String,
     /// A row belongs to the scope that is this column's value. Without TABLE, in every table that has the column.
     #[arg(long, value_name = "[TABLE.]COLUMN", value_delimiter = ',')]
@@ -47,7 +51,14 @@ pub fn run(options: Options) -> Result<()> {
         to.password(password);
     }
     eprintln!("Reading the schema, and trying it on the node...");
-    let Options { from, scope: scope_columns, scope_parent: scope_parents, scope_children, jobs, .. } = options;
+    let Options {
+        from,
+        scope: scope_columns,
+        scope_parent: scope_parents,
+        scope_children,
+        jobs,
+        ..
+    } = options;
     let import = Import::prepare(siding_import::Options {
         from,
         to,
@@ -76,11 +87,19 @@ fn describe(import: &Import) {
             println!("{title}\n  {}\n", lines.join("\n  "));
         }
     };
-    let lines = |findings: &[Finding]| findings.iter().map(|it| format!("{}: {}", it.object, it.reason)).collect();
+    let lines = |findings: &[Finding]| {
+        findings
+            .iter()
+            .map(|it| format!("{}: {}", it.object, it.reason))
+            .collect()
+    };
     let (findings, (tables, rows)) = (&import.findings, import.size());
     list("Siding cannot take:", lines(&findings.refused));
     list("What will be different:", lines(&findings.different));
-    list("Scopes (all other tables go to every node):", findings.scoped.clone());
+    list(
+        "Scopes (all other tables go to every node):",
+        findings.scoped.clone(),
+    );
     if findings.scoped.is_empty() {
         println!("No table has a scope, so every tablet would hold every row. See --scope.");
     }
@@ -92,8 +111,15 @@ fn copy(import: &Import) -> Result<u64> {
     import.run(&|stage, done, total| {
         let Ok(mut shown) = shown.lock() else { return };
         if shown.0 != stage {
-            *shown = (stage, Progress::start("Making indexes, constraints and triggers"));
+            *shown = (
+                stage,
+                Progress::start("Making indexes, constraints and triggers"),
+            );
         }
-        shown.1.show(done, total, if stage == Stage::Rows { "rows" } else { "made" });
+        shown.1.show(
+            done,
+            total,
+            if stage == Stage::Rows { "rows" } else { "made" },
+        );
     })
 }

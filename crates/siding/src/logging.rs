@@ -5,12 +5,17 @@ use tracing_subscriber::prelude::*;
 use crate::settings::{LogFormat, Settings};
 
 pub fn start(settings: &Settings) {
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
     let lines = match settings.log_format {
         LogFormat::Text => lines.boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
-    tracing_subscriber::registry().with(lines).with(settings.log.clone()).init();
+    tracing_subscriber::registry()
+        .with(lines)
+        .with(settings.log.clone())
+        .init();
     std::panic::set_hook(Box::new(|panic| {
         let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
         tracing::error!(thread = thread.name(), %backtrace, "this is a bug in Siding: {panic}");

@@ -24,7 +24,11 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    ensure!(options.data.is_dir(), "there is no folder {}", options.data.display());
+    ensure!(
+        options.data.is_dir(),
+        "there is no folder {}",
+        options.data.display()
+    );
     let store = crate::serve::open_store(&options.data, 256 << 20)?;
     let snapshot = store.snapshot();
     let mut rows = BTreeSet::new();
@@ -33,7 +37,9 @@ pub fn run(options: &Options) -> Result<()> {
             rows.extend(Some(item?.1).filter(|row| row.table >= TableId::FIRST_USER));
         }
     }
-    let lost = rows.into_iter().choose_multiple(&mut StdRng::seed_from_u64(options.seed), options.rows);
+    let lost = rows
+        .into_iter()
+        .choose_multiple(&mut StdRng::seed_from_u64(options.seed), options.rows);
     eprintln!("losing {} rows of {}", lost.len(), options.data.display());
     Ok(store.lose_rows(lost.into_iter().collect())?)
 }

@@ -61,10 +61,15 @@ enum Command {
 fn main() {
     allocator::start_returning_memory();
     // Opening a store reads its schema.
-    let thread = std::thread::Builder::new().name("node".into()).stack_size(siding_store::STACK_BYTES).spawn(run);
-    let outcome = thread
-        .map_err(Into::into)
-        .and_then(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+    let thread = std::thread::Builder::new()
+        .name("node".into())
+        .stack_size(siding_store::STACK_BYTES)
+        .spawn(run);
+    let outcome = thread.map_err(Into::into).and_then(|thread| {
+        thread
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    });
     let outcome = outcome.inspect_err(|error| eprintln!("siding: {error:#}"));
     // An ordinary exit would destroy RocksDB's globals under any session that has not yet looked up from its work.
     signal_hook::low_level::exit(outcome.is_err().into());

@@ -33,14 +33,30 @@ impl Shares {
 /// The least of the machine's memory, the limits of this process's control groups, and its own limit.
 fn available() -> usize {
     let read = |path: &Path| std::fs::read_to_string(path).ok();
-    let first_number = |path: &Path| read(path)?.split_whitespace().find_map(|word| word.parse::<usize>().ok());
-    let machine = first_number("/proc/meminfo".as_ref()).map_or(IF_UNKNOWN, |kilobytes| kilobytes.saturating_mul(1024));
+    let first_number = |path: &Path| {
+        read(path)?
+            .split_whitespace()
+            .find_map(|word| word.parse::<usize>().ok())
+    };
+    let machine = first_number("/proc/meminfo".as_ref())
+        .map_or(IF_UNKNOWN, |kilobytes| kilobytes.saturating_mul(1024));
     let memberships = read("/proc/self/cgroup".as_ref()).unwrap_or_default();
-    let groups = memberships.lines().filter_map(|line| line.split_once(":/")).map(|(_, group)| Path::new(group));
+    let groups = memberships
+        .lines()
+        .filter_map(|line| line.split_once(":/"))
+        .map(|(_, group)| Path::new(group));
     let files = groups.flat_map(Path::ancestors).flat_map(|group| {
-        [("/sys/fs/cgroup", "memory.max"), ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")]
-            .map(|(root, file)| Path::new(root).join(group).join(file))
+        [
+            ("/sys/fs/cgroup", "memory.max"),
+            ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+        ]
+        .map(|(root, file)| Path::new(root).join(group).join(file))
     });
-    let own = [Resource::As, Resource::Data].map(|resource| usize::try_from(getrlimit(resource).current?).ok());
-    files.map(|file| first_number(&file)).chain(own).flatten().fold(machine, usize::min)
+    let own = [Resource::As, Resource::Data]
+        .map(|resource| usize::try_from(getrlimit(resource).current?).ok());
+    files
+        .map(|file| first_number(&file))
+        .chain(own)
+        .flatten()
+        .fold(machine, usize::min)
 }

@@ -8,10 +8,20 @@
 use libc::{c_int, off_t};
 
 unsafe extern "C" {
-    safe fn __real_posix_fadvise(file: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int;
+    safe fn __real_posix_fadvise(file: c_int, offset: off_t, length: off_t, advice: c_int)
+    -> c_int;
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn __wrap_posix_fadvise(file: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int {
-    if advice == libc::POSIX_FADV_DONTNEED { 0 } else { __real_posix_fadvise(file, offset, length, advice) }
+extern "C" fn __wrap_posix_fadvise(
+    file: c_int,
+    offset: off_t,
+    length: off_t,
+    advice: c_int,
+) -> c_int {
+    if advice == libc::POSIX_FADV_DONTNEED {
+        0
+    } else {
+        __real_posix_fadvise(file, offset, length, advice)
+    }
 }

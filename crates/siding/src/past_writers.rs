@@ -20,13 +20,21 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    ensure!(options.data.is_dir(), "there is no folder {}", options.data.display());
+    ensure!(
+        options.data.is_dir(),
+        "there is no folder {}",
+        options.data.display()
+    );
     let store = crate::serve::open_store(&options.data, 256 << 20)?;
     for number in 0..options.writers {
         store.renew_writers();
         let mut draft = store.draft(&store.snapshot());
         let key = RowKey::new(FILLER, store.new_row_id(FILLER, ScopeId::GLOBAL));
-        draft.insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, number.to_be_bytes())])?;
+        draft.insert(
+            key,
+            Location::GLOBAL,
+            [(ColumnId::FIRST_USER, number.to_be_bytes())],
+        )?;
         store.commit(draft)?;
     }
     Ok(())

@@ -15,7 +15,13 @@ pub struct Progress {
 impl Progress {
     pub fn start(what: &'static str) -> Self {
         let now = Instant::now();
-        Self { what, started: now, shown: now, line: String::new(), is_terminal: stderr().is_terminal() }
+        Self {
+            what,
+            started: now,
+            shown: now,
+            line: String::new(),
+            is_terminal: stderr().is_terminal(),
+        }
     }
 
     /// `total` may be an estimate, or 0 if there is none.
@@ -23,10 +29,14 @@ impl Progress {
         let elapsed = self.started.elapsed().as_secs_f64();
         self.line = format!("{}: {done} {unit} in {elapsed:.0} s", self.what);
         if (1..total).contains(&done) {
-            let (share, left) = (done as f64 / total as f64, (total - done) as f64 / done as f64 * elapsed);
+            let (share, left) = (
+                done as f64 / total as f64,
+                (total - done) as f64 / done as f64 * elapsed,
+            );
             self.line += &format!(" ({:.0}%, about {left:.0} s left)", (share * 100.0).floor());
         }
-        if self.shown.elapsed() >= Duration::from_millis(if self.is_terminal { 100 } else { 2000 }) {
+        if self.shown.elapsed() >= Duration::from_millis(if self.is_terminal { 100 } else { 2000 })
+        {
             self.shown = Instant::now();
             self.print(if self.is_terminal { "" } else { "\n" });
             if !self.is_terminal {
@@ -36,7 +46,11 @@ impl Progress {
     }
 
     fn print(&self, end: &str) {
-        eprint!("{}{}{end}", if self.is_terminal { "\r\x1b[K" } else { "" }, self.line);
+        eprint!(
+            "{}{}{end}",
+            if self.is_terminal { "\r\x1b[K" } else { "" },
+            self.line
+        );
     }
 }
 

@@ -33,18 +33,24 @@ pub fn run(settings: &Settings) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     // One that comes while the node is stopping in order to restart must still end it.
     let is_signalled = Arc::<AtomicBool>::default();
-    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| flag::register(signal, is_signalled.clone()).map(drop))?;
+    [SIGTERM, SIGINT]
+        .into_iter()
+        .try_for_each(|signal| flag::register(signal, is_signalled.clone()).map(drop))?;
     // A limit on the size of files then fails the write, like a full disk, rather than ending the process.
     flag::register(SIGXFSZ, Arc::default())?;
     // Whatever can be refused without touching the folder comes first.
     let network_config = network_config(settings)?;
     let sql_listener = listen(&settings.listen, "--listen")?;
-    let http_listener = settings.http_listen.as_ref().map(|address| listen(address, "--http-listen")).transpose()?;
+    let http_listener = settings
+        .http_listen
+        .as_ref()
+        .map(|address| listen(address, "--http-listen"))
+        .transpose()?;
 
     let store = open_store(&settings.data, megabytes(settings.cache_mb))?;
     let tls = tls(settings)?;
-    let (database, network, engine) =
-        start(&store, network_config, settings).map_err(|error| damage::after_failed_start(&store, error))?;
+    let (database, network, engine) = start(&store, network_config, settings)
+        .map_err(|error| damage::after_failed_start(&store, error))?;
     let (failure, failed_join) = mpsc::channel();
     let stop_waiting = signals.handle();
     network.on_failed_join(move |reason| {
@@ -55,14 +61,21 @@ pub fn run(settings: &Settings) -> Result<()> {
 
     let sql_address = sql_listener.local_addr()?;
     let server = Server::start(sql_listener, engine.clone(), tls.clone(), limits(settings))?;
-    let watcher =
-        Watcher::new(Sources { store: store.clone(), network: network.clone(), engine, server: server.clone() });
+    let watcher = Watcher::new(Sources {
+        store: store.clone(),
+        network: network.clone(),
+        engine,
+        server: server.clone(),
+    });
     if let Some(listener) = http_listener {
         tracing::info!(address = %listener.local_addr()?, "serving the status page");
         siding_status::serve(listener, watcher.clone(), tls)?;
     }
     take_commands(store.clone(), network.clone(), watcher);
-    let sync = network.local_address().filter(|_| settings.sync_listen.is_some()).map(tracing::field::display);
+    let sync = network
+        .local_address()
+        .filter(|_| settings.sync_listen.is_some())
+        .map(tracing::field::display);
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(version, name = settings.name, data = %settings.data.display(), sql = %sql_address, sync, "started");
 
@@ -89,11 +102,20 @@ fn start(
     settings: &Settings,
 ) -> Result<(Arc<Database>, Arc<Network>, Arc<Engine>)> {
     let database = Database::new(store.clone())?;
-    database.look_for_copying(network_config.listen.is_some() || !network_config.peers.is_empty())?;
+    database
+        .look_for_copying(network_config.listen.is_some() || !network_config.peers.is_empty())?;
     let network = Arc::new(Network::start(store.clone(), network_config)?);
-    let shares = Shares::new(megabytes(settings.cache_mb), settings.memory_mb.map(megabytes));
+    let shares = Shares::new(
+        megabytes(settings.cache_mb),
+        settings.memory_mb.map(megabytes),
+    );
     database.limit_pending_writes(shares.transactions);
-    let engine = Engine::new(database.clone(), network.clone(), &settings.database, shares.statements)?;
+    let engine = Engine::new(
+        database.clone(),
+        network.clone(),
+        &settings.database,
+        shares.statements,
+    )?;
     set_first_login(&engine, &settings.user)?;
     Ok((database, network, engine))
 }
@@ -102,7 +124,9 @@ fn start(
 fn take_commands(store: Arc<Store>, network: Arc<Network>, watcher: Arc<Watcher>) {
     let folder = store.folder().to_owned();
     let listening = control::listen(&folder, move |request, mut answer| match request {
-        Request::Status { selection, json } => Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?),
+        Request::Status { selection, json } => {
+            Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
+        }
         Request::Backup => backup::answer(&store, &network, None, answer),
         Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), answer),
     });
@@ -118,8 +142,15 @@ pub fn open_store(folder: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
         folder.display()
     );
     keep_files_private();
-    let options = siding_store::Options { cache_bytes, ..Default::default() };
-    Ok(Arc::new(Store::open(folder, options, Database::empty_schema())?))
+    let options = siding_store::Options {
+        cache_bytes,
+        ..Default::default()
+    };
+    Ok(Arc::new(Store::open(
+        folder,
+        options,
+        Database::empty_schema(),
+    )?))
 }
 
 /// A node's folder may have been made by someone else, and open to all. The logins are among its rows.
@@ -132,13 +163,19 @@ fn megabytes(count: impl Into<u64>) -> usize {
 }
 
 fn listen(address: &str, option: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| format!("could not listen on {address}; choose another {option}"))
+    TcpListener::bind(address)
+        .with_context(|| format!("could not listen on {address}; choose another {option}"))
 }
 
 fn network_config(settings: &Settings) -> Result<siding_net::Config> {
     let resolve = |address: &String| -> Result<SocketAddr> {
-        let first = address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-        first.with_context(|| format!("--sync-listen needs a HOST:PORT of this machine, and \"{address}\" is not one"))
+        let first = address
+            .to_socket_addrs()
+            .ok()
+            .and_then(|mut addresses| addresses.next());
+        first.with_context(|| {
+            format!("--sync-listen needs a HOST:PORT of this machine, and \"{address}\" is not one")
+        })
     };
     let timeout = Duration::from_millis(settings.strict_timeout_ms.into());
     let is_strict = settings.strict || settings.strict_quorum.is_some();
@@ -146,8 +183,16 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
         listen: settings.sync_listen.as_ref().map(resolve).transpose()?,
         // A service manager's unset variable often arrives as an empty one.
         join: settings.join.clone().filter(|invite| !invite.is_empty()),
-        peers: settings.peer.iter().filter(|peer| !peer.is_empty()).cloned().collect(),
-        strict: is_strict.then_some(Strict { quorum: settings.strict_quorum, timeout }),
+        peers: settings
+            .peer
+            .iter()
+            .filter(|peer| !peer.is_empty())
+            .cloned()
+            .collect(),
+        strict: is_strict.then_some(Strict {
+            quorum: settings.strict_quorum,
+            timeout,
+        }),
         daily_bytes_per_scope: megabytes(settings.peer_quota_mb) as u64,
         staging_bytes_per_peer: megabytes(settings.staging_mb) as u64,
         cache_bytes: megabytes(settings.cache_mb) / 8,
@@ -168,17 +213,28 @@ fn tls(settings: &Settings) -> Result<Option<Tls>> {
     let tls = match (&settings.tls_certificate, &settings.tls_key) {
         _ if settings.tls == TlsMode::Off => return Ok(None),
         (Some(certificate), Some(key)) => Tls::load(certificate, key),
-        (None, None) => Tls::generated(&settings.data, vec![host_name(), "localhost".into(), "127.0.0.1".into()]),
+        (None, None) => Tls::generated(
+            &settings.data,
+            vec![host_name(), "localhost".into(), "127.0.0.1".into()],
+        ),
         _ => bail!("--tls-certificate and --tls-key go together"),
     };
-    Ok(Some(tls.context("could not set up TLS")?.required(settings.tls == TlsMode::Required)))
+    Ok(Some(
+        tls.context("could not set up TLS")?
+            .required(settings.tls == TlsMode::Required),
+    ))
 }
 
 /// A given password is set at every start, which is also the way back in when one has been forgotten.
 fn set_first_login(engine: &Engine, user: &str) -> Result<()> {
     ensure!(!user.is_empty(), "--user must not be empty");
-    if let Some(password) = std::env::var_os("SIDING_PASSWORD").filter(|password| !password.is_empty()) {
-        engine.set_administrator(user, password.to_str().context("SIDING_PASSWORD must be UTF-8")?)?;
+    if let Some(password) =
+        std::env::var_os("SIDING_PASSWORD").filter(|password| !password.is_empty())
+    {
+        engine.set_administrator(
+            user,
+            password.to_str().context("SIDING_PASSWORD must be UTF-8")?,
+        )?;
     } else if !engine.has_logins() {
         let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
         // On standard output, so that it stays out of the log; and first, so that a crash cannot leave it unknown.

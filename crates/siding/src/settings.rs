@@ -33,16 +33,31 @@ pub struct Settings {
     #[arg(long, env = "SIDING_NAME", default_value_t = host_name())]
     pub name: String,
     /// Where PostgreSQL clients reach the node (TCP).
-    #[arg(long, env = "SIDING_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:5432")]
+    #[arg(
+        long,
+        env = "SIDING_LISTEN",
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:5432"
+    )]
     pub listen: String,
     /// Where peers reach the node (UDP). Without it the node only dials out.
     #[arg(long, env = "SIDING_SYNC_LISTEN", value_name = "HOST:PORT")]
     pub sync_listen: Option<String>,
     /// Enrol an empty folder in the invite's fleet, through a --peer.
-    #[arg(long, env = "SIDING_JOIN", value_name = "INVITE", hide_env_values = true)]
+    #[arg(
+        long,
+        env = "SIDING_JOIN",
+        value_name = "INVITE",
+        hide_env_values = true
+    )]
     pub join: Option<String>,
     /// A peer to stay in sync with. Repeat it, or separate several with commas.
-    #[arg(long, env = "SIDING_PEER", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "SIDING_PEER",
+        value_name = "HOST:PORT",
+        value_delimiter = ','
+    )]
     pub peer: Vec<String>,
     /// Commit a write only if every --peer has it on disk.
     #[arg(long, env = "SIDING_STRICT", value_parser = BoolishValueParser::new())]
@@ -51,14 +66,29 @@ pub struct Settings {
     #[arg(long, env = "SIDING_STRICT_QUORUM", value_name = "N")]
     pub strict_quorum: Option<usize>,
     /// A strict COMMIT answers within this time.
-    #[arg(long, env = "SIDING_STRICT_TIMEOUT_MS", value_name = "N", default_value_t = 5000)]
+    #[arg(
+        long,
+        env = "SIDING_STRICT_TIMEOUT_MS",
+        value_name = "N",
+        default_value_t = 5000
+    )]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub strict_timeout_ms: u32,
     /// The first login, which is an administrator.
-    #[arg(long, env = "SIDING_USER", value_name = "NAME", default_value = "siding")]
+    #[arg(
+        long,
+        env = "SIDING_USER",
+        value_name = "NAME",
+        default_value = "siding"
+    )]
     pub user: String,
     /// The database's name.
-    #[arg(long, env = "SIDING_DATABASE", value_name = "NAME", default_value = "siding")]
+    #[arg(
+        long,
+        env = "SIDING_DATABASE",
+        value_name = "NAME",
+        default_value = "siding"
+    )]
     pub database: String,
     /// The memory for caches and write buffers.
     #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
@@ -68,7 +98,12 @@ pub struct Settings {
     #[arg(long, env = "SIDING_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(64..))]
     pub memory_mb: Option<u32>,
     /// The time between two steps towards collecting deleted rows, which takes about six.
-    #[arg(long, env = "SIDING_COLLECT_EVERY_MS", value_name = "N", default_value_t = 5000)]
+    #[arg(
+        long,
+        env = "SIDING_COLLECT_EVERY_MS",
+        value_name = "N",
+        default_value_t = 5000
+    )]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub collect_every_ms: u32,
     /// Where to serve the status page, /metrics and /healthz.
@@ -76,20 +111,46 @@ pub struct Settings {
     pub http_listen: Option<String>,
 
     /// Whether SQL clients may, or must, use TLS.
-    #[arg(long, env = "SIDING_TLS", value_name = "MODE", default_value = "offered", help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_TLS",
+        value_name = "MODE",
+        default_value = "offered",
+        help_heading = "Security"
+    )]
     pub tls: TlsMode,
     /// A certificate chain in PEM. Without it, a self-signed one is kept as server.crt in the data folder.
-    #[arg(long, env = "SIDING_TLS_CERTIFICATE", value_name = "FILE", help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_TLS_CERTIFICATE",
+        value_name = "FILE",
+        help_heading = "Security"
+    )]
     pub tls_certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM.
-    #[arg(long, env = "SIDING_TLS_KEY", value_name = "FILE", help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_TLS_KEY",
+        value_name = "FILE",
+        help_heading = "Security"
+    )]
     pub tls_key: Option<PathBuf>,
     /// The most SQL sessions at once.
-    #[arg(long, env = "SIDING_MAX_CONNECTIONS", value_name = "N", default_value_t = 500)]
+    #[arg(
+        long,
+        env = "SIDING_MAX_CONNECTIONS",
+        value_name = "N",
+        default_value_t = 500
+    )]
     #[arg(value_parser = value_parser!(u16).range(1..), help_heading = "Security")]
     pub max_connections: u16,
     /// The largest message that a SQL client may send.
-    #[arg(long, env = "SIDING_MAX_MESSAGE_MB", value_name = "N", default_value_t = 256)]
+    #[arg(
+        long,
+        env = "SIDING_MAX_MESSAGE_MB",
+        value_name = "N",
+        default_value_t = 256
+    )]
     #[arg(value_parser = value_parser!(u16).range(1..=1024), help_heading = "Security")]
     pub max_message_mb: u16,
     /// The time that a SQL client has to log in.
@@ -102,17 +163,41 @@ pub struct Settings {
     )]
     pub login_timeout_ms: u32,
     /// The disk space that one peer's unfinished transfers may take.
-    #[arg(long, env = "SIDING_STAGING_MB", value_name = "N", default_value_t = 16_384, help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_STAGING_MB",
+        value_name = "N",
+        default_value_t = 16_384,
+        help_heading = "Security"
+    )]
     pub staging_mb: u32,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
-    #[arg(long, env = "SIDING_PEER_QUOTA_MB", value_name = "N", default_value_t = 4096, help_heading = "Security")]
+    #[arg(
+        long,
+        env = "SIDING_PEER_QUOTA_MB",
+        value_name = "N",
+        default_value_t = 4096,
+        help_heading = "Security"
+    )]
     pub peer_quota_mb: u32,
 
     /// What to log: a level, or levels by module, such as info,siding_net=debug.
-    #[arg(long, env = "SIDING_LOG", value_name = "FILTER", default_value = "info", help_heading = "Logging")]
+    #[arg(
+        long,
+        env = "SIDING_LOG",
+        value_name = "FILTER",
+        default_value = "info",
+        help_heading = "Logging"
+    )]
     pub log: Targets,
     /// How to write the log to standard error.
-    #[arg(long, env = "SIDING_LOG_FORMAT", value_name = "FORMAT", default_value = "text", help_heading = "Logging")]
+    #[arg(
+        long,
+        env = "SIDING_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text",
+        help_heading = "Logging"
+    )]
     pub log_format: LogFormat,
 }
 
@@ -120,7 +205,12 @@ pub struct Settings {
 #[derive(clap::Args)]
 pub struct Folder {
     /// The folder of the running node.
-    #[arg(long, env = "SIDING_DATA", value_name = "DIR", default_value = "/var/lib/siding")]
+    #[arg(
+        long,
+        env = "SIDING_DATA",
+        value_name = "DIR",
+        default_value = "/var/lib/siding"
+    )]
     pub data: PathBuf,
 }
 
@@ -138,38 +228,68 @@ pub enum LogFormat {
 }
 
 pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
+    rustix::system::uname()
+        .nodename()
+        .to_string_lossy()
+        .into_owned()
 }
 
 /// Gives `serve` the defaults of the file that the command line or the environment names, if any.
 pub fn with_file_defaults(command: Command) -> Result<Command> {
-    let lenient = command.clone().ignore_errors(true).try_get_matches().unwrap_or_default();
+    let lenient = command
+        .clone()
+        .ignore_errors(true)
+        .try_get_matches()
+        .unwrap_or_default();
     let serve = lenient.subcommand().filter(|(name, _)| *name == "serve");
-    let Some(path) = serve.and_then(|(_, serve)| serve.get_one::<PathBuf>("config")) else { return Ok(command) };
+    let Some(path) = serve.and_then(|(_, serve)| serve.get_one::<PathBuf>("config")) else {
+        return Ok(command);
+    };
     let apply = || -> Result<Command> {
         let file: toml::Table = std::fs::read_to_string(path)?.parse()?;
-        file.iter().try_fold(command, |command, (key, value)| set_default(command, key, value))
+        file.iter().try_fold(command, |command, (key, value)| {
+            set_default(command, key, value)
+        })
     };
     apply().with_context(|| format!("could not use {}", path.display()))
 }
 
 fn set_default(command: Command, key: &str, value: &toml::Value) -> Result<Command> {
     let option = key.replace('-', "_");
-    let serve = command.find_subcommand("serve").expect("there is such a command");
-    let Some(known) = serve.get_arguments().find(|known| *known.get_id() == option && option != "config") else {
+    let serve = command
+        .find_subcommand("serve")
+        .expect("there is such a command");
+    let Some(known) = serve
+        .get_arguments()
+        .find(|known| *known.get_id() == option && option != "config")
+    else {
         bail!("\"{key}\" is not an option; `siding serve --help` lists them")
     };
-    let text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let text = |value: &toml::Value| {
+        value
+            .as_str()
+            .map_or_else(|| value.to_string(), str::to_owned)
+    };
     let values: Vec<_> = match value.as_array() {
         Some(values) if option == "peer" => values.iter().map(text).collect(),
         _ => vec![text(value)],
     };
     // A debug build of clap panics at a default that is not valid, and a release build blames the command line.
-    let trial =
-        Command::new("siding").arg(clap::Arg::new(option.clone()).value_parser(known.get_value_parser().clone()));
-    if values.iter().any(|value| trial.clone().try_get_matches_from(["siding", "--", value]).is_err()) {
+    let trial = Command::new("siding")
+        .arg(clap::Arg::new(option.clone()).value_parser(known.get_value_parser().clone()));
+    if values.iter().any(|value| {
+        trial
+            .clone()
+            .try_get_matches_from(["siding", "--", value])
+            .is_err()
+    }) {
         bail!("{value} is not a valid value for \"{key}\"; see `siding serve --help`");
     }
-    let set = |option: clap::Arg| option.required(false).default_values(values).hide_default_value(true);
+    let set = |option: clap::Arg| {
+        option
+            .required(false)
+            .default_values(values)
+            .hide_default_value(true)
+    };
     Ok(command.mut_subcommand("serve", |serve| serve.mut_arg(&option, set)))
 }

@@ -7,8 +7,10 @@ use crate::control::{self, Request};
 use crate::settings::Folder;
 
 #[derive(clap::Args)]
-#[command(after_help = "Run it on the node's machine, as the node's user or as root. It needs no password, and works \
-                        while the node is catching up. From elsewhere, use the page at the node's --http-listen.")]
+#[command(
+    after_help = "Run it on the node's machine, as the node's user or as root. It needs no password, and works \
+                        while the node is catching up. From elsewhere, use the page at the node's --http-listen."
+)]
 pub struct Options {
     #[command(flatten)]
     folder: Folder,
@@ -29,13 +31,25 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let selection = Selection {
         search: options.search.clone().unwrap_or_default(),
-        show: if options.offline { Show::Offline } else { Show::All },
+        show: if options.offline {
+            Show::Offline
+        } else {
+            Show::All
+        },
         page: (!options.all && !options.json).then_some(1),
     };
-    let request = Request::Status { selection, json: options.json };
+    let request = Request::Status {
+        selection,
+        json: options.json,
+    };
     match control::ask(&options.folder.data, &request, std::io::stdout(), |_, _| ()) {
         // Whoever reads the output, such as `head`, has seen enough.
-        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe) => Ok(()),
+        Err(error)
+            if error.downcast_ref().map(std::io::Error::kind)
+                == Some(std::io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
         outcome => outcome,
     }
 }

@@ -67,7 +67,10 @@ impl Activity {
 
     /// Fails the running statement. Between statements it does nothing.
     pub fn cancel(&self) {
-        self.interrupt.raise(error!(QUERY_CANCELED, "canceling statement due to user request"));
+        self.interrupt.raise(error!(
+            QUERY_CANCELED,
+            "canceling statement due to user request"
+        ));
         (self.wake)();
     }
 
@@ -80,7 +83,11 @@ impl Activity {
 
     /// Fails once the session was told to end. Unlike an interrupt, that is never forgotten.
     pub fn check_alive(&self) -> Result<()> {
-        if self.terminated.load(Ordering::SeqCst) { Err(termination()) } else { Ok(()) }
+        if self.terminated.load(Ordering::SeqCst) {
+            Err(termination())
+        } else {
+            Ok(())
+        }
     }
 
     /// Takes those of a transaction's notifications that the session listens for.
@@ -88,7 +95,12 @@ impl Activity {
         let channels = self.channels.lock();
         let mut inbox = self.inbox.lock();
         let waiting = inbox.len();
-        inbox.extend(notifications.iter().filter(|sent| channels.contains(&sent.channel)).cloned());
+        inbox.extend(
+            notifications
+                .iter()
+                .filter(|sent| channels.contains(&sent.channel))
+                .cloned(),
+        );
         if waiting > INBOX_LIMIT {
             self.terminate();
         } else if inbox.len() > waiting {
@@ -99,7 +111,12 @@ impl Activity {
     /// The same, less those that are waiting already.
     pub fn remind(&self, notifications: &[Notification]) {
         let inbox = self.inbox.lock();
-        let news = Vec::from_iter(notifications.iter().filter(|sent| !inbox.contains(sent)).cloned());
+        let news = Vec::from_iter(
+            notifications
+                .iter()
+                .filter(|sent| !inbox.contains(sent))
+                .cloned(),
+        );
         drop(inbox);
         self.deliver(&news);
     }
@@ -125,5 +142,8 @@ impl Watch {
 }
 
 fn termination() -> Error {
-    error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+    error!(
+        ADMIN_SHUTDOWN,
+        "terminating connection due to administrator command"
+    )
 }

@@ -21,10 +21,18 @@ impl Runner {
             Statement::Data(statement) => self.start(statement, inputs),
             Statement::Definition(definition) => self.define(definition, inputs).map(Results::done),
             Statement::Show(name) => self.show_rows(name.as_deref()),
-            Statement::Fetch { cursor, direction, discard } => self.fetch(cursor, *direction, *discard),
-            Statement::Execute { name, arguments } => self.execute_prepared(name, arguments, inputs),
+            Statement::Fetch {
+                cursor,
+                direction,
+                discard,
+            } => self.fetch(cursor, *direction, *discard),
+            Statement::Execute { name, arguments } => {
+                self.execute_prepared(name, arguments, inputs)
+            }
             Statement::Call(call) => self.call_procedure(call, inputs),
-            Statement::Explain { options, statement } => self.explain(statement, explain_options(options)?, inputs),
+            Statement::Explain { options, statement } => {
+                self.explain(statement, explain_options(options)?, inputs)
+            }
             _ => self.command(statement, inputs).map(Results::done),
         }
     }
@@ -33,16 +41,26 @@ impl Runner {
     fn command(&self, statement: &Statement, inputs: Inputs) -> Result<&'static str> {
         let (outcome, tag) = match statement {
             Statement::Set { name, value, local } => {
-                self.needs_block("SET LOCAL").filter(|_| *local).into_iter().for_each(|warning| self.warn(warning));
-                (self.set(name, self.setting_text(name, value)?.as_deref(), *local), "SET")
+                self.needs_block("SET LOCAL")
+                    .filter(|_| *local)
+                    .into_iter()
+                    .for_each(|warning| self.warn(warning));
+                (
+                    self.set(name, self.setting_text(name, value)?.as_deref(), *local),
+                    "SET",
+                )
             }
             Statement::Reset(Some(name)) => (self.set(name, None, false), "RESET"),
             Statement::Reset(None) => (self.reset_all(), "RESET"),
             Statement::Transaction(TransactionControl::Set(modes)) => {
-                self.needs_block("SET TRANSACTION").into_iter().for_each(|warning| self.warn(warning));
+                self.needs_block("SET TRANSACTION")
+                    .into_iter()
+                    .for_each(|warning| self.warn(warning));
                 (self.set_modes(*modes), "SET")
             }
-            Statement::Transaction(TransactionControl::SetDefault(modes)) => (self.set_default_modes(*modes), "SET"),
+            Statement::Transaction(TransactionControl::SetDefault(modes)) => {
+                (self.set_default_modes(*modes), "SET")
+            }
             Statement::SetConstraints { names, deferred } => {
                 (self.set_constraints(names, *deferred), "SET CONSTRAINTS")
             }
@@ -50,28 +68,55 @@ impl Runner {
             Statement::Declare(cursor) => (self.declare(cursor, inputs), "DECLARE CURSOR"),
             Statement::Close(None) => (self.close(None), "CLOSE CURSOR ALL"),
             Statement::Close(name) => (self.close(name.as_deref()), "CLOSE CURSOR"),
-            Statement::Prepare { name, parameters, statement } => {
-                (self.prepare_as(name, parameters, statement), "PREPARE")
-            }
+            Statement::Prepare {
+                name,
+                parameters,
+                statement,
+            } => (self.prepare_as(name, parameters, statement), "PREPARE"),
             Statement::Deallocate(None) => (self.deallocate(None), "DEALLOCATE ALL"),
             Statement::Deallocate(name) => (self.deallocate(name.as_deref()), "DEALLOCATE"),
-            Statement::Listen(channel) => return Ok(self.deferring(Effect::Listen(channel.clone()), "LISTEN")),
-            Statement::Unlisten(channel) => return Ok(self.deferring(Effect::Unlisten(channel.clone()), "UNLISTEN")),
+            Statement::Listen(channel) => {
+                return Ok(self.deferring(Effect::Listen(channel.clone()), "LISTEN"));
+            }
+            Statement::Unlisten(channel) => {
+                return Ok(self.deferring(Effect::Unlisten(channel.clone()), "UNLISTEN"));
+            }
             Statement::Notify { channel, payload } => (self.notify(channel, payload), "NOTIFY"),
             Statement::Do { language, body } => (self.run_block(language.as_deref(), body), "DO"),
-            Statement::Lock { tables, mode, no_wait } => (self.lock(tables, *mode, *no_wait), "LOCK TABLE"),
-            Statement::Truncate { tables, restart_identity, cascade } => {
-                (self.truncate(tables, *restart_identity, *cascade), "TRUNCATE TABLE")
-            }
-            Statement::Vacuum { analyze_only: true, tables, .. } => (self.check_names(tables), "ANALYZE"),
-            Statement::Vacuum { tables, .. } => {
-                (self.check_outside_block("VACUUM").and(self.check_names(tables)), "VACUUM")
-            }
+            Statement::Lock {
+                tables,
+                mode,
+                no_wait,
+            } => (self.lock(tables, *mode, *no_wait), "LOCK TABLE"),
+            Statement::Truncate {
+                tables,
+                restart_identity,
+                cascade,
+            } => (
+                self.truncate(tables, *restart_identity, *cascade),
+                "TRUNCATE TABLE",
+            ),
+            Statement::Vacuum {
+                analyze_only: true,
+                tables,
+                ..
+            } => (self.check_names(tables), "ANALYZE"),
+            Statement::Vacuum { tables, .. } => (
+                self.check_outside_block("VACUUM")
+                    .and(self.check_names(tables)),
+                "VACUUM",
+            ),
             Statement::Reindex { target, .. } => (self.reindex(target), "REINDEX"),
             // Every commit is on disk already.
             Statement::Checkpoint => (Ok(()), "CHECKPOINT"),
-            Statement::Copy(_) => bail!(FEATURE_NOT_SUPPORTED, "cannot COPY to or from the client in a function"),
-            _ => bail!(FEATURE_NOT_SUPPORTED, "cannot begin or end a transaction in a function"),
+            Statement::Copy(_) => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot COPY to or from the client in a function"
+            ),
+            _ => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot begin or end a transaction in a function"
+            ),
         };
         outcome.map(|()| tag)
     }
@@ -89,15 +134,25 @@ impl Runner {
     ) -> Result<Option<Vec<OutputColumn>>> {
         Ok(match statement {
             Statement::Data(_) => planned,
-            Statement::Call(_) => planned.filter(|columns| !columns.iter().all(|column| column.ty.is(&Type::VOID))),
+            Statement::Call(_) => {
+                planned.filter(|columns| !columns.iter().all(|column| column.ty.is(&Type::VOID)))
+            }
             Statement::Show(name) => Some(show_columns(name.as_deref())),
             Statement::Explain { options, .. } => Some(explain_columns(explain_options(options)?)),
-            Statement::Execute { name, .. } => {
-                self.session.prepared_statement(name).ok().and_then(|found| found.columns.clone())
-            }
-            Statement::Fetch { cursor, discard: false, .. } => {
-                self.session.portal(cursor, "cursor").ok().and_then(|portal| portal.columns.clone())
-            }
+            Statement::Execute { name, .. } => self
+                .session
+                .prepared_statement(name)
+                .ok()
+                .and_then(|found| found.columns.clone()),
+            Statement::Fetch {
+                cursor,
+                discard: false,
+                ..
+            } => self
+                .session
+                .portal(cursor, "cursor")
+                .ok()
+                .and_then(|portal| portal.columns.clone()),
             _ => None,
         })
     }
@@ -114,8 +169,16 @@ impl Runner {
         Ok(Results::listed(show_columns(name), rows, "SHOW"))
     }
 
-    fn prepare_as(&self, name: &str, types: &[ast::TypeName], statement: &ast::DataStatement) -> Result<()> {
-        let types = types.iter().map(|ty| self.resolve_type(ty)).collect::<Result<_>>()?;
+    fn prepare_as(
+        &self,
+        name: &str,
+        types: &[ast::TypeName],
+        statement: &ast::DataStatement,
+    ) -> Result<()> {
+        let types = types
+            .iter()
+            .map(|ty| self.resolve_type(ty))
+            .collect::<Result<_>>()?;
         let text = Arc::clone(&self.session.activity.progress.lock().query);
         let mut statement = self.prepare(text, Some(Statement::Data(statement.clone())), types)?;
         statement.from_sql = true;
@@ -127,38 +190,76 @@ impl Runner {
             self.session.prepared_statement(name)?;
         }
         let stays = |other: &str| other.is_empty() || name.is_some_and(|name| name != other);
-        self.session.statements.borrow_mut().retain(|other, _| stays(other));
+        self.session
+            .statements
+            .borrow_mut()
+            .retain(|other, _| stays(other));
         Ok(())
     }
 
     fn arguments(&self, name: &str, given: &[ast::Expr], inputs: Inputs) -> Result<Vec<Value>> {
         let types = &self.session.prepared_statement(name)?.parameter_types;
         if given.len() != types.len() && !types.is_empty() {
-            bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
+            bail!(
+                SYNTAX_ERROR,
+                "wrong number of parameters for prepared statement \"{name}\""
+            );
         }
-        let evaluate =
-            |(argument, ty)| self.evaluate(argument, Some(ty), Inputs { cache: &PlanCache::default(), ..inputs });
-        given.iter().zip(types).map(|pair| Ok(evaluate(pair)?.0)).collect()
+        let evaluate = |(argument, ty)| {
+            self.evaluate(
+                argument,
+                Some(ty),
+                Inputs {
+                    cache: &PlanCache::default(),
+                    ..inputs
+                },
+            )
+        };
+        given
+            .iter()
+            .zip(types)
+            .map(|pair| Ok(evaluate(pair)?.0))
+            .collect()
     }
 
-    fn execute_prepared(&self, name: &str, arguments: &[ast::Expr], inputs: Inputs) -> Result<Results> {
+    fn execute_prepared(
+        &self,
+        name: &str,
+        arguments: &[ast::Expr],
+        inputs: Inputs,
+    ) -> Result<Results> {
         self.check_stack()?;
         let statement = self.session.prepared_statement(name)?;
-        let Some(tree) = &statement.tree else { return Ok(Results::done("EXECUTE")) };
-        let results = self.execute(tree, statement.inputs(&self.arguments(name, arguments, inputs)?))?;
+        let Some(tree) = &statement.tree else {
+            return Ok(Results::done("EXECUTE"));
+        };
+        let results = self.execute(
+            tree,
+            statement.inputs(&self.arguments(name, arguments, inputs)?),
+        )?;
         statement.check_columns(&results)?;
         Ok(results)
     }
 
-    fn explain(&self, statement: &Statement, options: ExplainOptions, inputs: Inputs) -> Result<Results> {
+    fn explain(
+        &self,
+        statement: &Statement,
+        options: ExplainOptions,
+        inputs: Inputs,
+    ) -> Result<Results> {
         self.check_stack()?;
         let plan = match statement {
             Statement::Data(statement) => self.plan(statement, inputs)?,
             Statement::Declare(cursor) => self.plan(&cursor.statement, inputs)?,
             Statement::Execute { name, arguments } => {
-                let (prepared, arguments) =
-                    (self.session.prepared_statement(name)?, self.arguments(name, arguments, inputs)?);
-                let tree = prepared.tree.as_ref().ok_or_else(|| Error::unsupported("EXPLAIN of an empty statement"))?;
+                let (prepared, arguments) = (
+                    self.session.prepared_statement(name)?,
+                    self.arguments(name, arguments, inputs)?,
+                );
+                let tree = prepared
+                    .tree
+                    .as_ref()
+                    .ok_or_else(|| Error::unsupported("EXPLAIN of an empty statement"))?;
                 return self.explain(tree, options, prepared.inputs(&arguments));
             }
             _ => return Err(Error::unsupported("EXPLAIN of this statement")),
@@ -180,18 +281,34 @@ impl Runner {
             bail!(
                 INVALID_PARAMETER_VALUE,
                 "channel name {}",
-                if channel.is_empty() { "cannot be empty" } else { "too long" }
+                if channel.is_empty() {
+                    "cannot be empty"
+                } else {
+                    "too long"
+                }
             );
         } else if payload.len() >= 8000 {
             bail!(INVALID_PARAMETER_VALUE, "payload string too long");
         }
         let process_id = self.session.activity.process_id;
-        let notification = Notification { process_id, channel: channel.into(), payload: payload.into() };
-        self.defer_holding(Effect::Notify(notification), &[channel.into(), payload.into()])
+        let notification = Notification {
+            process_id,
+            channel: channel.into(),
+            payload: payload.into(),
+        };
+        self.defer_holding(
+            Effect::Notify(notification),
+            &[channel.into(), payload.into()],
+        )
     }
 
     fn discard(&self, what: Discard) -> Result<&'static str> {
-        let drop_temporary = || self.drop_quietly(crate::ddl::contents_of_schema(&self.catalog(), TEMPORARY_SCHEMA));
+        let drop_temporary = || {
+            self.drop_quietly(crate::ddl::contents_of_schema(
+                &self.catalog(),
+                TEMPORARY_SCHEMA,
+            ))
+        };
         match what {
             // A plan is never stale, so there is nothing to gain by forgetting one.
             Discard::Plans => Ok("DISCARD PLANS"),
@@ -220,12 +337,16 @@ impl Runner {
         }
         let wait = if no_wait { Wait::Fail } else { Wait::Block };
         tables.iter().try_for_each(|name| {
-            self.lock_relation(name, mode, wait)?.map(drop).ok_or_else(|| undefined_relation(name))
+            self.lock_relation(name, mode, wait)?
+                .map(drop)
+                .ok_or_else(|| undefined_relation(name))
         })
     }
 
     fn set_constraints(&self, names: &[ast::Name], deferred: bool) -> Result<()> {
-        self.needs_block("SET CONSTRAINTS").into_iter().for_each(|warning| self.warn(warning));
+        self.needs_block("SET CONSTRAINTS")
+            .into_iter()
+            .for_each(|warning| self.warn(warning));
         let catalog = self.catalog();
         let mut chosen = Vec::new();
         for name in names {
@@ -233,31 +354,58 @@ impl Runner {
             let in_schema = |schema| {
                 let mut found = Vec::new();
                 for table in catalog.tables().filter(|table| table.schema == schema) {
-                    let constraints = table.constraints.iter().filter(|constraint| constraint.name == name.name);
-                    found.extend(constraints.map(|constraint| (constraint.oid, constraint.deferral)));
-                    let triggers = catalog.triggers(table.oid).iter().filter(|trigger| trigger.name == name.name);
-                    found.extend(triggers.filter_map(|trigger| Some((trigger.oid, trigger.deferral?))));
+                    let constraints = table
+                        .constraints
+                        .iter()
+                        .filter(|constraint| constraint.name == name.name);
+                    found.extend(
+                        constraints.map(|constraint| (constraint.oid, constraint.deferral)),
+                    );
+                    let triggers = catalog
+                        .triggers(table.oid)
+                        .iter()
+                        .filter(|trigger| trigger.name == name.name);
+                    found.extend(
+                        triggers.filter_map(|trigger| Some((trigger.oid, trigger.deferral?))),
+                    );
                 }
                 Some(found).filter(|found| !found.is_empty())
             };
             let Some(found) = self.schemas_for(name)?.into_iter().find_map(in_schema) else {
-                bail!(UNDEFINED_OBJECT, "constraint \"{}\" does not exist", name.name);
+                bail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{}\" does not exist",
+                    name.name
+                );
             };
-            if deferred && found.iter().any(|(_, deferral)| *deferral == Deferral::NotDeferrable) {
-                bail!(WRONG_OBJECT_TYPE, "constraint \"{}\" is not deferrable", name.name);
+            if deferred
+                && found
+                    .iter()
+                    .any(|(_, deferral)| *deferral == Deferral::NotDeferrable)
+            {
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "constraint \"{}\" is not deferrable",
+                    name.name
+                );
             }
             chosen.extend(found.iter().map(|(oid, _)| oid));
         }
-        self.transaction.set_constraints((!names.is_empty()).then_some(&chosen), deferred)?;
+        self.transaction
+            .set_constraints((!names.is_empty()).then_some(&chosen), deferred)?;
         self.fire_postponed(false)
     }
 
     /// All that VACUUM and ANALYZE have to do: the store compacts itself, and plans use only exact counts.
     fn check_names(&self, tables: &[(ast::Name, Vec<String>)]) -> Result<()> {
         for (name, columns) in tables {
-            let found = self.find_relation(name)?.ok_or_else(|| undefined_relation(name))?;
+            let found = self
+                .find_relation(name)?
+                .ok_or_else(|| undefined_relation(name))?;
             if let Found::Stored(siding_tables::catalog::Relation::Table(table)) = found {
-                columns.iter().try_for_each(|column| column_position(&table, column).map(drop))?;
+                columns
+                    .iter()
+                    .try_for_each(|column| column_position(&table, column).map(drop))?;
             }
         }
         Ok(())
@@ -269,37 +417,70 @@ impl Runner {
             ast::ReindexTarget::Index(name) | ast::ReindexTarget::Table(name) => {
                 self.check_names(&[(name.clone(), Vec::new())])?
             }
-            ast::ReindexTarget::Schema(name) => _ = self.schema_oid(name).ok_or_else(|| undefined_schema(name))?,
+            ast::ReindexTarget::Schema(name) => {
+                _ = self
+                    .schema_oid(name)
+                    .ok_or_else(|| undefined_schema(name))?
+            }
             ast::ReindexTarget::Database => {}
         }
-        let notice = error!(SUCCESSFUL_COMPLETION, "no index was rebuilt, as the store keeps its indexes compact");
-        self.notice(notice.with_hint("SELECT * FROM siding.check() compares every index with its rows."));
+        let notice = error!(
+            SUCCESSFUL_COMPLETION,
+            "no index was rebuilt, as the store keeps its indexes compact"
+        );
+        self.notice(
+            notice.with_hint("SELECT * FROM siding.check() compares every index with its rows."),
+        );
         Ok(())
     }
 }
 
 fn column(name: &str, ty: Type) -> OutputColumn {
-    OutputColumn { name: name.to_owned(), ty, origin: None }
+    OutputColumn {
+        name: name.to_owned(),
+        ty,
+        origin: None,
+    }
 }
 
 fn show_columns(name: Option<&str>) -> Vec<OutputColumn> {
     let Some(name) = name else {
-        return ["name", "setting", "description"].map(|name| column(name, Type::TEXT)).into();
+        return ["name", "setting", "description"]
+            .map(|name| column(name, Type::TEXT))
+            .into();
     };
-    let known = DEFINITIONS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name));
-    vec![column(known.map_or(name, |setting| setting.name), Type::TEXT)]
+    let known = DEFINITIONS
+        .iter()
+        .find(|setting| setting.name.eq_ignore_ascii_case(name));
+    vec![column(
+        known.map_or(name, |setting| setting.name),
+        Type::TEXT,
+    )]
 }
 
 fn explain_columns(options: ExplainOptions) -> Vec<OutputColumn> {
-    vec![column("QUERY PLAN", if options.json { Type::JSON } else { Type::TEXT })]
+    vec![column(
+        "QUERY PLAN",
+        if options.json { Type::JSON } else { Type::TEXT },
+    )]
 }
 
 fn explain_options(given: &[NamedOption]) -> Result<ExplainOptions> {
-    let mut options = ExplainOptions { costs: true, ..ExplainOptions::default() };
+    let mut options = ExplainOptions {
+        costs: true,
+        ..ExplainOptions::default()
+    };
     let (mut timing, mut summary) = (None, None);
     for NamedOption { name, value } in given {
-        let text = if let OptionValue::Text(text) = value { text.as_str() } else { "on" };
-        let flag = || parse_boolean(text).ok_or_else(|| error!(SYNTAX_ERROR, "{name} requires a Boolean value"));
+        let text = if let OptionValue::Text(text) = value {
+            text.as_str()
+        } else {
+            "on"
+        };
+        let flag = || {
+            parse_boolean(text)
+                .ok_or_else(|| error!(SYNTAX_ERROR, "{name} requires a Boolean value"))
+        };
         match (name.as_str(), text) {
             ("analyze", _) => options.analyze = flag()?,
             ("verbose", _) => options.verbose = flag()?,
@@ -310,13 +491,21 @@ fn explain_options(given: &[NamedOption]) -> Result<ExplainOptions> {
             // Each adds lines only where it has something to count, which here is nowhere.
             ("wal" | "settings", _) => _ = flag()?,
             ("format", "text" | "json") => options.json = text == "json",
-            ("format", "xml" | "yaml") => return Err(Error::unsupported(format_args!("EXPLAIN in {text}"))),
+            ("format", "xml" | "yaml") => {
+                return Err(Error::unsupported(format_args!("EXPLAIN in {text}")));
+            }
             ("format", _) => {
-                bail!(INVALID_PARAMETER_VALUE, "unrecognized value for EXPLAIN option \"format\": \"{text}\"")
+                bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "unrecognized value for EXPLAIN option \"format\": \"{text}\""
+                )
             }
             _ => bail!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{name}\""),
         }
     }
-    (options.timing, options.summary) = (timing.unwrap_or(options.analyze), summary.unwrap_or(options.analyze));
+    (options.timing, options.summary) = (
+        timing.unwrap_or(options.analyze),
+        summary.unwrap_or(options.analyze),
+    );
     Ok(options)
 }

@@ -19,33 +19,52 @@ use crate::statement::{Inputs, PlanCache};
 use crate::{Client, Format, Reply};
 
 /// Reads a value as a client sends it, in a parameter or a field of COPY.
-pub fn read_value(runner: &Runner, bytes: Option<&[u8]>, ty: &Type, format: Format) -> Result<Value> {
+pub fn read_value(
+    runner: &Runner,
+    bytes: Option<&[u8]>,
+    ty: &Type,
+    format: Format,
+) -> Result<Value> {
     match (bytes, format) {
         (Some(bytes), Format::Text) => Value::from_text(validate_utf8(bytes)?, ty, runner),
         (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, runner),
-        (None, _) if ty.as_domain().is_some() => Value::Null.cast(ty.base(), ty, Coercion::Assignment, runner),
+        (None, _) if ty.as_domain().is_some() => {
+            Value::Null.cast(ty.base(), ty, Coercion::Assignment, runner)
+        }
         (None, _) => Ok(Value::Null),
     }
 }
 
 impl Options {
     fn value_format(&self) -> Format {
-        if self.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
+        if self.format == CopyFormat::Binary {
+            Format::Binary
+        } else {
+            Format::Text
+        }
     }
 }
 
 /// The positions of the named columns, or of all that are not generated.
 fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
     if names.is_empty() {
-        return Ok((0..table.columns.len()).filter(|&position| table.columns[position].generated.is_none()).collect());
+        return Ok((0..table.columns.len())
+            .filter(|&position| table.columns[position].generated.is_none())
+            .collect());
     }
     let mut positions = Vec::new();
     for name in names {
         let position = column_position(table, name)?;
         if table.columns[position].generated.is_some() {
-            bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column");
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "column \"{name}\" is a generated column"
+            );
         } else if positions.contains(&position) {
-            bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            bail!(
+                DUPLICATE_COLUMN,
+                "column \"{name}\" specified more than once"
+            );
         }
         positions.push(position);
     }
@@ -56,42 +75,70 @@ impl Runner {
     /// Runs a COPY, and says how many rows it copied.
     pub fn copy(&self, copy: &CopyStatement, client: &mut dyn Client) -> Result<u64> {
         match &copy.direction {
-            CopyDirection::IntoTable { table, columns, filter } => {
+            CopyDirection::IntoTable {
+                table,
+                columns,
+                filter,
+            } => {
                 self.check_may_write("COPY FROM")?;
                 if let Ok(siding_query::Relation::View(view)) = self.readable_relation(table)
                     && !self.catalog().triggers(view.oid).is_empty()
                 {
-                    bail!(FEATURE_NOT_SUPPORTED, "COPY into a view with triggers is not supported");
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "COPY into a view with triggers is not supported"
+                    );
                 }
                 let table = self.lock_table(table, TableLock::RowExclusive)?;
                 Import::new(self, table, columns, filter.as_ref(), &copy.options)?.run(client)
             }
-            CopyDirection::OutOfTable { table: name, columns } => {
+            CopyDirection::OutOfTable {
+                table: name,
+                columns,
+            } => {
                 let table = self.lock_table(name, TableLock::AccessShare)?;
                 let target = |position: usize| ast::Target {
                     expr: ast::Expr::column(&table.columns[position].name),
                     alias: None,
                 };
                 let select = ast::Select {
-                    targets: copied_columns(&table, columns)?.into_iter().map(target).collect(),
-                    from: vec![ast::FromItem::Table { name: name.clone(), alias: None }],
+                    targets: copied_columns(&table, columns)?
+                        .into_iter()
+                        .map(target)
+                        .collect(),
+                    from: vec![ast::FromItem::Table {
+                        name: name.clone(),
+                        alias: None,
+                    }],
                     ..ast::Select::default()
                 };
-                let query = DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+                let query =
+                    DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
                 self.export(&query, &copy.options, client)
             }
             CopyDirection::OutOfQuery(query) => self.export(query, &copy.options, client),
         }
     }
 
-    fn export(&self, query: &DataStatement, options: &[NamedOption], client: &mut dyn Client) -> Result<u64> {
+    fn export(
+        &self,
+        query: &DataStatement,
+        options: &[NamedOption],
+        client: &mut dyn Client,
+    ) -> Result<u64> {
         let mut results = self.start(query, Inputs::new(&PlanCache::default(), &[], &[]))?;
         let Some(columns) = results.columns() else {
-            bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "COPY query must have a RETURNING clause"
+            );
         };
         let names: Vec<String> = columns.iter().map(|column| column.name.clone()).collect();
         let options = Options::new(options, &names, false)?;
-        client.send(Reply::CopyOut { format: options.value_format(), columns: names.len() })?;
+        client.send(Reply::CopyOut {
+            format: options.value_format(),
+            columns: names.len(),
+        })?;
         let mut writer = writer::Writer::new(&options, client);
         writer.start(&names)?;
         let mut count = 0;
@@ -125,33 +172,57 @@ impl<'a> Import<'a> {
     ) -> Result<Self> {
         let positions = copied_columns(&table, names)?;
         let columns = positions.iter().map(|&position| &table.columns[position]);
-        let fields: Vec<Field> = columns.map(|column| Field::new(&column.name, column.data_type.clone())).collect();
+        let fields: Vec<Field> = columns
+            .map(|column| Field::new(&column.name, column.data_type.clone()))
+            .collect();
         let names: Vec<String> = fields.iter().map(|field| field.name.clone()).collect();
         let bind = |filter| {
-            let bound =
-                siding_query::bind_expression(runner, filter, &table.name, &fields, "COPY FROM WHERE conditions")?;
+            let bound = siding_query::bind_expression(
+                runner,
+                filter,
+                &table.name,
+                &fields,
+                "COPY FROM WHERE conditions",
+            )?;
             bound.require(&Type::BOOL, "WHERE", runner)
         };
-        let (filter, options) = (filter.map(bind).transpose()?, Options::new(options, &names, true)?);
-        Ok(Self { runner, table, positions, fields, filter, options })
+        let (filter, options) = (
+            filter.map(bind).transpose()?,
+            Options::new(options, &names, true)?,
+        );
+        Ok(Self {
+            runner,
+            table,
+            positions,
+            fields,
+            filter,
+            options,
+        })
     }
 
     fn run(&self, client: &mut dyn Client) -> Result<u64> {
         let mut loader = Loader::new(self.runner, &self.table, &self.positions)?;
-        client.send(Reply::CopyIn { format: self.options.value_format(), columns: self.fields.len() })?;
+        client.send(Reply::CopyIn {
+            format: self.options.value_format(),
+            columns: self.fields.len(),
+        })?;
         let mut reader = Reader::new(&self.options);
         let (mut record, mut values, mut line) = (Record::default(), Vec::new(), 1u64);
         loop {
             let piece = client.receive_copy_data()?;
             self.runner.check_interrupt()?;
             reader.push(piece.as_deref())?;
-            while reader.next(&mut record).map_err(|error| error.with_context(self.place(line)))? {
+            while reader
+                .next(&mut record)
+                .map_err(|error| error.with_context(self.place(line)))?
+            {
                 self.runner.check_interrupt()?;
                 if line == 1 && self.options.header != Header::Absent {
                     self.check_header(&record)?;
                 } else {
                     self.convert(&record, line, &mut values)?;
-                    self.insert(&mut loader, &mut values).map_err(|error| error.with_context(self.place(line)))?;
+                    self.insert(&mut loader, &mut values)
+                        .map_err(|error| error.with_context(self.place(line)))?;
                 }
                 line += 1;
             }
@@ -175,22 +246,32 @@ impl<'a> Import<'a> {
 
     fn convert(&self, record: &Record, line: u64, values: &mut Vec<Value>) -> Result<()> {
         let count = record.fields().len();
-        let no_columns = self.fields.is_empty() && record.fields().all(|field| field.is_none_or(<[u8]>::is_empty));
+        let no_columns = self.fields.is_empty()
+            && record
+                .fields()
+                .all(|field| field.is_none_or(<[u8]>::is_empty));
         if count != self.fields.len() && !no_columns {
             let error = match self.fields.get(count) {
                 Some(field) => {
-                    siding_values::error!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", field.name)
+                    siding_values::error!(
+                        BAD_COPY_FILE_FORMAT,
+                        "missing data for column \"{}\"",
+                        field.name
+                    )
                 }
-                None => siding_values::error!(BAD_COPY_FILE_FORMAT, "extra data after last expected column"),
+                None => siding_values::error!(
+                    BAD_COPY_FILE_FORMAT,
+                    "extra data after last expected column"
+                ),
             };
             return Err(error.with_context(self.place(line)));
         }
         values.clear();
         for (bytes, field) in record.fields().zip(&self.fields) {
             let value = read_value(self.runner, bytes, &field.ty, self.options.value_format());
-            values.push(
-                value.map_err(|error| error.with_context(format!("{}, column {}", self.place(line), field.name)))?,
-            );
+            values.push(value.map_err(|error| {
+                error.with_context(format!("{}, column {}", self.place(line), field.name))
+            })?);
         }
         Ok(())
     }

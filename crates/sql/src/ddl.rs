@@ -41,23 +41,41 @@ impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         let tag = tag(statement);
-        if !matches!(statement, Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }) {
+        if !matches!(
+            statement,
+            Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }
+        ) {
             self.check_may_write(&tag)?;
         }
         match statement {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
-                return Ok(self.create_table_as(create, inputs)?.map_or(tag, |count| format!("SELECT {count}").into()));
+                return Ok(self
+                    .create_table_as(create, inputs)?
+                    .map_or(tag, |count| format!("SELECT {count}").into()));
             }
             Written::AlterTable(alter) => self.alter_table(alter),
             Written::CreateIndex(create) => self.create_index(create),
             Written::CreateView(create) => self.create_view(create),
-            Written::CreateSequence { name, persistence, if_not_exists, options } => {
-                self.create_sequence(name, *persistence, *if_not_exists, options)
-            }
-            Written::AlterSequence { name, if_exists, options } => self.alter_sequence(name, *if_exists, options),
-            Written::CreateSchema { name, owner, if_not_exists } => {
-                let name = name.clone().or_else(|| owner.as_ref().map(|owner| self.role_name(owner)));
+            Written::CreateSequence {
+                name,
+                persistence,
+                if_not_exists,
+                options,
+            } => self.create_sequence(name, *persistence, *if_not_exists, options),
+            Written::AlterSequence {
+                name,
+                if_exists,
+                options,
+            } => self.alter_sequence(name, *if_exists, options),
+            Written::CreateSchema {
+                name,
+                owner,
+                if_not_exists,
+            } => {
+                let name = name
+                    .clone()
+                    .or_else(|| owner.as_ref().map(|owner| self.role_name(owner)));
                 self.create_schema(&name.unwrap_or_default(), *if_not_exists)
             }
             Written::CreateEnum { name, labels } => self.create_enum(name, labels),
@@ -67,38 +85,62 @@ impl Runner {
             Written::CreateFunction(create) => self.create_function(create),
             Written::AlterFunction { function, options } => self.alter_function(function, options),
             Written::CreateTrigger(create) => self.create_trigger(create),
-            Written::CreateExtension { name, schema, if_not_exists } => {
-                self.create_extension(name, schema.as_deref(), *if_not_exists)
-            }
-            Written::Drop { objects, if_exists, cascade, concurrently } => {
+            Written::CreateExtension {
+                name,
+                schema,
+                if_not_exists,
+            } => self.create_extension(name, schema.as_deref(), *if_not_exists),
+            Written::Drop {
+                objects,
+                if_exists,
+                cascade,
+                concurrently,
+            } => {
                 if *concurrently {
                     self.check_outside_block("DROP INDEX CONCURRENTLY")?;
                 }
                 self.drop_objects(objects, *if_exists, *cascade)
             }
-            Written::Rename { object, new_name, if_exists, .. } => {
-                self.keeping_bound_bodies(|| self.rename(object, new_name, *if_exists))
-            }
-            Written::SetSchema { object, schema, if_exists } => {
-                self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists))
-            }
+            Written::Rename {
+                object,
+                new_name,
+                if_exists,
+                ..
+            } => self.keeping_bound_bodies(|| self.rename(object, new_name, *if_exists)),
+            Written::SetSchema {
+                object,
+                schema,
+                if_exists,
+            } => self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists)),
             // Roles belong to one node and objects to all, so no object has an owner.
-            Written::SetOwner { object: ast::Object::Database(_), .. } => Ok(()),
+            Written::SetOwner {
+                object: ast::Object::Database(_),
+                ..
+            } => Ok(()),
             Written::SetOwner { object, .. } => self.object(object).map(drop),
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
             Written::CreateRole { name, options } => self.create_role(name, options),
             Written::AlterRole { role, options } => self.alter_role(&self.role_name(role), options),
-            Written::SetDefault { database, role, setting } => {
-                self.set_default(database.as_deref(), role.as_ref(), setting.as_ref())
-            }
-            Written::DropRole { roles, if_exists } => {
-                roles.iter().try_for_each(|role| self.drop_role(&self.role_name(role), *if_exists))
-            }
+            Written::SetDefault {
+                database,
+                role,
+                setting,
+            } => self.set_default(database.as_deref(), role.as_ref(), setting.as_ref()),
+            Written::DropRole { roles, if_exists } => roles
+                .iter()
+                .try_for_each(|role| self.drop_role(&self.role_name(role), *if_exists)),
             Written::Grant(grant) => self.grant(grant),
-            Written::GrantRole { roles, members, revoke, .. } => self.grant_roles(roles, members, *revoke),
-            Written::RefreshMaterializedView { name, with_data, concurrently } => {
-                self.refresh(name, *with_data, *concurrently)
-            }
+            Written::GrantRole {
+                roles,
+                members,
+                revoke,
+                ..
+            } => self.grant_roles(roles, members, *revoke),
+            Written::RefreshMaterializedView {
+                name,
+                with_data,
+                concurrently,
+            } => self.refresh(name, *with_data, *concurrently),
             Written::CreateComposite { name, fields } => self.create_composite(name, fields),
         }?;
         Ok(tag)
@@ -136,20 +178,40 @@ impl Runner {
             return self.fail_or_skip(error, if_not_exists && self.schema_oid(name).is_some());
         }
         let oid = self.transaction.new_oid(ObjectKind::Schema, 0, name)?;
-        self.store(Definition::Schema(Schema { oid, name: name.to_owned() }))
+        self.store(Definition::Schema(Schema {
+            oid,
+            name: name.to_owned(),
+        }))
     }
 }
 
 fn tag(statement: &Written) -> Cow<'static, str> {
-    let about = |verb: &str, object: &ast::Object| format!("{verb} {}", object::noun(object).to_uppercase()).into();
+    let about = |verb: &str, object: &ast::Object| {
+        format!("{verb} {}", object::noun(object).to_uppercase()).into()
+    };
     let fixed = match statement {
-        Written::AlterTable(alter) => return about("ALTER", &ast::Object::Relation(alter.kind, alter.name.clone())),
-        Written::AlterFunction { function, .. } => return about("ALTER", &ast::Object::Function(function.clone())),
-        Written::Drop { objects, .. } => return objects.first().map_or("DROP".into(), |object| about("DROP", object)),
-        Written::Rename { within: Some(kind), .. } => {
+        Written::AlterTable(alter) => {
+            return about(
+                "ALTER",
+                &ast::Object::Relation(alter.kind, alter.name.clone()),
+            );
+        }
+        Written::AlterFunction { function, .. } => {
+            return about("ALTER", &ast::Object::Function(function.clone()));
+        }
+        Written::Drop { objects, .. } => {
+            return objects
+                .first()
+                .map_or("DROP".into(), |object| about("DROP", object));
+        }
+        Written::Rename {
+            within: Some(kind), ..
+        } => {
             return about("ALTER", &ast::Object::Relation(*kind, Default::default()));
         }
-        Written::Rename { object, .. } | Written::SetSchema { object, .. } | Written::SetOwner { object, .. } => {
+        Written::Rename { object, .. }
+        | Written::SetSchema { object, .. }
+        | Written::SetOwner { object, .. } => {
             return about("ALTER", object);
         }
         Written::CreateTable(_) => "CREATE TABLE",
@@ -173,7 +235,9 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::CreateRole { .. } => "CREATE ROLE",
         Written::SetDefault { role: None, .. } => "ALTER DATABASE",
         Written::AlterRole { .. } | Written::SetDefault { .. } => "ALTER ROLE",
-        Written::Grant(grant) if grant.target == ast::GrantTarget::Future => "ALTER DEFAULT PRIVILEGES",
+        Written::Grant(grant) if grant.target == ast::GrantTarget::Future => {
+            "ALTER DEFAULT PRIVILEGES"
+        }
         Written::DropRole { .. } => "DROP ROLE",
         Written::Grant(grant) if grant.revoke => "REVOKE",
         Written::Grant(_) => "GRANT",

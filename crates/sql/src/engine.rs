@@ -73,7 +73,9 @@ impl Engine {
             facts: Mutex::default(),
             sessions: Mutex::default(),
         });
-        engine.database.start_upkeep(Arc::new(Unattended(Arc::downgrade(&engine))))?;
+        engine
+            .database
+            .start_upkeep(Arc::new(Unattended(Arc::downgrade(&engine))))?;
         crate::merges::announce(&engine);
         Ok(engine)
     }
@@ -91,12 +93,22 @@ impl Engine {
     /// The login with this name, if this is its password. It takes as long for a name that is unknown.
     pub fn check_password(&self, name: &str, password: &str) -> Option<Login> {
         let login = self.logins.roles().get(name).map(|role| role.login());
-        Verifier::fits(login.as_ref().and_then(|login| login.verifier.as_ref()), password).then_some(login?)
+        Verifier::fits(
+            login.as_ref().and_then(|login| login.verifier.as_ref()),
+            password,
+        )
+        .then_some(login?)
     }
 
     /// Some superuser, for the node's own queries.
     pub fn administrator(&self) -> Login {
-        self.logins.roles().values().find(|role| role.superuser).cloned().unwrap_or_default().login()
+        self.logins
+            .roles()
+            .values()
+            .find(|role| role.superuser)
+            .cloned()
+            .unwrap_or_default()
+            .login()
     }
 
     pub fn database_name(&self) -> &str {
@@ -118,7 +130,9 @@ impl Engine {
         if self.sessions.lock().shutting_down {
             bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
         }
-        let starting = |reason| error!(CANNOT_CONNECT_NOW, "the database system is starting up").with_detail(reason);
+        let starting = |reason| {
+            error!(CANNOT_CONNECT_NOW, "the database system is starting up").with_detail(reason)
+        };
         self.network.readiness().map_err(starting)
     }
 
@@ -127,9 +141,11 @@ impl Engine {
         self.readiness()?;
         if startup.database != self.database_name {
             let hint = format!("This node's database is \"{}\".", self.database_name);
-            return Err(
-                error!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", startup.database).with_hint(hint)
-            );
+            return Err(error!(
+                INVALID_CATALOG_NAME,
+                "database \"{}\" does not exist", startup.database
+            )
+            .with_hint(hint));
         }
         let parameters = std::mem::take(&mut startup.parameters);
         let connection = self.database.connect();
@@ -137,27 +153,38 @@ impl Engine {
             let mut sessions = self.sessions.lock();
             let process_id = sessions.next_process_id();
             let activity = Arc::new(Activity::new(process_id, startup, &connection));
-            sessions.by_process_id.insert(process_id, Arc::clone(&activity));
+            sessions
+                .by_process_id
+                .insert(process_id, Arc::clone(&activity));
             if sessions.shutting_down {
                 activity.terminate();
             }
             activity
         };
         let process_id = activity.process_id;
-        Session::new(Arc::clone(self), connection, activity, &parameters).inspect_err(|_| self.disconnect(process_id))
+        Session::new(Arc::clone(self), connection, activity, &parameters)
+            .inspect_err(|_| self.disconnect(process_id))
     }
 
     /// The process ids of the sessions whose locks a session is waiting for.
     pub(crate) fn blockers_of(&self, process_id: i32) -> Vec<i32> {
-        let blockers = self.activity(process_id).map_or(Vec::new(), |it| self.database.blockers_of(it.connection));
+        let blockers = self
+            .activity(process_id)
+            .map_or(Vec::new(), |it| self.database.blockers_of(it.connection));
         let sessions = self.sessions.lock();
-        let blocking = sessions.by_process_id.values().filter(|other| blockers.contains(&other.connection));
+        let blocking = sessions
+            .by_process_id
+            .values()
+            .filter(|other| blockers.contains(&other.connection));
         blocking.map(|other| other.process_id).collect()
     }
 
     /// Cancels the running statement of the session that has this key, if there is one.
     pub fn cancel(&self, process_id: i32, secret: i32) {
-        if let Some(activity) = self.activity(process_id).filter(|activity| activity.secret == secret) {
+        if let Some(activity) = self
+            .activity(process_id)
+            .filter(|activity| activity.secret == secret)
+        {
             activity.cancel();
         }
     }
@@ -166,7 +193,10 @@ impl Engine {
     pub fn shut_down(&self) {
         let mut sessions = self.sessions.lock();
         sessions.shutting_down = true;
-        sessions.by_process_id.values().for_each(|activity| activity.terminate());
+        sessions
+            .by_process_id
+            .values()
+            .for_each(|activity| activity.terminate());
     }
 
     pub(crate) fn disconnect(&self, process_id: i32) {
@@ -178,12 +208,21 @@ impl Engine {
     }
 
     pub(crate) fn activities(&self) -> Vec<Arc<Activity>> {
-        self.sessions.lock().by_process_id.values().cloned().collect()
+        self.sessions
+            .lock()
+            .by_process_id
+            .values()
+            .cloned()
+            .collect()
     }
 
     /// The lock is held throughout, so that all listeners hear transactions in one order.
     pub(crate) fn notify(&self, notifications: &[Notification]) {
-        self.sessions.lock().by_process_id.values().for_each(|activity| activity.deliver(notifications));
+        self.sessions
+            .lock()
+            .by_process_id
+            .values()
+            .for_each(|activity| activity.deliver(notifications));
     }
 
     pub(crate) fn new_transaction_id(&self) -> i64 {

@@ -67,14 +67,18 @@ impl Available {
 
     /// Whether this is its type, or the array of that.
     pub fn has_type(&self, ty: &Type) -> bool {
-        self.ty.as_ref().is_some_and(|own| own.is(ty) || own.array().is_ok_and(|array| array.is(ty)))
+        self.ty
+            .as_ref()
+            .is_some_and(|own| own.is(ty) || own.array().is_ok_and(|array| array.is(ty)))
     }
 }
 
 /// The extensions that have been created.
 pub fn installed(catalog: &Catalog) -> impl Iterator<Item = (&Extension, &'static Available)> {
     let known = |name: &str| AVAILABLE.iter().find(|available| available.name == name);
-    catalog.extensions().filter_map(move |extension| Some((extension, known(&extension.name)?)))
+    catalog
+        .extensions()
+        .filter_map(move |extension| Some((extension, known(&extension.name)?)))
 }
 
 pub fn is_extension_type(ty: &Type) -> bool {
@@ -83,43 +87,77 @@ pub fn is_extension_type(ty: &Type) -> bool {
 
 /// The extension that has brought this type, if one has.
 pub fn of_type<'a>(catalog: &'a Catalog, ty: &Type) -> Option<&'a Extension> {
-    installed(catalog).find(|(_, available)| available.has_type(ty)).map(|(extension, _)| extension)
+    installed(catalog)
+        .find(|(_, available)| available.has_type(ty))
+        .map(|(extension, _)| extension)
 }
 
 /// The extension that has brought the built-in functions of this name, if one has.
 pub fn of_function<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Extension> {
-    installed(catalog).find(|(_, available)| available.has_function(name)).map(|(extension, _)| extension)
+    installed(catalog)
+        .find(|(_, available)| available.has_function(name))
+        .map(|(extension, _)| extension)
 }
 
 /// Whether the built-in functions of this name belong to an extension that has not been created.
 pub fn is_dormant(catalog: &Catalog, name: &str) -> bool {
     // PostgreSQL has this one itself, as well as in `pgcrypto`.
     name != "gen_random_uuid"
-        && AVAILABLE.iter().any(|available| available.has_function(name))
+        && AVAILABLE
+            .iter()
+            .any(|available| available.has_function(name))
         && of_function(catalog, name).is_none()
 }
 
 /// The error for a function that an extension should have brought.
 pub fn missing_function(catalog: &Catalog, name: &str) -> Option<Error> {
-    let lacks = installed(catalog).any(|(_, available)| available.missing.split(' ').any(|missing| missing == name));
+    let lacks = installed(catalog)
+        .any(|(_, available)| available.missing.split(' ').any(|missing| missing == name));
     lacks.then(|| Error::unsupported(format_args!("the function {name}")))
 }
 
 impl Runner {
-    pub fn create_extension(&self, name: &str, schema: Option<&str>, if_not_exists: bool) -> Result<()> {
+    pub fn create_extension(
+        &self,
+        name: &str,
+        schema: Option<&str>,
+        if_not_exists: bool,
+    ) -> Result<()> {
         if name == "plpgsql" || self.extension(name).is_ok() {
-            return self.fail_or_skip(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists"), if_not_exists);
+            return self.fail_or_skip(
+                error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists"),
+                if_not_exists,
+            );
         }
         let available = AVAILABLE.iter().find(|available| available.name == name);
-        let available = available.ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
-        let schema = self.creation_schema(&Name { schema: schema.map(str::to_owned), ..Name::bare(name) }, false)?;
+        let available = available
+            .ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
+        let schema = self.creation_schema(
+            &Name {
+                schema: schema.map(str::to_owned),
+                ..Name::bare(name)
+            },
+            false,
+        )?;
         let oid = self.transaction.new_oid(ObjectKind::Extension, 0, name)?;
-        self.transaction.define(Definition::Extension(Extension { oid, schema, name: name.to_owned() }), self)?;
-        self.transaction.set_comment(oid, 0, Some(available.comment.to_owned()))
+        self.transaction.define(
+            Definition::Extension(Extension {
+                oid,
+                schema,
+                name: name.to_owned(),
+            }),
+            self,
+        )?;
+        self.transaction
+            .set_comment(oid, 0, Some(available.comment.to_owned()))
     }
 
     pub fn extension(&self, name: &str) -> Result<Oid> {
-        let found = self.catalog().extensions().find(|extension| extension.name == name).map(|extension| extension.oid);
+        let found = self
+            .catalog()
+            .extensions()
+            .find(|extension| extension.name == name)
+            .map(|extension| extension.oid);
         found.ok_or_else(|| error!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist"))
     }
 }

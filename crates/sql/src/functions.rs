@@ -34,64 +34,149 @@ pub fn void(outcome: Result<()>) -> Result<Value> {
 }
 
 fn declare_session(library: &mut Library) {
-    let version = |_: &Call| Ok(format!("PostgreSQL 15.0 (Siding {})", env!("CARGO_PKG_VERSION")).into());
+    let version =
+        |_: &Call| Ok(format!("PostgreSQL 15.0 (Siding {})", env!("CARGO_PKG_VERSION")).into());
     library.scalar("version() -> text", version).stable();
     library
-        .scalar("current_database() -> name", |call| Ok(Value::text(&runner(call)?.engine().database_name)))
+        .scalar("current_database() -> name", |call| {
+            Ok(Value::text(&runner(call)?.engine().database_name))
+        })
         .stable();
-    library.scalar("current_user() -> name", |call| Ok(runner(call)?.current_user().into())).stable();
-    library.scalar("session_user() -> name", |call| Ok(runner(call)?.session_user().into())).stable();
-    library.scalar("current_schema() -> name", |call| Ok(schemas(call, false)?.into_iter().next().into())).stable();
-    library.scalar("current_schemas(bool) -> name[]", |call| Ok(Value::array(schemas(call, call.bool(0))?))).stable();
+    library
+        .scalar("current_user() -> name", |call| {
+            Ok(runner(call)?.current_user().into())
+        })
+        .stable();
+    library
+        .scalar("session_user() -> name", |call| {
+            Ok(runner(call)?.session_user().into())
+        })
+        .stable();
+    library
+        .scalar("current_schema() -> name", |call| {
+            Ok(schemas(call, false)?.into_iter().next().into())
+        })
+        .stable();
+    library
+        .scalar("current_schemas(bool) -> name[]", |call| {
+            Ok(Value::array(schemas(call, call.bool(0))?))
+        })
+        .stable();
     library
         .scalar("current_query() -> text", |call| {
-            Ok(Value::text(&runner(call)?.session.activity.progress.lock().query))
+            Ok(Value::text(
+                &runner(call)?.session.activity.progress.lock().query,
+            ))
         })
         .volatile();
-    library.scalar("current_setting(text) -> text", |call| runner(call)?.show(call.text(0)).map(Value::from)).stable();
-    library.scalar("current_setting(text, bool) -> text", setting_if_any).stable();
-    library.scalar("set_config(text, text, bool) -> text", set_config).volatile().accepts_null();
     library
-        .scalar("pg_client_encoding() -> name", |call| runner(call)?.show("client_encoding").map(Value::from))
+        .scalar("current_setting(text) -> text", |call| {
+            runner(call)?.show(call.text(0)).map(Value::from)
+        })
         .stable();
-    library.scalar("getdatabaseencoding() -> name", |_| Ok("UTF8".into())).stable();
-    library.scalar("pg_is_in_recovery() -> bool", |_| Ok(false.into())).volatile();
+    library
+        .scalar("current_setting(text, bool) -> text", setting_if_any)
+        .stable();
+    library
+        .scalar("set_config(text, text, bool) -> text", set_config)
+        .volatile()
+        .accepts_null();
+    library
+        .scalar("pg_client_encoding() -> name", |call| {
+            runner(call)?.show("client_encoding").map(Value::from)
+        })
+        .stable();
+    library
+        .scalar("getdatabaseencoding() -> name", |_| Ok("UTF8".into()))
+        .stable();
+    library
+        .scalar("pg_is_in_recovery() -> bool", |_| Ok(false.into()))
+        .volatile();
     library
         .scalar("pg_postmaster_start_time() -> timestamptz", |call| {
             Ok(Value::TimestampTz(runner(call)?.engine().started_at))
         })
         .stable();
-    library.scalar("inet_client_addr() -> inet", |call| inet(call, runner(call)?.session.activity.address)).stable();
-    library.scalar("pg_backend_pid() -> int4", |call| Ok(runner(call)?.session.activity.process_id.into())).stable();
     library
-        .scalar("inet_client_port() -> int4", |call| {
-            Ok(runner(call)?.session.activity.address.map(|it| i32::from(it.port())).into())
+        .scalar("inet_client_addr() -> inet", |call| {
+            inet(call, runner(call)?.session.activity.address)
         })
         .stable();
     library
-        .scalar("inet_server_addr() -> inet", |call| inet(call, runner(call)?.session.activity.server_address))
+        .scalar("pg_backend_pid() -> int4", |call| {
+            Ok(runner(call)?.session.activity.process_id.into())
+        })
+        .stable();
+    library
+        .scalar("inet_client_port() -> int4", |call| {
+            Ok(runner(call)?
+                .session
+                .activity
+                .address
+                .map(|it| i32::from(it.port()))
+                .into())
+        })
+        .stable();
+    library
+        .scalar("inet_server_addr() -> inet", |call| {
+            inet(call, runner(call)?.session.activity.server_address)
+        })
         .stable();
     library
         .scalar("inet_server_port() -> int4", |call| {
-            Ok(runner(call)?.session.activity.server_address.map(|it| i32::from(it.port())).into())
+            Ok(runner(call)?
+                .session
+                .activity
+                .server_address
+                .map(|it| i32::from(it.port()))
+                .into())
         })
         .stable();
-    library.scalar("pg_cancel_backend(int4) -> bool", |call| signal(call, Activity::cancel)).volatile();
     library
-        .scalar("pg_terminate_backend(pid int4, timeout int8 = 0) -> bool", |call| {
-            signal(call, |activity| {
-                tracing::info!(activity.process_id, "ending a session at the request of pg_terminate_backend");
-                activity.terminate();
-            })
+        .scalar("pg_cancel_backend(int4) -> bool", |call| {
+            signal(call, Activity::cancel)
         })
         .volatile();
-    library.scalar("pg_blocking_pids(int4) -> int4[]", blocking_sessions).volatile();
-    library.scalar("pg_trigger_depth() -> int4", |call| Ok(runner(call)?.triggers.depth().into())).stable();
-    library.scalar("txid_current() -> int8", |call| Ok(runner(call)?.id().into())).stable();
-    library.scalar("pg_current_xact_id() -> xid8", |call| Ok(runner(call)?.id().into())).stable();
-    library.scalar("pg_notify(text, text) -> void", notify).volatile().accepts_null();
     library
-        .set("pg_listening_channels() -> text", |call| call.rows(runner(call)?.session.activity.channels.lock().iter()))
+        .scalar(
+            "pg_terminate_backend(pid int4, timeout int8 = 0) -> bool",
+            |call| {
+                signal(call, |activity| {
+                    tracing::info!(
+                        activity.process_id,
+                        "ending a session at the request of pg_terminate_backend"
+                    );
+                    activity.terminate();
+                })
+            },
+        )
+        .volatile();
+    library
+        .scalar("pg_blocking_pids(int4) -> int4[]", blocking_sessions)
+        .volatile();
+    library
+        .scalar("pg_trigger_depth() -> int4", |call| {
+            Ok(runner(call)?.triggers.depth().into())
+        })
+        .stable();
+    library
+        .scalar("txid_current() -> int8", |call| {
+            Ok(runner(call)?.id().into())
+        })
+        .stable();
+    library
+        .scalar("pg_current_xact_id() -> xid8", |call| {
+            Ok(runner(call)?.id().into())
+        })
+        .stable();
+    library
+        .scalar("pg_notify(text, text) -> void", notify)
+        .volatile()
+        .accepts_null();
+    library
+        .set("pg_listening_channels() -> text", |call| {
+            call.rows(runner(call)?.session.activity.channels.lock().iter())
+        })
         .stable();
 }
 
@@ -101,17 +186,23 @@ fn schemas(call: &Call, implicit_too: bool) -> Result<Vec<String>> {
     if implicit_too && !path.contains(&crate::names::CATALOG_SCHEMA) {
         path.insert(0, crate::names::CATALOG_SCHEMA);
     }
-    Ok(path.into_iter().filter_map(|schema| runner.schema_name(schema)).collect())
+    Ok(path
+        .into_iter()
+        .filter_map(|schema| runner.schema_name(schema))
+        .collect())
 }
 
 fn setting_if_any(call: &Call) -> Result<Value> {
-    runner(call)?.show(call.text(0)).map(Value::from).or_else(|error| {
-        if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT {
-            Ok(Value::Null)
-        } else {
-            Err(error)
-        }
-    })
+    runner(call)?
+        .show(call.text(0))
+        .map(Value::from)
+        .or_else(|error| {
+            if call.bool(1) && error.state == siding_values::SqlState::UNDEFINED_OBJECT {
+                Ok(Value::Null)
+            } else {
+                Err(error)
+            }
+        })
 }
 
 fn blocking_sessions(call: &Call) -> Result<Value> {
@@ -120,13 +211,18 @@ fn blocking_sessions(call: &Call) -> Result<Value> {
 }
 
 fn set_config(call: &Call) -> Result<Value> {
-    let name = call.value(0).as_str().ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"))?;
+    let name = call
+        .value(0)
+        .as_str()
+        .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"))?;
     runner(call)?.set(name, call.value(1).as_str(), call.value(2).is_true())?;
     runner(call)?.show(name).map(Value::from)
 }
 
 fn inet(call: &Call, address: Option<std::net::SocketAddr>) -> Result<Value> {
-    address.map_or(Ok(Value::Null), |address| Value::from_text(&address.ip().to_string(), call.result, call.context))
+    address.map_or(Ok(Value::Null), |address| {
+        Value::from_text(&address.ip().to_string(), call.result, call.context)
+    })
 }
 
 fn notify(call: &Call) -> Result<Value> {
@@ -137,7 +233,11 @@ fn notify(call: &Call) -> Result<Value> {
 fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
     let runner = runner(call)?;
     let Some(target) = runner.engine().activity(call.int(0) as i32) else {
-        runner.warn(error!(WARNING, "PID {} is not a PostgreSQL backend process", call.int(0)));
+        runner.warn(error!(
+            WARNING,
+            "PID {} is not a PostgreSQL backend process",
+            call.int(0)
+        ));
         return Ok(false.into());
     };
     if target.user != runner.current_user() {
@@ -148,13 +248,36 @@ fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
 }
 
 fn declare_sequences(library: &mut Library) {
-    library.scalar("nextval(regclass) -> int8", next_value).volatile();
-    library.scalar("currval(regclass) -> int8", |call| current_value(call, Some(sequence(call)?))).volatile();
-    library.scalar("lastval() -> int8", |call| current_value(call, None)).volatile();
-    library.scalar("setval(regclass, int8) -> int8", |call| set_value(call, true)).volatile();
-    library.scalar("setval(regclass, int8, bool) -> int8", |call| set_value(call, call.bool(2))).volatile();
-    library.scalar("pg_sequence_last_value(regclass) -> int8", last_value).volatile();
-    library.scalar("pg_get_serial_sequence(text, text) -> text", serial_sequence).stable();
+    library
+        .scalar("nextval(regclass) -> int8", next_value)
+        .volatile();
+    library
+        .scalar("currval(regclass) -> int8", |call| {
+            current_value(call, Some(sequence(call)?))
+        })
+        .volatile();
+    library
+        .scalar("lastval() -> int8", |call| current_value(call, None))
+        .volatile();
+    library
+        .scalar("setval(regclass, int8) -> int8", |call| {
+            set_value(call, true)
+        })
+        .volatile();
+    library
+        .scalar("setval(regclass, int8, bool) -> int8", |call| {
+            set_value(call, call.bool(2))
+        })
+        .volatile();
+    library
+        .scalar("pg_sequence_last_value(regclass) -> int8", last_value)
+        .volatile();
+    library
+        .scalar(
+            "pg_get_serial_sequence(text, text) -> text",
+            serial_sequence,
+        )
+        .stable();
 }
 
 /// The first argument, if it is a sequence.
@@ -162,28 +285,47 @@ fn sequence(call: &Call) -> Result<Oid> {
     match runner(call)?.catalog().relation(call.oid(0)) {
         Some(Relation::Sequence(sequence)) => Ok(sequence.oid),
         Some(other) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
-        None => bail!(UNDEFINED_TABLE, "could not open relation with OID {}", call.oid(0)),
+        None => bail!(
+            UNDEFINED_TABLE,
+            "could not open relation with OID {}",
+            call.oid(0)
+        ),
     }
 }
 
 /// Any transaction may change a temporary sequence.
 fn check_may_change(call: &Call, command: &str) -> Result<()> {
     let runner = runner(call)?;
-    let is_temporary = || runner.catalog().sequence(call.oid(0)).is_some_and(|it| it.schema == TEMPORARY_SCHEMA);
-    runner.check_may_change_sequence(command).or_else(|error| if is_temporary() { Ok(()) } else { Err(error) })
+    let is_temporary = || {
+        runner
+            .catalog()
+            .sequence(call.oid(0))
+            .is_some_and(|it| it.schema == TEMPORARY_SCHEMA)
+    };
+    runner
+        .check_may_change_sequence(command)
+        .or_else(|error| if is_temporary() { Ok(()) } else { Err(error) })
 }
 
 fn next_value(call: &Call) -> Result<Value> {
     check_may_change(call, "nextval()")?;
-    runner(call)?.transaction.next_value(sequence(call)?).map(Value::from)
+    runner(call)?
+        .transaction
+        .next_value(sequence(call)?)
+        .map(Value::from)
 }
 
 fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
     let runner = runner(call)?;
     let missing = || {
         let name = sequence.and_then(|oid| Some(runner.catalog().sequence(oid)?.name.clone()));
-        let what = name.map_or("lastval".to_owned(), |name| format!("currval of sequence \"{name}\""));
-        error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{what} is not yet defined in this session")
+        let what = name.map_or("lastval".to_owned(), |name| {
+            format!("currval of sequence \"{name}\"")
+        });
+        error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "{what} is not yet defined in this session"
+        )
     };
     let current = runner.session.connection.current_value(sequence);
     current
@@ -193,28 +335,43 @@ fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
 }
 
 fn last_value(call: &Call) -> Result<Value> {
-    let (last_value, is_called) = runner(call)?.transaction.sequence_position(sequence(call)?)?;
+    let (last_value, is_called) = runner(call)?
+        .transaction
+        .sequence_position(sequence(call)?)?;
     Ok(is_called.then_some(last_value).into())
 }
 
 fn set_value(call: &Call, is_called: bool) -> Result<Value> {
     check_may_change(call, "setval()")?;
-    runner(call)?.transaction.set_value(sequence(call)?, call.int(1), is_called)?;
+    runner(call)?
+        .transaction
+        .set_value(sequence(call)?, call.int(1), is_called)?;
     Ok(call.value(1).clone())
 }
 
 fn serial_sequence(call: &Call) -> Result<Value> {
     let (runner, name) = (runner(call)?, parse_name(call.text(0))?);
-    let Found::Stored(Relation::Table(table)) =
-        runner.find_relation(&name)?.ok_or_else(|| undefined_relation(&name))?
+    let Found::Stored(Relation::Table(table)) = runner
+        .find_relation(&name)?
+        .ok_or_else(|| undefined_relation(&name))?
     else {
         return Ok(Value::Null);
     };
-    let (catalog, column) = (runner.catalog(), table.columns[column_position(&table, call.text(1))?].oid);
-    let owned = catalog.sequences().find(|sequence| sequence.owner == Some(column)).map(|sequence| {
-        let schema = runner.schema_name(sequence.schema).unwrap_or_default();
-        format!("{}.{}", quote_identifier(&schema), quote_identifier(&sequence.name))
-    });
+    let (catalog, column) = (
+        runner.catalog(),
+        table.columns[column_position(&table, call.text(1))?].oid,
+    );
+    let owned = catalog
+        .sequences()
+        .find(|sequence| sequence.owner == Some(column))
+        .map(|sequence| {
+            let schema = runner.schema_name(sequence.schema).unwrap_or_default();
+            format!(
+                "{}.{}",
+                quote_identifier(&schema),
+                quote_identifier(&sequence.name)
+            )
+        });
     Ok(owned.into())
 }
 
@@ -223,14 +380,30 @@ fn declare_advisory_locks(library: &mut Library) {
     for key in ["int8", "int4, int4"] {
         for mode in ["", "_shared"] {
             for extent in ["", "xact_"] {
-                library.scalar(&format!("pg_advisory_{extent}lock{mode}({key}) -> void"), lock).volatile();
-                library.scalar(&format!("pg_try_advisory_{extent}lock{mode}({key}) -> bool"), lock).volatile();
+                library
+                    .scalar(
+                        &format!("pg_advisory_{extent}lock{mode}({key}) -> void"),
+                        lock,
+                    )
+                    .volatile();
+                library
+                    .scalar(
+                        &format!("pg_try_advisory_{extent}lock{mode}({key}) -> bool"),
+                        lock,
+                    )
+                    .volatile();
             }
-            library.scalar(&format!("pg_advisory_unlock{mode}({key}) -> bool"), unlock).volatile();
+            library
+                .scalar(&format!("pg_advisory_unlock{mode}({key}) -> bool"), unlock)
+                .volatile();
         }
     }
-    let unlock_all = |call: &Call| void(runner(call).map(|runner| runner.session.connection.unlock_all_advisory()));
-    library.scalar("pg_advisory_unlock_all() -> void", unlock_all).volatile();
+    let unlock_all = |call: &Call| {
+        void(runner(call).map(|runner| runner.session.connection.unlock_all_advisory()))
+    };
+    library
+        .scalar("pg_advisory_unlock_all() -> void", unlock_all)
+        .volatile();
 }
 
 /// The key, and whether the lock is a shared one.
@@ -245,9 +418,20 @@ fn advisory_lock(call: &Call) -> (AdvisoryKey, bool) {
 
 fn lock(call: &Call) -> Result<Value> {
     let ((key, shared), name) = (advisory_lock(call), &call.function.name);
-    let wait = if name.starts_with("pg_try") { Wait::Skip } else { Wait::Block };
-    let granted = runner(call)?.transaction.lock_advisory(key, shared, !name.contains("xact"), wait)?;
-    if wait == Wait::Skip { Ok(granted.into()) } else { void(Ok(())) }
+    let wait = if name.starts_with("pg_try") {
+        Wait::Skip
+    } else {
+        Wait::Block
+    };
+    let granted =
+        runner(call)?
+            .transaction
+            .lock_advisory(key, shared, !name.contains("xact"), wait)?;
+    if wait == Wait::Skip {
+        Ok(granted.into())
+    } else {
+        void(Ok(()))
+    }
 }
 
 fn unlock(call: &Call) -> Result<Value> {

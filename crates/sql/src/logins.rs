@@ -73,18 +73,28 @@ impl RoleChange {
 
 impl Role {
     pub fn login(&self) -> Login {
-        Login { name: self.name.clone(), verifier: self.verifier.clone().filter(|_| self.can_login) }
+        Login {
+            name: self.name.clone(),
+            verifier: self.verifier.clone().filter(|_| self.can_login),
+        }
     }
 
     /// All but the OID, which is settled at the commit.
     fn terms(&self) -> Self {
-        Self { oid: 0, ..self.clone() }
+        Self {
+            oid: 0,
+            ..self.clone()
+        }
     }
 
     /// An OID that none of these has. The first is that of PostgreSQL's first superuser, and the rest are below those
     /// of the schema's objects.
     pub fn free_oid(roles: &Roles) -> u32 {
-        roles.values().map(|role| role.oid.max(15_100) + 1).max().unwrap_or(10)
+        roles
+            .values()
+            .map(|role| role.oid.max(15_100) + 1)
+            .max()
+            .unwrap_or(10)
     }
 }
 
@@ -97,32 +107,63 @@ impl std::fmt::Debug for Verifier {
 impl Verifier {
     /// From a password, or from a verifier that the client has worked out itself, as psql's `\password` does.
     pub(crate) fn new(password: &str) -> Self {
-        Self::parse(password).unwrap_or_else(|| Self::derive(password, rand::random::<[u8; 16]>().to_vec(), ITERATIONS))
+        Self::parse(password).unwrap_or_else(|| {
+            Self::derive(password, rand::random::<[u8; 16]>().to_vec(), ITERATIONS)
+        })
     }
 
     /// Whether `password` is the one of `verifier`. With none, the same work is done for nothing.
     pub(crate) fn fits(verifier: Option<&Self>, password: &str) -> bool {
-        let iterations = verifier.and_then(|verifier| NonZeroU32::new(verifier.iterations)).unwrap_or(ITERATIONS);
-        let given =
-            Self::derive(password, verifier.map(|verifier| verifier.salt.clone()).unwrap_or_default(), iterations);
-        verifier.is_some_and(|it| constant_time::verify_slices_are_equal(&it.stored_key, &given.stored_key).is_ok())
+        let iterations = verifier
+            .and_then(|verifier| NonZeroU32::new(verifier.iterations))
+            .unwrap_or(ITERATIONS);
+        let given = Self::derive(
+            password,
+            verifier
+                .map(|verifier| verifier.salt.clone())
+                .unwrap_or_default(),
+            iterations,
+        );
+        verifier.is_some_and(|it| {
+            constant_time::verify_slices_are_equal(&it.stored_key, &given.stored_key).is_ok()
+        })
     }
 
     fn derive(password: &str, salt: Vec<u8>, iterations: NonZeroU32) -> Self {
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted = [0; 32];
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iterations, &salt, password.as_bytes(), &mut salted);
+        pbkdf2::derive(
+            pbkdf2::PBKDF2_HMAC_SHA256,
+            iterations,
+            &salt,
+            password.as_bytes(),
+            &mut salted,
+        );
         let sign = |label: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salted), label);
-        let mut verifier = Self { iterations: iterations.get(), salt, stored_key: [0; 32], server_key: [0; 32] };
-        verifier.stored_key.copy_from_slice(digest::digest(&digest::SHA256, sign(b"Client Key").as_ref()).as_ref());
-        verifier.server_key.copy_from_slice(sign(b"Server Key").as_ref());
+        let mut verifier = Self {
+            iterations: iterations.get(),
+            salt,
+            stored_key: [0; 32],
+            server_key: [0; 32],
+        };
+        verifier.stored_key.copy_from_slice(
+            digest::digest(&digest::SHA256, sign(b"Client Key").as_ref()).as_ref(),
+        );
+        verifier
+            .server_key
+            .copy_from_slice(sign(b"Server Key").as_ref());
         verifier
     }
 
     /// Reads `SCRAM-SHA-256$iterations:salt$stored key:server key`.
     fn parse(text: &str) -> Option<Self> {
-        let parts: Vec<&str> = text.strip_prefix("SCRAM-SHA-256$")?.split([':', '$']).collect();
-        let [iterations, salt, stored_key, server_key] = parts[..] else { return None };
+        let parts: Vec<&str> = text
+            .strip_prefix("SCRAM-SHA-256$")?
+            .split([':', '$'])
+            .collect();
+        let [iterations, salt, stored_key, server_key] = parts[..] else {
+            return None;
+        };
         let decode = |text| BASE64_STANDARD.decode(text).ok();
         Some(Self {
             iterations: iterations.parse().ok()?,
@@ -143,7 +184,11 @@ pub struct Logins {
 
 impl Logins {
     pub fn open(store: Arc<Store>) -> Result<Self> {
-        Ok(Self { roles: RwLock::new(read(&store)?), store, writing: Mutex::new(()) })
+        Ok(Self {
+            roles: RwLock::new(read(&store)?),
+            store,
+            writing: Mutex::new(()),
+        })
     }
 
     pub fn roles(&self) -> Arc<Roles> {
@@ -164,13 +209,20 @@ impl Logins {
         let mut roles = Roles::clone(&self.roles());
         for mut change in changes {
             if roles.get(&change.name).map(Role::terms) != change.before.as_ref().map(Role::terms) {
-                bail!(SERIALIZATION_FAILURE, "role \"{}\" was changed by another transaction", change.name);
+                bail!(
+                    SERIALIZATION_FAILURE,
+                    "role \"{}\" was changed by another transaction",
+                    change.name
+                );
             }
-            let oid = roles.get(&change.name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
+            let oid = roles
+                .get(&change.name)
+                .map_or_else(|| Role::free_oid(&roles), |role| role.oid);
             change.after.iter_mut().for_each(|role| role.oid = oid);
             change.apply(&mut roles);
         }
-        let outcome = transaction.commit_with(KEY, postcard::to_stdvec(&roles).map_err(Error::internal)?);
+        let outcome =
+            transaction.commit_with(KEY, postcard::to_stdvec(&roles).map_err(Error::internal)?);
         // In strict mode, a commit can have happened in spite of an error.
         *self.roles.write() = read(&self.store)?;
         outcome
@@ -179,11 +231,23 @@ impl Logins {
     pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
         let _writing = self.writing.lock();
         let mut roles = Roles::clone(&self.roles());
-        let oid = roles.get(name).map_or_else(|| Role::free_oid(&roles), |role| role.oid);
+        let oid = roles
+            .get(name)
+            .map_or_else(|| Role::free_oid(&roles), |role| role.oid);
         let verifier = Some(Verifier::new(password));
-        let settings = roles.get(name).map(|role| role.settings.clone()).unwrap_or_default();
-        let role =
-            Role { oid, name: name.to_owned(), verifier, can_login: true, superuser: true, writes: true, settings };
+        let settings = roles
+            .get(name)
+            .map(|role| role.settings.clone())
+            .unwrap_or_default();
+        let role = Role {
+            oid,
+            name: name.to_owned(),
+            verifier,
+            can_login: true,
+            superuser: true,
+            writes: true,
+            settings,
+        };
         roles.insert(name.to_owned(), role);
         let mut draft = self.store.draft(&self.store.snapshot());
         draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);
@@ -198,7 +262,12 @@ impl Logins {
 }
 
 fn read(store: &Store) -> Result<Arc<Roles>> {
-    let stored = store.snapshot().local(KEY).map_err(siding_tables::from_store)?;
+    let stored = store
+        .snapshot()
+        .local(KEY)
+        .map_err(siding_tables::from_store)?;
     let roles = stored.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-    Ok(roles.map_err(|_| Error::corrupt("the node's logins cannot be read"))?.unwrap_or_default())
+    Ok(roles
+        .map_err(|_| Error::corrupt("the node's logins cannot be read"))?
+        .unwrap_or_default())
 }

@@ -25,22 +25,43 @@ pub fn announce(engine: &Arc<Engine>) {
             *announced = since.max(snapshot.sequence());
             notifications(snapshot, since)
         };
-        if let Some(engine) = Some(&weak).filter(|_| !tables.is_empty()).and_then(|weak| weak.upgrade()) {
-            engine.activities().iter().for_each(|activity| activity.remind(&tables));
+        if let Some(engine) = Some(&weak)
+            .filter(|_| !tables.is_empty())
+            .and_then(|weak| weak.upgrade())
+        {
+            engine
+                .activities()
+                .iter()
+                .for_each(|activity| activity.remind(&tables));
         }
     });
 }
 
 fn notifications(snapshot: &Snapshot, since: u64) -> Vec<Notification> {
     let catalog = Database::catalog_of(snapshot);
-    let tables = snapshot.merged_since(since).filter_map(|table| catalog.table(table.0));
-    tables.map(|table| Notification { process_id: 0, channel: CHANNEL.into(), payload: name(catalog, table) }).collect()
+    let tables = snapshot
+        .merged_since(since)
+        .filter_map(|table| catalog.table(table.0));
+    tables
+        .map(|table| Notification {
+            process_id: 0,
+            channel: CHANNEL.into(),
+            payload: name(catalog, table),
+        })
+        .collect()
 }
 
 /// As `regclass` shows it under the default search path.
 fn name(catalog: &Catalog, table: &Table) -> String {
-    match catalog.schema(table.schema).filter(|schema| schema.name != "public") {
-        Some(schema) => format!("{}.{}", quote_identifier(&schema.name), quote_identifier(&table.name)),
+    match catalog
+        .schema(table.schema)
+        .filter(|schema| schema.name != "public")
+    {
+        Some(schema) => format!(
+            "{}.{}",
+            quote_identifier(&schema.name),
+            quote_identifier(&table.name)
+        ),
         None => quote_identifier(&table.name),
     }
 }

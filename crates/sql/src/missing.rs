@@ -7,12 +7,18 @@ use siding_syntax::ast::Name;
 use siding_values::Error;
 
 fn lists(names: &str, name: &str) -> bool {
-    names.split_ascii_whitespace().any(|listed| listed.eq_ignore_ascii_case(name))
+    names
+        .split_ascii_whitespace()
+        .any(|listed| listed.eq_ignore_ascii_case(name))
 }
 
 fn built_in(noun: &str, names: &str, name: &Name) -> Option<Error> {
-    let is_system = name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
-    (is_system && lists(names, &name.name)).then(|| Error::unsupported(format_args!("the {noun} {}", name.name)))
+    let is_system = name
+        .schema
+        .as_deref()
+        .is_none_or(|schema| schema == "pg_catalog");
+    (is_system && lists(names, &name.name))
+        .then(|| Error::unsupported(format_args!("the {noun} {}", name.name)))
 }
 
 pub fn function(name: &Name) -> Option<Error> {
@@ -24,7 +30,11 @@ pub fn data_type(name: &Name) -> Option<Error> {
 }
 
 pub fn relation(name: &Name) -> Option<Error> {
-    let name = format!("{}.{}", name.schema.as_deref().unwrap_or("pg_catalog"), name.name);
+    let name = format!(
+        "{}.{}",
+        name.schema.as_deref().unwrap_or("pg_catalog"),
+        name.name
+    );
     lists(include_str!("missing/relations.txt"), &name).then(|| Error::unsupported(name))
 }
 

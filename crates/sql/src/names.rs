@@ -46,8 +46,13 @@ pub fn split_identifiers(text: &str, separator: char) -> Option<Vec<String>> {
     while !rest.is_empty() {
         let mut name = String::new();
         if !rest.starts_with('"') {
-            let end = rest.find(|next: char| next == separator || next.is_whitespace()).unwrap_or(rest.len());
-            (name, rest) = (Some(rest[..end].to_ascii_lowercase()).filter(|name| !name.is_empty())?, &rest[end..]);
+            let end = rest
+                .find(|next: char| next == separator || next.is_whitespace())
+                .unwrap_or(rest.len());
+            (name, rest) = (
+                Some(rest[..end].to_ascii_lowercase()).filter(|name| !name.is_empty())?,
+                &rest[end..],
+            );
         }
         while let Some(quoted) = rest.strip_prefix('"') {
             let (part, after) = quoted.split_once('"')?;
@@ -58,7 +63,8 @@ pub fn split_identifiers(text: &str, separator: char) -> Option<Vec<String>> {
         names.push(name);
         rest = rest.trim_start();
         if !rest.is_empty() {
-            rest = Some(rest.strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
+            rest =
+                Some(rest.strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
         }
     }
     Some(names)
@@ -68,18 +74,29 @@ pub fn split_identifiers(text: &str, separator: char) -> Option<Vec<String>> {
 pub fn parse_name(text: &str) -> Result<Name> {
     let mut parts = split_identifiers(text, '.').unwrap_or_default();
     match (parts.pop(), parts.pop(), parts.pop()) {
-        (Some(name), schema, database) if parts.is_empty() => Ok(Name { database, schema, ..Name::bare(name) }),
+        (Some(name), schema, database) if parts.is_empty() => Ok(Name {
+            database,
+            schema,
+            ..Name::bare(name)
+        }),
         _ => bail!(INVALID_NAME, "invalid name syntax"),
     }
 }
 
 /// A name as messages give it.
 pub fn written(name: &Name) -> String {
-    name.schema.as_ref().map_or_else(|| name.name.clone(), |schema| format!("{schema}.{}", name.name))
+    name.schema.as_ref().map_or_else(
+        || name.name.clone(),
+        |schema| format!("{schema}.{}", name.name),
+    )
 }
 
 pub fn undefined_relation(name: &Name) -> Error {
-    error!(UNDEFINED_TABLE, "relation \"{}\" does not exist", written(name))
+    error!(
+        UNDEFINED_TABLE,
+        "relation \"{}\" does not exist",
+        written(name)
+    )
 }
 
 pub fn undefined_schema(name: &str) -> Error {
@@ -88,17 +105,28 @@ pub fn undefined_schema(name: &str) -> Error {
 
 /// The position of a column, or 42703.
 pub fn column_position(table: &Table, name: &str) -> Result<usize> {
-    let missing = || error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", table.name);
+    let missing = || {
+        error!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" of relation \"{}\" does not exist", table.name
+        )
+    };
     table.position(name).ok_or_else(missing)
 }
 
 fn schema_named(catalog: &Catalog, name: &str) -> Option<Oid> {
-    let system = SYSTEM_SCHEMAS.iter().find(|(_, known)| *known == name).map(|(oid, _)| *oid);
+    let system = SYSTEM_SCHEMAS
+        .iter()
+        .find(|(_, known)| *known == name)
+        .map(|(oid, _)| *oid);
     system.or_else(|| catalog.schema_named(name).map(|schema| schema.oid))
 }
 
 fn system_schema_name(oid: Oid) -> Option<&'static str> {
-    SYSTEM_SCHEMAS.iter().find(|(known, _)| *known == oid).map(|(_, name)| *name)
+    SYSTEM_SCHEMAS
+        .iter()
+        .find(|(known, _)| *known == oid)
+        .map(|(_, name)| *name)
 }
 
 impl Runner {
@@ -107,14 +135,18 @@ impl Runner {
     }
 
     pub fn schema_name(&self, oid: Oid) -> Option<String> {
-        system_schema_name(oid).map(str::to_owned).or_else(|| Some(self.catalog().schema(oid)?.name.clone()))
+        system_schema_name(oid)
+            .map(str::to_owned)
+            .or_else(|| Some(self.catalog().schema(oid)?.name.clone()))
     }
 
     /// The schemas that `search_path` names and that exist. `"$user"` never means `siding`.
     pub fn explicit_search_path(&self) -> Vec<Oid> {
         let catalog = self.catalog();
         let find = |name: &String| match name.as_str() {
-            "$user" => catalog.schema_named(&self.values().current_user).map(|schema| schema.oid),
+            "$user" => catalog
+                .schema_named(&self.values().current_user)
+                .map(|schema| schema.oid),
             name => schema_named(&catalog, name),
         };
         self.values().search_path.iter().filter_map(find).collect()
@@ -133,16 +165,29 @@ impl Runner {
 
     /// The schemas in which to look for a name: none if it names one that does not exist.
     pub fn schemas_for(&self, name: &Name) -> Result<Vec<Oid>> {
-        if name.database.as_ref().is_some_and(|database| *database != self.engine().database_name) {
-            bail!(FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: {}", written(name));
+        if name
+            .database
+            .as_ref()
+            .is_some_and(|database| *database != self.engine().database_name)
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cross-database references are not implemented: {}",
+                written(name)
+            );
         }
-        Ok(name.schema.as_ref().map_or_else(|| self.search_path(), |schema| Vec::from_iter(self.schema_oid(schema))))
+        Ok(name.schema.as_ref().map_or_else(
+            || self.search_path(),
+            |schema| Vec::from_iter(self.schema_oid(schema)),
+        ))
     }
 
     /// Fails if the name is qualified by a schema that does not exist.
     pub fn check_schema_of(&self, name: &Name) -> Result<()> {
         match &name.schema {
-            Some(schema) if self.schema_oid(schema).is_none() => Err(name.position.blame(undefined_schema(schema))),
+            Some(schema) if self.schema_oid(schema).is_none() => {
+                Err(name.position.blame(undefined_schema(schema)))
+            }
             _ => Ok(()),
         }
     }
@@ -156,13 +201,23 @@ impl Runner {
             (None, false) => self.explicit_search_path().first().copied(),
         };
         match schema {
-            None => bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+            None => bail!(
+                INVALID_SCHEMA_NAME,
+                "no schema has been selected to create in"
+            ),
             Some(TEMPORARY_SCHEMA) => Ok(TEMPORARY_SCHEMA),
             Some(_) if temporary => {
-                bail!(INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema")
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema"
+                )
             }
             Some(schema) => match system_schema_name(schema) {
-                Some(system) => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{system}.{}\"", name.name),
+                Some(system) => bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied to create \"{system}.{}\"",
+                    name.name
+                ),
                 None => Ok(schema),
             },
         }
@@ -171,7 +226,10 @@ impl Runner {
     pub fn find_relation(&self, name: &Name) -> Result<Option<Found>> {
         let catalog = self.catalog();
         let find = |schema| match system_schema_name(schema) {
-            None | Some("pg_temp") => catalog.relation_named(schema, &name.name).cloned().map(Found::Stored),
+            None | Some("pg_temp") => catalog
+                .relation_named(schema, &name.name)
+                .cloned()
+                .map(Found::Stored),
             Some("siding") => administration::relation(&name.name).map(Found::System),
             Some(schema) => system::relation(schema, &name.name).map(Found::System),
         };
@@ -181,15 +239,23 @@ impl Runner {
     /// What a query reads under this name.
     pub fn readable_relation(&self, name: &Name) -> Result<siding_query::Relation> {
         use siding_query::Relation as Readable;
-        let missing =
-            || name.position.blame(crate::missing::relation(name).unwrap_or_else(|| undefined_relation(name)));
+        let missing = || {
+            name.position
+                .blame(crate::missing::relation(name).unwrap_or_else(|| undefined_relation(name)))
+        };
         Ok(match self.find_relation(name)?.ok_or_else(missing)? {
             Found::System(relation) => relation,
             Found::Stored(Relation::Table(table)) => Readable::Table(table),
             Found::Stored(Relation::View(view)) => Readable::View(view),
-            Found::Stored(Relation::Index(_)) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", name.name),
+            Found::Stored(Relation::Index(_)) => {
+                bail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", name.name)
+            }
             Found::Stored(Relation::Sequence(sequence)) => {
-                let columns = [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)];
+                let columns = [
+                    ("last_value", Type::INT8),
+                    ("log_cnt", Type::INT8),
+                    ("is_called", Type::BOOL),
+                ];
                 Readable::Virtual(Arc::new(VirtualRelation {
                     oid: sequence.oid,
                     schema: self.schema_name(sequence.schema).unwrap_or_default(),
@@ -202,18 +268,33 @@ impl Runner {
 
     /// Finds a user's relation and locks it (for an index, its table). The name may mean another by the time that the
     /// lock is granted, so it is looked up again.
-    pub fn lock_relation(&self, name: &Name, mode: TableLock, wait: Wait) -> Result<Option<Relation>> {
+    pub fn lock_relation(
+        &self,
+        name: &Name,
+        mode: TableLock,
+        wait: Wait,
+    ) -> Result<Option<Relation>> {
         let mut locked = None;
         loop {
             let relation = match self.find_relation(name)? {
                 None => return Ok(None),
-                Some(Found::Stored(relation)) if locked == Some(relation.oid()) => return Ok(Some(relation)),
+                Some(Found::Stored(relation)) if locked == Some(relation.oid()) => {
+                    return Ok(Some(relation));
+                }
                 Some(Found::Stored(relation)) => relation,
                 Some(Found::System(_)) => {
-                    bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system catalog", name.name)
+                    bail!(
+                        INSUFFICIENT_PRIVILEGE,
+                        "permission denied: \"{}\" is a system catalog",
+                        name.name
+                    )
                 }
             };
-            let target = if let Relation::Index(index) = &relation { index.table } else { relation.oid() };
+            let target = if let Relation::Index(index) = &relation {
+                index.table
+            } else {
+                relation.oid()
+            };
             self.transaction.lock_table(target, mode, wait)?;
             locked = Some(relation.oid());
         }
@@ -240,7 +321,10 @@ impl Runner {
 
     /// The current version of a table that is known to exist.
     pub fn table(&self, oid: Oid) -> Result<Arc<Table>> {
-        self.catalog().table(oid).cloned().ok_or_else(|| error!(UNDEFINED_TABLE, "the table was dropped meanwhile"))
+        self.catalog()
+            .table(oid)
+            .cloned()
+            .ok_or_else(|| error!(UNDEFINED_TABLE, "the table was dropped meanwhile"))
     }
 
     pub fn find_type(&self, name: &Name) -> Result<Option<Type>> {
@@ -251,13 +335,18 @@ impl Runner {
         };
         let built_in = || Type::from_name(&name.name);
         let of_extension = |schema| {
-            built_in().filter(|ty| extensions::of_type(&catalog, ty).is_some_and(|found| found.schema == schema))
+            built_in().filter(|ty| {
+                extensions::of_type(&catalog, ty).is_some_and(|found| found.schema == schema)
+            })
         };
         let find = |schema| match schema {
             // Stored SQL names an extension's type by where it really is.
-            CATALOG_SCHEMA => built_in().filter(|ty| name.schema.is_some() || !extensions::is_extension_type(ty)),
+            CATALOG_SCHEMA => {
+                built_in().filter(|ty| name.schema.is_some() || !extensions::is_extension_type(ty))
+            }
             _ if let Some(ty) = of_extension(schema) => Some(ty),
-            _ => own(schema, &name.name).or_else(|| own(schema, name.name.strip_prefix('_')?)?.array().ok()),
+            _ => own(schema, &name.name)
+                .or_else(|| own(schema, name.name.strip_prefix('_')?)?.array().ok()),
         };
         Ok(self.schemas_for(name)?.into_iter().find_map(find))
     }
@@ -266,29 +355,55 @@ impl Runner {
         let name = &written_type.name;
         let Some(mut ty) = self.find_type(name)? else {
             self.check_schema_of(name)?;
-            let undefined = || error!(UNDEFINED_OBJECT, "type \"{}\" does not exist", written(name));
-            return Err(name.position.blame(crate::missing::data_type(name).unwrap_or_else(undefined)));
+            let undefined = || {
+                error!(
+                    UNDEFINED_OBJECT,
+                    "type \"{}\" does not exist",
+                    written(name)
+                )
+            };
+            return Err(name
+                .position
+                .blame(crate::missing::data_type(name).unwrap_or_else(undefined)));
         };
         if !written_type.modifiers.is_empty() {
             ty = ty.with_modifiers(&written_type.modifiers)?;
         }
-        if written_type.array { ty.array() } else { Ok(ty) }
+        if written_type.array {
+            ty.array()
+        } else {
+            Ok(ty)
+        }
     }
 
     /// `relation.column%TYPE`.
     pub fn column_type(&self, relation: &Name, column: &str) -> Result<Type> {
-        let row_type = self.find_type(relation)?.ok_or_else(|| undefined_relation(relation))?;
-        let found = row_type.fields().unwrap_or_default().iter().find(|field| field.name == column);
-        let missing =
-            || error!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{}\" does not exist", relation.name);
+        let row_type = self
+            .find_type(relation)?
+            .ok_or_else(|| undefined_relation(relation))?;
+        let found = row_type
+            .fields()
+            .unwrap_or_default()
+            .iter()
+            .find(|field| field.name == column);
+        let missing = || {
+            error!(
+                UNDEFINED_COLUMN,
+                "column \"{column}\" of relation \"{}\" does not exist", relation.name
+            )
+        };
         Ok(found.ok_or_else(missing)?.ty.clone())
     }
 
     /// Any type: built in, a user's, a relation's row type, or an array of one.
     pub fn type_by_oid(&self, oid: Oid) -> Option<Type> {
-        let row_type = |oid: Oid| siding_query::row_type(&self.catalog(), oid.checked_sub(row_type_oid(0))?);
+        let row_type =
+            |oid: Oid| siding_query::row_type(&self.catalog(), oid.checked_sub(row_type_oid(0))?);
         let array_of_rows = || row_type(oid.checked_sub(array_type_oid(0))?)?.array().ok();
-        Type::from_oid(oid).or_else(|| self.catalog().data_type(oid)).or_else(|| row_type(oid)).or_else(array_of_rows)
+        Type::from_oid(oid)
+            .or_else(|| self.catalog().data_type(oid))
+            .or_else(|| row_type(oid))
+            .or_else(array_of_rows)
     }
 
     pub fn functions_named(&self, name: &Name) -> Result<Vec<Arc<Function>>> {
@@ -296,16 +411,20 @@ impl Runner {
         let catalog = self.catalog();
         let mut found = Vec::new();
         for schema in self.schemas_for(name)? {
-            if let Some(system) = system_schema_name(schema).filter(|_| schema != TEMPORARY_SCHEMA) {
+            if let Some(system) = system_schema_name(schema).filter(|_| schema != TEMPORARY_SCHEMA)
+            {
                 let libraries = [builtins(), functions::library(), system::functions()];
-                let named = libraries.into_iter().flat_map(|library| library.named(&name.name));
+                let named = libraries
+                    .into_iter()
+                    .flat_map(|library| library.named(&name.name));
                 let is_there = |function: &&Arc<Function>| {
                     function.schema == system && !extensions::is_dormant(&catalog, &name.name)
                 };
                 found.extend(named.filter(is_there).cloned());
             } else if schema != TEMPORARY_SCHEMA || name.schema.is_some() {
                 if name.schema.is_some()
-                    && extensions::of_function(&catalog, &name.name).is_some_and(|it| it.schema == schema)
+                    && extensions::of_function(&catalog, &name.name)
+                        .is_some_and(|it| it.schema == schema)
                 {
                     found.extend_from_slice(builtins().named(&name.name));
                 }

@@ -47,17 +47,36 @@ pub struct Cursor {
 }
 
 impl Portal {
-    pub fn new(runner: &Runner, text: Arc<str>, columns: Option<Vec<OutputColumn>>, formats: Vec<Format>) -> Self {
+    pub fn new(
+        runner: &Runner,
+        text: Arc<str>,
+        columns: Option<Vec<OutputColumn>>,
+        formats: Vec<Format>,
+    ) -> Self {
         let opened = &runner.session.portals_opened;
         let (number, opened_at) = (opened.replace(opened.get() + 1), runner.statement_time());
         let cursor = RefCell::new(None);
-        Self { number, text, opened_at, bound: None, columns, formats, hold: false, scroll: Some(false), cursor }
+        Self {
+            number,
+            text,
+            opened_at,
+            bound: None,
+            columns,
+            formats,
+            hold: false,
+            scroll: Some(false),
+            cursor,
+        }
     }
 
     /// Whether it is part of the way through a query on this table.
     pub fn is_reading(&self, table: Oid) -> bool {
         let cursor = self.cursor.try_borrow();
-        let open = cursor.as_ref().ok().and_then(|it| it.as_ref()).filter(|it| !it.exhausted && !it.failed);
+        let open = cursor
+            .as_ref()
+            .ok()
+            .and_then(|it| it.as_ref())
+            .filter(|it| !it.exhausted && !it.failed);
         open.is_some_and(
             |it| matches!(&it.results, Results::Running { plan, .. } if plan.dependencies().contains(&table)),
         )
@@ -75,13 +94,23 @@ impl Portal {
             statement.check_columns(&results)?;
             *cursor = Some(Cursor::new(results));
         }
-        RefMut::filter_map(cursor, |cursor| cursor.as_mut().filter(|cursor| !cursor.failed)).map_err(|_| busy())
+        RefMut::filter_map(cursor, |cursor| {
+            cursor.as_mut().filter(|cursor| !cursor.failed)
+        })
+        .map_err(|_| busy())
     }
 }
 
 impl Cursor {
     fn new(results: Results) -> Self {
-        Self { results, origin: None, position: 0, exhausted: false, failed: false, kept: None }
+        Self {
+            results,
+            origin: None,
+            position: 0,
+            exhausted: false,
+            failed: false,
+            kept: None,
+        }
     }
 
     /// Moves forwards by one row.
@@ -89,12 +118,17 @@ impl Cursor {
         if let Some(rows) = &self.kept {
             self.position = (self.position + 1).min(rows.len() + 1);
             let columns = self.results.columns().unwrap_or_default();
-            return Ok(rows.get(self.position - 1).map(|row| (row.as_slice(), columns)));
+            return Ok(rows
+                .get(self.position - 1)
+                .map(|row| (row.as_slice(), columns)));
         } else if self.exhausted {
             return Ok(None);
         }
         self.position += 1;
-        let row = self.results.next_with_columns(runner).inspect_err(|_| self.failed = true)?;
+        let row = self
+            .results
+            .next_with_columns(runner)
+            .inspect_err(|_| self.failed = true)?;
         self.exhausted = row.is_none();
         Ok(row)
     }
@@ -105,33 +139,54 @@ impl Cursor {
             let mut rows = Vec::new();
             match self.origin.take() {
                 Some((plan, snapshot, values)) if passed_too && self.position > 0 => {
-                    self.results = Results::Running { rows: plan.run(runner, snapshot, values)?, plan };
+                    self.results = Results::Running {
+                        rows: plan.run(runner, snapshot, values)?,
+                        plan,
+                    };
                     self.exhausted = false;
                 }
                 _ => rows.resize(self.position - usize::from(self.exhausted), Vec::new()),
             }
             if !self.exhausted {
-                rows.append(&mut self.results.rest(runner).inspect_err(|_| self.failed = true)?);
+                rows.append(
+                    &mut self
+                        .results
+                        .rest(runner)
+                        .inspect_err(|_| self.failed = true)?,
+                );
             }
             let columns = self.results.columns().unwrap_or_default().to_vec();
-            (self.results, self.kept) = (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
+            (self.results, self.kept) =
+                (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
         }
         Ok(self.kept.as_deref().unwrap_or_default())
     }
 
     /// Moves, and shows `visit` each row that FETCH returns.
-    fn fetch(&mut self, runner: &Runner, direction: FetchDirection, scroll: bool, visit: Visitor) -> Result<()> {
+    fn fetch(
+        &mut self,
+        runner: &Runner,
+        direction: FetchDirection,
+        scroll: bool,
+        visit: Visitor,
+    ) -> Result<()> {
         let ahead = |target: i64| target.saturating_sub(self.position as i64);
         let (skip, take) = match direction {
             FetchDirection::Forward(count) if count > 0 => (0, count),
             FetchDirection::Backward(count) if count < 0 => (0, count.saturating_neg()),
             FetchDirection::Relative(count) if count > 0 => (count - 1, 1),
             FetchDirection::Absolute(target) if ahead(target) > 0 => (ahead(target) - 1, 1),
-            FetchDirection::Forward(0) | FetchDirection::Absolute(0) if self.position == 0 => return Ok(()),
+            FetchDirection::Forward(0) | FetchDirection::Absolute(0) if self.position == 0 => {
+                return Ok(());
+            }
             _ if scroll => return self.fetch_backwards(runner, direction, visit),
             _ => {
                 let hint = "Declare it with SCROLL option to enable backward scan.";
-                return Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward").with_hint(hint));
+                return Err(error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cursor can only scan forward"
+                )
+                .with_hint(hint));
             }
         };
         for index in 0..skip + take {
@@ -144,7 +199,12 @@ impl Cursor {
         Ok(())
     }
 
-    fn fetch_backwards(&mut self, runner: &Runner, direction: FetchDirection, visit: Visitor) -> Result<()> {
+    fn fetch_backwards(
+        &mut self,
+        runner: &Runner,
+        direction: FetchDirection,
+        visit: Visitor,
+    ) -> Result<()> {
         let position = self.position as i64;
         let rows = self.keep(runner, true)?;
         let back = |count: i64| position.saturating_sub(count.saturating_abs()).max(0);
@@ -152,11 +212,15 @@ impl Cursor {
             FetchDirection::Forward(count) | FetchDirection::Backward(count) if count != 0 => {
                 (position - 1, back(count))
             }
-            FetchDirection::Forward(count) | FetchDirection::Backward(count) | FetchDirection::Relative(count) => {
-                (back(count), back(count))
-            }
+            FetchDirection::Forward(count)
+            | FetchDirection::Backward(count)
+            | FetchDirection::Relative(count) => (back(count), back(count)),
             FetchDirection::Absolute(target) => {
-                let target = if target < 0 { (rows.len() as i64 + 1 + target).max(0) } else { target };
+                let target = if target < 0 {
+                    (rows.len() as i64 + 1 + target).max(0)
+                } else {
+                    target
+                };
                 (target, target)
             }
         };
@@ -174,7 +238,13 @@ type Visitor<'a> = &'a mut dyn FnMut(&[Value]) -> Result<()>;
 impl Runner {
     /// The portals that have names.
     pub fn cursors(&self) -> Vec<(String, Rc<Portal>)> {
-        self.session.portals.borrow().clone().into_iter().filter(|(name, _)| !name.is_empty()).collect()
+        self.session
+            .portals
+            .borrow()
+            .clone()
+            .into_iter()
+            .filter(|(name, _)| !name.is_empty())
+            .collect()
     }
 
     /// DECLARE.
@@ -184,7 +254,11 @@ impl Runner {
         }
         let plan = self.plan(&declare.statement, inputs)?;
         let text = Arc::clone(&self.session.activity.progress.lock().query);
-        let formats = if declare.binary { vec![Format::Binary] } else { Vec::new() };
+        let formats = if declare.binary {
+            vec![Format::Binary]
+        } else {
+            Vec::new()
+        };
         let mut portal = Portal::new(self, text, plan.columns().map(<[_]>::to_vec), formats);
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
         let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
@@ -201,7 +275,10 @@ impl Runner {
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;
-        let snapshot = cursor.origin.as_ref().map(|(_, snapshot, _)| snapshot.clone());
+        let snapshot = cursor
+            .origin
+            .as_ref()
+            .map(|(_, snapshot, _)| snapshot.clone());
         let mut visit = |row: &[Value]| {
             count += 1;
             if !discard {
@@ -210,10 +287,16 @@ impl Runner {
             }
             Ok(())
         };
-        self.resuming(snapshot, || cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit))?;
+        self.resuming(snapshot, || {
+            cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)
+        })?;
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
-            false => Results::listed(portal.columns.clone().unwrap_or_default(), rows, format!("FETCH {count}")),
+            false => Results::listed(
+                portal.columns.clone().unwrap_or_default(),
+                rows,
+                format!("FETCH {count}"),
+            ),
         })
     }
 
@@ -222,14 +305,22 @@ impl Runner {
         let portal = self.session.portal(name, "cursor")?;
         let cursor = portal.cursor(self)?;
         let Results::Running { rows, .. } = &cursor.results else {
-            return Err(Error::unsupported("WHERE CURRENT OF a cursor that scrolls or is held"));
+            return Err(Error::unsupported(
+                "WHERE CURRENT OF a cursor that scrolls or is held",
+            ));
         };
         if cursor.position == 0 || cursor.exhausted {
-            return Err(error!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not positioned on a row"));
+            return Err(error!(
+                INVALID_CURSOR_STATE,
+                "cursor \"{name}\" is not positioned on a row"
+            ));
         }
         rows.current_row(table).ok_or_else(|| {
-            error!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not a simply updatable scan of this table")
-                .with_hint("Declare it FOR UPDATE.")
+            error!(
+                INVALID_CURSOR_STATE,
+                "cursor \"{name}\" is not a simply updatable scan of this table"
+            )
+            .with_hint("Declare it FOR UPDATE.")
         })
     }
 
@@ -238,13 +329,19 @@ impl Runner {
         if let Some(name) = name {
             self.session.portal(name, "cursor")?;
         }
-        self.session.portals.borrow_mut().retain(|other, _| name.is_some_and(|name| name != other));
+        self.session
+            .portals
+            .borrow_mut()
+            .retain(|other, _| name.is_some_and(|name| name != other));
         Ok(())
     }
 
     /// Before a commit: closes the portals, except for cursors WITH HOLD, which read the rest of their rows.
     pub fn hold_cursors(&self) -> Result<()> {
-        self.session.portals.borrow_mut().retain(|_, portal| portal.hold);
+        self.session
+            .portals
+            .borrow_mut()
+            .retain(|_, portal| portal.hold);
         for (_, portal) in self.cursors() {
             if let Ok(mut cursor) = portal.cursor(self) {
                 cursor.keep(self, portal.scroll != Some(false))?;

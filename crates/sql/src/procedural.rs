@@ -24,7 +24,9 @@ use siding_query::OnAmbiguity;
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
-use siding_values::{Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error};
+use siding_values::{
+    Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error,
+};
 
 pub use trigger::{Postponed, TriggerState};
 
@@ -56,15 +58,18 @@ struct Wanted<'a> {
 pub fn check_language(language: &str) -> Result<()> {
     match language {
         "sql" | "plpgsql" => Ok(()),
-        "c" | "internal" | "plperl" | "plpython3u" | "pltcl" => {
-            Err(Error::unsupported(format_args!("the language \"{language}\"")))
-        }
+        "c" | "internal" | "plperl" | "plpython3u" | "pltcl" => Err(Error::unsupported(
+            format_args!("the language \"{language}\""),
+        )),
         _ => bail!(UNDEFINED_OBJECT, "language \"{language}\" does not exist"),
     }
 }
 
 pub fn is_output(parameter: &Parameter) -> bool {
-    matches!(parameter.mode, ParameterMode::Out | ParameterMode::InOut | ParameterMode::Table)
+    matches!(
+        parameter.mode,
+        ParameterMode::Out | ParameterMode::InOut | ParameterMode::Table
+    )
 }
 
 /// Whether a caller passes a value for it. CALL has a place for every parameter.
@@ -74,10 +79,21 @@ fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
 
 /// CALL, as the query that reads the procedure like a function.
 pub fn call_as_query(call: &ast::Call) -> DataStatement {
-    let functions = vec![ast::FromFunction { call: ast::Expr::Call(Box::new(call.clone())), columns: Vec::new() }];
+    let functions = vec![ast::FromFunction {
+        call: ast::Expr::Call(Box::new(call.clone())),
+        columns: Vec::new(),
+    }];
     let select = ast::Select {
-        targets: vec![ast::Target { expr: ast::Expr::Star(Vec::new(), ast::Position::default()), alias: None }],
-        from: vec![ast::FromItem::Functions { functions, lateral: false, ordinality: false, alias: None }],
+        targets: vec![ast::Target {
+            expr: ast::Expr::Star(Vec::new(), ast::Position::default()),
+            alias: None,
+        }],
+        from: vec![ast::FromItem::Functions {
+            functions,
+            lateral: false,
+            ordinality: false,
+            alias: None,
+        }],
         ..ast::Select::default()
     };
     DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()))
@@ -88,9 +104,12 @@ fn convert(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Valu
     match (&value, to.fields()) {
         _ if from == to || (to.is(&Type::RECORD) && to.fields().is_none()) => Ok(value),
         (Value::Null, _) => crate::copy::read_value(runner, None, to, crate::Format::Text),
-        (Value::Record(record), Some(_)) => {
-            make_record(runner, &record.values, record.fields().iter().map(|field| &field.ty), to)
-        }
+        (Value::Record(record), Some(_)) => make_record(
+            runner,
+            &record.values,
+            record.fields().iter().map(|field| &field.ty),
+            to,
+        ),
         _ if siding_values::can_coerce(from, to, Coercion::Assignment) => {
             value.cast(from, to, Coercion::Assignment, runner)
         }
@@ -112,17 +131,27 @@ fn make_record<'a>(
             values.len(),
             fields.len()
         );
-        return Err(
-            error!(DATATYPE_MISMATCH, "structure of query does not match function result type").with_detail(detail)
-        );
+        return Err(error!(
+            DATATYPE_MISMATCH,
+            "structure of query does not match function result type"
+        )
+        .with_detail(detail));
     }
-    let converted =
-        values.iter().zip(types).zip(fields).map(|((value, ty), field)| convert(runner, value.clone(), ty, &field.ty));
+    let converted = values
+        .iter()
+        .zip(types)
+        .zip(fields)
+        .map(|((value, ty), field)| convert(runner, value.clone(), ty, &field.ty));
     Ok(Value::record(to.clone(), converted.collect::<Result<_>>()?))
 }
 
 fn record_type(columns: &[siding_query::OutputColumn]) -> Type {
-    Type::new_record(columns.iter().map(|column| Field::new(&column.name, column.ty.clone())).collect())
+    Type::new_record(
+        columns
+            .iter()
+            .map(|column| Field::new(&column.name, column.ty.clone()))
+            .collect(),
+    )
 }
 
 /// Whether a query's only column, as in `SELECT ROW(1, 2)`, is all of a result rather than its first field.
@@ -131,12 +160,23 @@ fn is_whole_row(column: &Type, result: &Type) -> bool {
 }
 
 /// A query's row as one value of a function's result type.
-fn row_as(runner: &Runner, row: &[Value], columns: &[siding_query::OutputColumn], ty: &Type) -> Result<Value> {
+fn row_as(
+    runner: &Runner,
+    row: &[Value],
+    columns: &[siding_query::OutputColumn],
+    ty: &Type,
+) -> Result<Value> {
     match (row, columns) {
-        ([only], [column]) if !ty.is_record() || column.ty.base().is(ty.base()) || is_whole_row(&column.ty, ty) => {
+        ([only], [column])
+            if !ty.is_record()
+                || column.ty.base().is(ty.base())
+                || is_whole_row(&column.ty, ty) =>
+        {
             convert(runner, only.clone(), &column.ty, ty)
         }
-        _ if ty.is(&Type::RECORD) && ty.fields().is_none() => Ok(Value::record(record_type(columns), row.to_vec())),
+        _ if ty.is(&Type::RECORD) && ty.fields().is_none() => {
+            Ok(Value::record(record_type(columns), row.to_vec()))
+        }
         _ => make_record(runner, row, columns.iter().map(|column| &column.ty), ty),
     }
 }
@@ -146,12 +186,22 @@ impl Runner {
     pub fn signature(&self, function: &Function) -> Result<siding_values::Function> {
         self.check_stack()?;
         let routine = &function.routine;
-        let inputs: Vec<&Parameter> =
-            routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).collect();
-        let outputs: Vec<&Parameter> = routine.parameters.iter().filter(|parameter| is_output(parameter)).collect();
+        let inputs: Vec<&Parameter> = routine
+            .parameters
+            .iter()
+            .filter(|parameter| is_passed(routine, parameter))
+            .collect();
+        let outputs: Vec<&Parameter> = routine
+            .parameters
+            .iter()
+            .filter(|parameter| is_output(parameter))
+            .collect();
         let field = |(index, output): (usize, &&Parameter)| {
             Field::new(
-                output.name.clone().unwrap_or_else(|| format!("column{}", index + 1)),
+                output
+                    .name
+                    .clone()
+                    .unwrap_or_else(|| format!("column{}", index + 1)),
                 self.current(&output.data_type),
             )
         };
@@ -161,7 +211,11 @@ impl Runner {
         };
         let default = |input: &&Parameter| {
             let bind = |sql: &String| {
-                self.bind_default(&siding_syntax::parse_expression(sql)?, "", &self.current(&input.data_type))
+                self.bind_default(
+                    &siding_syntax::parse_expression(sql)?,
+                    "",
+                    &self.current(&input.data_type),
+                )
             };
             input.default.as_ref().map(bind)
         };
@@ -170,20 +224,36 @@ impl Runner {
             inputs.iter().map(|input| self.current(&input.data_type)),
         );
         Ok(siding_values::Function {
-            argument_names: inputs.iter().map(|input| input.name.clone().unwrap_or_default()).collect(),
+            argument_names: inputs
+                .iter()
+                .map(|input| input.name.clone().unwrap_or_default())
+                .collect(),
             defaults: inputs.iter().filter_map(default).collect::<Result<_>>()?,
-            variadic: inputs.last().is_some_and(|input| input.mode == ParameterMode::Variadic),
+            variadic: inputs
+                .last()
+                .is_some_and(|input| input.mode == ParameterMode::Variadic),
             returns_set: routine.returns_set,
-            result_name: outputs.first().filter(|_| outputs.len() == 1).and_then(|output| output.name.clone()),
+            result_name: outputs
+                .first()
+                .filter(|_| outputs.len() == 1)
+                .and_then(|output| output.name.clone()),
             volatility: routine.volatility,
             strict: routine.strict,
-            ..siding_values::Function::host(function.oid, &schema, &function.name, types.collect(), result)
+            ..siding_values::Function::host(
+                function.oid,
+                &schema,
+                &function.name,
+                types.collect(),
+                result,
+            )
         })
     }
 
     /// A stored type as it is now: a table's row type changes with the table.
     fn current(&self, ty: &Type) -> Type {
-        ty.definition().and_then(|_| self.type_by_oid(ty.oid())).unwrap_or_else(|| ty.clone())
+        ty.definition()
+            .and_then(|_| self.type_by_oid(ty.oid()))
+            .unwrap_or_else(|| ty.clone())
     }
 
     fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
@@ -210,13 +280,19 @@ impl Runner {
                 )?)
             }
         });
-        bodies.borrow_mut().insert((function.oid, trigger), (Arc::clone(function), Rc::clone(&body)));
+        bodies.borrow_mut().insert(
+            (function.oid, trigger),
+            (Arc::clone(function), Rc::clone(&body)),
+        );
         Ok(body)
     }
 
     /// The rule for a body that has no `#variable_conflict` of its own.
     fn on_ambiguity(&self) -> OnAmbiguity {
-        self.values().get("plpgsql.variable_conflict").and_then(parser::rule_named).unwrap_or(OnAmbiguity::Fail)
+        self.values()
+            .get("plpgsql.variable_conflict")
+            .and_then(parser::rule_named)
+            .unwrap_or(OnAmbiguity::Fail)
     }
 
     /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
@@ -233,14 +309,22 @@ impl Runner {
         self.check_stack()?;
         self.check_interrupt()?;
         let settings = routine.map_or(&[][..], |routine| &routine.settings);
-        let outer: Vec<Option<String>> = settings.iter().map(|(name, _)| self.show(name).ok()).collect();
-        settings.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+        let outer: Vec<Option<String>> = settings
+            .iter()
+            .map(|(name, _)| self.show(name).ok())
+            .collect();
+        settings
+            .iter()
+            .try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         let snapshot = self.current_snapshot.borrow().clone();
-        let was_stable =
-            self.in_stable_function.replace(routine.is_some_and(|routine| routine.volatility != Volatility::Volatile));
-        let is_open = |it: &Routine| it.is_procedure && it.language == "plpgsql" && !it.security_definer;
+        let was_stable = self
+            .in_stable_function
+            .replace(routine.is_some_and(|routine| routine.volatility != Volatility::Volatile));
+        let is_open =
+            |it: &Routine| it.is_procedure && it.language == "plpgsql" && !it.security_definer;
         let was_atomic = self.is_atomic.get();
-        self.is_atomic.set(was_atomic || !settings.is_empty() || !routine.is_none_or(is_open));
+        self.is_atomic
+            .set(was_atomic || !settings.is_empty() || !routine.is_none_or(is_open));
         self.depth.set(self.depth.get() + 1);
         let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
@@ -250,7 +334,10 @@ impl Runner {
             self.current_snapshot.replace(snapshot);
         }
         let value = outcome.map_err(Error::without_position)?;
-        settings.iter().zip(outer).try_for_each(|((name, _), value)| self.set(name, value.as_deref(), true))?;
+        settings
+            .iter()
+            .zip(outer)
+            .try_for_each(|((name, _), value)| self.set(name, value.as_deref(), true))?;
         Ok(value)
     }
 
@@ -273,21 +360,47 @@ impl Runner {
         let function = self.stored_function(call.function.oid)?;
         let routine = &function.routine;
         if routine.returns.is(&Type::TRIGGER) {
-            bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "trigger functions can only be called as triggers"
+            );
         }
-        let actual =
-            |(index, ty): (usize, &Type)| if ty.is_polymorphic() { call.ty(index).clone() } else { ty.clone() };
-        let types: Vec<Type> = call.function.arguments.iter().enumerate().map(actual).collect();
-        let wanted = Wanted { ty: call.result, set: routine.returns_set };
+        let actual = |(index, ty): (usize, &Type)| {
+            if ty.is_polymorphic() {
+                call.ty(index).clone()
+            } else {
+                ty.clone()
+            }
+        };
+        let types: Vec<Type> = call
+            .function
+            .arguments
+            .iter()
+            .enumerate()
+            .map(actual)
+            .collect();
+        let wanted = Wanted {
+            ty: call.result,
+            set: routine.returns_set,
+        };
         self.nested(Some(routine), || match &*self.body(&function, 0)? {
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
-                let mut frame = Frame::new(self, program, super::ddl::with_arguments(&function.name, routine), wanted);
+                let mut frame = Frame::new(
+                    self,
+                    program,
+                    super::ddl::with_arguments(&function.name, routine),
+                    wanted,
+                );
                 let mut arguments = call.values.iter().cloned().zip(types);
-                let polymorphic =
-                    routine.parameters.iter().any(|output| is_output(output) && output.data_type.is_polymorphic());
+                let polymorphic = routine
+                    .parameters
+                    .iter()
+                    .any(|output| is_output(output) && output.data_type.is_polymorphic());
                 if polymorphic && routine.returns.is(&Type::RECORD) {
-                    return Err(Error::unsupported("a polymorphic parameter among several outputs"));
+                    return Err(Error::unsupported(
+                        "a polymorphic parameter among several outputs",
+                    ));
                 }
                 for (slot, parameter) in routine.parameters.iter().enumerate() {
                     let declared = if parameter.data_type.is_polymorphic() {
@@ -295,8 +408,14 @@ impl Runner {
                     } else {
                         self.current(&parameter.data_type)
                     };
-                    let passed = is_passed(routine, parameter).then(|| arguments.next()).flatten();
-                    frame.give(slot, passed.unwrap_or((Value::Null, declared)), is_output(parameter));
+                    let passed = is_passed(routine, parameter)
+                        .then(|| arguments.next())
+                        .flatten();
+                    frame.give(
+                        slot,
+                        passed.unwrap_or((Value::Null, declared)),
+                        is_output(parameter),
+                    );
                 }
                 frame.run()
             }
@@ -309,25 +428,42 @@ impl Runner {
         let plan = self.plan(&call_as_query(call), inputs);
         self.binding_call.set(false);
         let (plan, catalog) = (plan?, self.catalog());
-        let mut routines = plan.dependencies().into_iter().filter_map(|oid| catalog.function(oid));
+        let mut routines = plan
+            .dependencies()
+            .into_iter()
+            .filter_map(|oid| catalog.function(oid));
         if !routines.any(|function| function.routine.is_procedure) {
             bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name.name);
         }
         let columns = plan.columns().unwrap_or_default().to_vec();
         let rows = self.start_plan(plan, inputs.values)?.rest(self)?;
         let has_outputs = !columns.iter().all(|column| column.ty.is(&Type::VOID));
-        Ok(if has_outputs { Results::listed(columns, rows, "CALL") } else { Results::done("CALL") })
+        Ok(if has_outputs {
+            Results::listed(columns, rows, "CALL")
+        } else {
+            Results::done("CALL")
+        })
     }
 
     /// DO.
     pub fn run_block(&self, language: Option<&str>, body: &str) -> Result<()> {
         if let Some(language) = language.filter(|language| *language != "plpgsql") {
             check_language(language)?;
-            bail!(FEATURE_NOT_SUPPORTED, "language \"{language}\" does not support inline code execution");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "language \"{language}\" does not support inline code execution"
+            );
         }
         let program = parser::parse(body, "inline_code_block", &[], false, self.on_ambiguity())?;
-        let wanted = Wanted { ty: &Type::VOID, set: false };
-        self.nested(None, || Frame::new(self, &program, "inline_code_block".to_owned(), wanted).run().map(drop))
+        let wanted = Wanted {
+            ty: &Type::VOID,
+            set: false,
+        };
+        self.nested(None, || {
+            Frame::new(self, &program, "inline_code_block".to_owned(), wanted)
+                .run()
+                .map(drop)
+        })
     }
 }
 
@@ -337,7 +473,10 @@ fn given_names(routine: &Routine) -> Vec<Vec<String>> {
         return trigger::VARIABLES.map(|name| vec![name.to_owned()]).into();
     }
     let names = |(index, parameter): (usize, &Parameter)| {
-        [format!("${}", index + 1)].into_iter().chain(parameter.name.clone()).collect()
+        [format!("${}", index + 1)]
+            .into_iter()
+            .chain(parameter.name.clone())
+            .collect()
     };
     routine.parameters.iter().enumerate().map(names).collect()
 }

@@ -22,16 +22,25 @@ impl Runner {
     /// With this transaction's changes.
     pub fn roles(&self) -> Roles {
         let mut roles = Roles::clone(&self.engine().logins.roles());
-        self.role_changes().into_iter().for_each(|change| change.apply(&mut roles));
+        self.role_changes()
+            .into_iter()
+            .for_each(|change| change.apply(&mut roles));
         roles
     }
 
     fn change_role(&self, name: &str, before: Option<Role>, after: Option<Role>) {
-        self.defer(Effect::Role(Box::new(RoleChange { name: name.to_owned(), before, after })));
+        self.defer(Effect::Role(Box::new(RoleChange {
+            name: name.to_owned(),
+            before,
+            after,
+        })));
     }
 
     pub fn session_user(&self) -> String {
-        self.values().get("session_authorization").unwrap_or_default().to_owned()
+        self.values()
+            .get("session_authorization")
+            .unwrap_or_default()
+            .to_owned()
     }
 
     pub fn current_user(&self) -> String {
@@ -49,12 +58,17 @@ impl Runner {
 
     /// Rights are looked up each time, so that taking them away reaches sessions that are open.
     fn role_has(&self, name: &str, right: fn(&Role) -> bool) -> bool {
-        self.engine().logins.roles().get(name).is_some_and(|role| role.superuser || right(role))
+        self.engine()
+            .logins
+            .roles()
+            .get(name)
+            .is_some_and(|role| role.superuser || right(role))
     }
 
     /// A session with no client evaluates defaults, which any writer can have defined, so it administers nothing.
     pub fn is_superuser(&self) -> bool {
-        self.session.activity.process_id != 0 && self.role_has(&self.values().current_user, |_| false)
+        self.session.activity.process_id != 0
+            && self.role_has(&self.values().current_user, |_| false)
     }
 
     pub fn may_write(&self) -> bool {
@@ -62,7 +76,11 @@ impl Runner {
     }
 
     pub fn check_superuser(&self, action: &str) -> Result<()> {
-        if self.is_superuser() { Ok(()) } else { bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to {action}") }
+        if self.is_superuser() {
+            Ok(())
+        } else {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to {action}")
+        }
     }
 
     pub fn check_role_may_write(&self, command: &str) -> Result<()> {
@@ -70,8 +88,14 @@ impl Runner {
             return Ok(());
         }
         let user = self.current_user();
-        Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for {command}: role \"{user}\" may only read")
-            .with_hint(format!("A superuser can GRANT {WRITER} TO {}.", siding_values::quote_identifier(&user))))
+        Err(error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied for {command}: role \"{user}\" may only read"
+        )
+        .with_hint(format!(
+            "A superuser can GRANT {WRITER} TO {}.",
+            siding_values::quote_identifier(&user)
+        )))
     }
 
     /// For SET ROLE and SET SESSION AUTHORIZATION.
@@ -80,13 +104,18 @@ impl Runner {
         if !self.roles().contains_key(name) {
             bail!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
         } else if name != login && !self.role_has(login, |_| false) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{name}\"");
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to set role \"{name}\""
+            );
         }
         Ok(())
     }
 
     fn role(&self, name: &str) -> Result<Role> {
-        self.roles().remove(name).ok_or_else(|| undefined_role(name))
+        self.roles()
+            .remove(name)
+            .ok_or_else(|| undefined_role(name))
     }
 
     pub fn create_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
@@ -97,26 +126,50 @@ impl Runner {
         } else if name.starts_with("pg_") {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
-        let role =
-            self.with_options(Role { oid: Role::free_oid(&roles), name: name.to_owned(), ..Role::default() }, options)?;
+        let role = self.with_options(
+            Role {
+                oid: Role::free_oid(&roles),
+                name: name.to_owned(),
+                ..Role::default()
+            },
+            options,
+        )?;
         if role.can_login && !role.superuser {
-            self.notice(error!(SUCCESSFUL_COMPLETION, "role \"{name}\" may read every table").with_hint(rights_hint()));
+            self.notice(
+                error!(
+                    SUCCESSFUL_COMPLETION,
+                    "role \"{name}\" may read every table"
+                )
+                .with_hint(rights_hint()),
+            );
         }
         self.change_role(name, None, Some(role));
         Ok(())
     }
 
     pub fn alter_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
-        let only_password = *options == RoleOptions { password: options.password.clone(), ..RoleOptions::default() };
+        let only_password = *options
+            == RoleOptions {
+                password: options.password.clone(),
+                ..RoleOptions::default()
+            };
         if name != self.current_user() || !only_password {
             self.check_superuser("alter roles")?;
         }
         let role = self.role(name)?;
-        self.change_role(name, Some(role.clone()), Some(self.with_options(role, options)?));
+        self.change_role(
+            name,
+            Some(role.clone()),
+            Some(self.with_options(role, options)?),
+        );
         Ok(())
     }
 
-    pub fn change_role_settings(&self, name: &str, change: impl FnOnce(&mut BTreeMap<String, String>)) -> Result<()> {
+    pub fn change_role_settings(
+        &self,
+        name: &str,
+        change: impl FnOnce(&mut BTreeMap<String, String>),
+    ) -> Result<()> {
         if name != self.current_user() {
             self.check_superuser("alter roles")?;
         }
@@ -128,15 +181,31 @@ impl Runner {
     }
 
     fn with_options(&self, mut role: Role, options: &RoleOptions) -> Result<Role> {
-        if options.valid_until.as_ref().is_some_and(|until| until != "infinity") {
+        if options
+            .valid_until
+            .as_ref()
+            .is_some_and(|until| until != "infinity")
+        {
             return Err(Error::unsupported("VALID UNTIL"));
         } else if options.connection_limit.is_some_and(|limit| limit >= 0) {
             return Err(Error::unsupported("CONNECTION LIMIT"));
-        } else if [options.create_database, options.create_role, options.replication].contains(&Some(true)) {
-            self.warn(error!(WARNING, "CREATEDB, CREATEROLE and REPLICATION give no right here"));
+        } else if [
+            options.create_database,
+            options.create_role,
+            options.replication,
+        ]
+        .contains(&Some(true))
+        {
+            self.warn(error!(
+                WARNING,
+                "CREATEDB, CREATEROLE and REPLICATION give no right here"
+            ));
         }
         if let Some(password) = &options.password {
-            role.verifier = password.as_deref().filter(|password| !password.is_empty()).map(Verifier::new);
+            role.verifier = password
+                .as_deref()
+                .filter(|password| !password.is_empty())
+                .map(Verifier::new);
         }
         role.can_login = options.login.unwrap_or(role.can_login);
         role.superuser = options.superuser.unwrap_or(role.superuser);
@@ -155,7 +224,12 @@ impl Runner {
     }
 
     /// `GRANT role TO ..` and its REVOKE.
-    pub fn grant_roles(&self, granted: &[String], members: &[ast::Role], revoke: bool) -> Result<()> {
+    pub fn grant_roles(
+        &self,
+        granted: &[String],
+        members: &[ast::Role],
+        revoke: bool,
+    ) -> Result<()> {
         self.check_superuser("grant roles")?;
         for member in members {
             let before = self.role(&self.role_name(member))?;
@@ -185,21 +259,33 @@ impl Runner {
         let is_public = grant.grantees.contains(&ast::Role::Public);
         let misleads = |role: &Role| match grant.revoke {
             true => names.contains(&role.name) || (is_public && role.can_login),
-            false => (names.contains(&role.name) || (is_public && is_on_tables(grant))) && !is_true_of(grant, role),
+            false => {
+                (names.contains(&role.name) || (is_public && is_on_tables(grant)))
+                    && !is_true_of(grant, role)
+            }
         };
         let is_restoring = self.values().get("check_function_bodies") == Some("off")
             && matches!(self.values().get("search_path"), Some("" | "\"\""));
         let roles = self.roles();
-        let is_unknown =
-            |name: &&String| !roles.contains_key(*name) && !["public", READER, WRITER].contains(&name.as_str());
+        let is_unknown = |name: &&String| {
+            !roles.contains_key(*name) && !["public", READER, WRITER].contains(&name.as_str())
+        };
         // A role of that name could be made later, and would have more than the statement gave it.
-        if let Some(name) = names.iter().find(is_unknown).filter(|_| !is_restoring && is_on_tables(grant)) {
+        if let Some(name) = names
+            .iter()
+            .find(is_unknown)
+            .filter(|_| !is_restoring && is_on_tables(grant))
+        {
             return Err(undefined_role(name));
         }
         if !is_restoring && roles.values().any(|role| !role.superuser && misleads(role)) {
-            return Err(Error::unsupported("a privilege on single objects").with_hint(rights_hint()));
+            return Err(
+                Error::unsupported("a privilege on single objects").with_hint(rights_hint())
+            );
         }
-        self.warn(error!(WARNING, "privileges on single objects are not kept").with_hint(rights_hint()));
+        self.warn(
+            error!(WARNING, "privileges on single objects are not kept").with_hint(rights_hint()),
+        );
         Ok(())
     }
 }
@@ -210,7 +296,9 @@ fn rights_hint() -> String {
 
 /// Whether a role already has what a GRANT gives, and the GRANT does not single out some tables from the rest.
 fn is_true_of(grant: &ast::Grant, role: &Role) -> bool {
-    let reads = |(privilege, _): &(String, _)| ["select", "usage", "connect", "execute"].contains(&privilege.as_str());
+    let reads = |(privilege, _): &(String, _)| {
+        ["select", "usage", "connect", "execute"].contains(&privilege.as_str())
+    };
     let only_reads = !grant.privileges.is_empty() && grant.privileges.iter().all(reads);
     (only_reads || role.writes) && !names_tables(grant)
 }

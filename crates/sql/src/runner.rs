@@ -142,7 +142,10 @@ impl Runner {
 
     /// `txid_current()`.
     pub fn id(&self) -> i64 {
-        let id = self.id.get().unwrap_or_else(|| self.engine().new_transaction_id());
+        let id = self
+            .id
+            .get()
+            .unwrap_or_else(|| self.engine().new_transaction_id());
         self.id.set(Some(id));
         id
     }
@@ -160,7 +163,11 @@ impl Runner {
     }
 
     /// Changes the settings, until the transaction ends if `local`.
-    pub fn change_values(&self, local: bool, change: impl Fn(&mut Values) -> Result<()>) -> Result<()> {
+    pub fn change_values(
+        &self,
+        local: bool,
+        change: impl Fn(&mut Values) -> Result<()>,
+    ) -> Result<()> {
         let mut values = Values::clone(&self.values());
         change(&mut values)?;
         if !local {
@@ -183,7 +190,10 @@ impl Runner {
             deferrable: given.deferrable.unwrap_or(old.deferrable),
         };
         if old.read_only && !new.read_only && self.current_snapshot.borrow().is_some() {
-            bail!(ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "transaction read-write mode must be set before any query"
+            );
         }
         if new.isolation() != old.isolation() {
             self.transaction.set_isolation(new.isolation())?;
@@ -195,7 +205,10 @@ impl Runner {
     /// Fails unless this transaction, this function and this role may all write.
     pub fn check_may_write(&self, command: &str) -> Result<()> {
         if self.in_stable_function.get() {
-            bail!(FEATURE_NOT_SUPPORTED, "{command} is not allowed in a non-volatile function");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "{command} is not allowed in a non-volatile function"
+            );
         }
         self.check_may_change_sequence(command)
     }
@@ -203,7 +216,10 @@ impl Runner {
     /// The same for a sequence, which any function may change.
     pub fn check_may_change_sequence(&self, command: &str) -> Result<()> {
         if self.modes().read_only {
-            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} in a read-only transaction");
+            bail!(
+                READ_ONLY_SQL_TRANSACTION,
+                "cannot execute {command} in a read-only transaction"
+            );
         }
         self.check_role_may_write(command)
     }
@@ -211,7 +227,10 @@ impl Runner {
     /// Fails unless the current statement is a transaction of its own.
     pub fn check_outside_block(&self, command: &str) -> Result<()> {
         if self.in_block.get() || self.depth.get() > 0 {
-            bail!(ACTIVE_SQL_TRANSACTION, "{command} cannot run inside a transaction block");
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "{command} cannot run inside a transaction block"
+            );
         }
         Ok(())
     }
@@ -219,7 +238,12 @@ impl Runner {
     /// The error, or warning, for a statement that is pointless as a transaction of its own.
     pub fn needs_block(&self, command: &str) -> Option<Error> {
         let alone = !self.in_block.get() && self.depth.get() == 0;
-        alone.then(|| error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks"))
+        alone.then(|| {
+            error!(
+                NO_ACTIVE_SQL_TRANSACTION,
+                "{command} can only be used in transaction blocks"
+            )
+        })
     }
 
     pub fn check_stack(&self) -> Result<()> {
@@ -232,9 +256,16 @@ impl Runner {
     /// Queues a message that is not an error, if the client wants such messages.
     pub fn report(&self, severity: &'static str, report: Error) {
         let mut notices = self.session.notices.borrow_mut();
-        let texts = [&report.detail, &report.hint, &report.context].into_iter().flatten().chain([&report.message]);
+        let texts = [&report.detail, &report.hint, &report.context]
+            .into_iter()
+            .flatten()
+            .chain([&report.message]);
         let size = NOTICE_OVERHEAD + texts.map(String::len).sum::<usize>();
-        let before = if notices.is_empty() { 0 } else { self.session.notice_bytes.get() };
+        let before = if notices.is_empty() {
+            0
+        } else {
+            self.session.notice_bytes.get()
+        };
         if self.values().shows(severity) && before < NOTICE_LIMIT {
             self.session.notice_bytes.set(before + size);
             notices.push(Notice { severity, report });
@@ -251,6 +282,9 @@ impl Runner {
 
     /// Passes on what the tables have had to say, such as that a sequence is running out.
     pub fn relay_warnings(&self) {
-        self.transaction.take_warnings().into_iter().for_each(|warning| self.warn(error!(WARNING, "{warning}")));
+        self.transaction
+            .take_warnings()
+            .into_iter()
+            .for_each(|warning| self.warn(error!(WARNING, "{warning}")));
     }
 }

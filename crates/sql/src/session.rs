@@ -53,23 +53,42 @@ impl Session {
         activity: Arc<Activity>,
         parameters: &[(String, String)],
     ) -> Result<Self> {
-        let role = engine.logins.roles().get(&activity.user).cloned().unwrap_or_default();
+        let role = engine
+            .logins
+            .roles()
+            .get(&activity.user)
+            .cloned()
+            .unwrap_or_default();
         let mut values = Values::new(&activity.user, role.superuser);
-        engine.facts.lock().iter().for_each(|(name, value)| values.describe(name, value));
+        engine
+            .facts
+            .lock()
+            .iter()
+            .for_each(|(name, value)| values.describe(name, value));
         values.apply_defaults(&connection.catalog(), &role);
         for (name, value) in parameters {
-            let settings =
-                if name == "options" { command_line_settings(value)? } else { vec![(name.clone(), value.clone())] };
+            let settings = if name == "options" {
+                command_line_settings(value)?
+            } else {
+                vec![(name.clone(), value.clone())]
+            };
             for (name, value) in settings {
-                if ["role", "session_authorization", "replication"].iter().any(|other| name.eq_ignore_ascii_case(other))
+                if ["role", "session_authorization", "replication"]
+                    .iter()
+                    .any(|other| name.eq_ignore_ascii_case(other))
                 {
-                    return Err(Error::unsupported(format_args!("\"{name}\" as a parameter of a connection")));
+                    return Err(Error::unsupported(format_args!(
+                        "\"{name}\" as a parameter of a connection"
+                    )));
                 }
                 values.set(&name, &value)?;
             }
         }
         if values.is_replica && !role.superuser {
-            return Err(siding_values::error!(INSUFFICIENT_PRIVILEGE, "must be superuser to turn triggers off"));
+            return Err(siding_values::error!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be superuser to turn triggers off"
+            ));
         }
         let state = Rc::new(SessionState::new(engine, connection, activity, values));
         let status = TransactionStatus::Idle;
@@ -107,16 +126,26 @@ impl Session {
         self.answer(client, |session, client| {
             let now = session.announce(sql.into());
             let shape = templates::shape_of(sql).filter(|shape| !shape.has_parameters);
-            if let Some(results) = shape.as_ref().map(|shape| session.start_known(shape, now)).transpose()?.flatten() {
-                let tag = session.send_results(results, &[], client).map_err(|error| locate(error, sql))?;
+            if let Some(results) = shape
+                .as_ref()
+                .map(|shape| session.start_known(shape, now))
+                .transpose()?
+                .flatten()
+            {
+                let tag = session
+                    .send_results(results, &[], client)
+                    .map_err(|error| locate(error, sql))?;
                 session.commit_implicit()?;
                 return session.complete(&tag, client);
             }
             let statements = siding_syntax::parse(sql)?;
             let count = statements.len();
             for (index, parsed) in statements.into_iter().enumerate() {
-                let statement = parsed.statement.map_err(|error| session.failed_block().unwrap_or(error))?;
-                let outcome = session.simple_statement(&statement, shape.as_ref(), now, count > 1, client);
+                let statement = parsed
+                    .statement
+                    .map_err(|error| session.failed_block().unwrap_or(error))?;
+                let outcome =
+                    session.simple_statement(&statement, shape.as_ref(), now, count > 1, client);
                 let tag = outcome.map_err(|error| locate(error, sql))?;
                 // The client must not hear of success before a commit that can still fail.
                 if index + 1 == count {
@@ -124,7 +153,11 @@ impl Session {
                 }
                 session.complete(&tag, client)?;
             }
-            if count == 0 { client.send(Reply::EmptyQuery) } else { Ok(()) }
+            if count == 0 {
+                client.send(Reply::EmptyQuery)
+            } else {
+                Ok(())
+            }
         })
     }
 
@@ -134,7 +167,10 @@ impl Session {
             return Ok(None);
         }
         self.start_statement(None, now)?;
-        self.templates.start_known(self.runner.as_ref().expect("a statement has started"), shape)
+        self.templates.start_known(
+            self.runner.as_ref().expect("a statement has started"),
+            shape,
+        )
     }
 
     fn simple_statement(
@@ -152,7 +188,9 @@ impl Session {
         let runner = self.runner.as_ref().expect("a statement has started");
         runner.in_block.set(runner.in_block.get() || one_of_several);
         let formats = match statement {
-            ast::Statement::Fetch { cursor, .. } => runner.session.portal(cursor, "cursor")?.formats.clone(),
+            ast::Statement::Fetch { cursor, .. } => {
+                runner.session.portal(cursor, "cursor")?.formats.clone()
+            }
             _ => Vec::<Format>::new(),
         };
         let started = match (statement, shape) {
@@ -161,8 +199,10 @@ impl Session {
             }
             _ => None,
         };
-        let results =
-            started.map_or_else(|| runner.execute(statement, Inputs::new(&PlanCache::default(), &[], &[])), Ok)?;
+        let results = started.map_or_else(
+            || runner.execute(statement, Inputs::new(&PlanCache::default(), &[], &[])),
+            Ok,
+        )?;
         self.send_results(results, &formats, client)
     }
 
@@ -201,9 +241,14 @@ impl Session {
             Some(error) => return Err(error),
             None => {}
         }
-        let runner = self.runner.get_or_insert_with(|| Runner::begin(&self.state, now));
+        let runner = self
+            .runner
+            .get_or_insert_with(|| Runner::begin(&self.state, now));
         runner.statement_started_at.set(now);
-        let deadline = runner.values().statement_timeout.map(|limit| Instant::now() + limit);
+        let deadline = runner
+            .values()
+            .statement_timeout
+            .map(|limit| Instant::now() + limit);
         let interrupt = self.state.connection.interrupt();
         if std::mem::take(&mut self.has_paused) {
             interrupt.forget();
@@ -235,8 +280,14 @@ impl Session {
         let outcome = catch_unwind(AssertUnwindSafe(|| work(self))).unwrap_or_else(|panic| {
             // Nothing is known of the state that the panic left, so no part of the transaction can be kept.
             self.savepoints.clear();
-            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            Err(Error::internal(format_args!("internal error: {}", message.unwrap_or("a panic"))))
+            let message = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref::<&str>().copied());
+            Err(Error::internal(format_args!(
+                "internal error: {}",
+                message.unwrap_or("a panic")
+            )))
         });
         outcome.inspect_err(|_| self.abort())
     }
@@ -252,25 +303,38 @@ impl Session {
     }
 
     fn values(&self) -> Rc<Values> {
-        self.runner.as_ref().map_or_else(|| Rc::clone(&self.state.values.borrow()), Runner::values)
+        self.runner
+            .as_ref()
+            .map_or_else(|| Rc::clone(&self.state.values.borrow()), Runner::values)
     }
 
     /// Sends what must precede ReadyForQuery (changed settings, all of them the first time, and notifications).
     pub fn ready(&mut self, client: &mut dyn Client) -> Result<TransactionStatus> {
         let values = self.values();
         let known = self.reported.replace(Rc::clone(&values));
-        if known.as_ref().is_none_or(|known| !Rc::ptr_eq(known, &values)) {
-            for name in
-                REPORTED.into_iter().filter(|name| known.as_ref().is_none_or(|old| old.get(name) != values.get(name)))
-            {
-                client.send(Reply::ParameterStatus { name, value: values.get(name).unwrap_or_default() })?;
+        if known
+            .as_ref()
+            .is_none_or(|known| !Rc::ptr_eq(known, &values))
+        {
+            for name in REPORTED.into_iter().filter(|name| {
+                known
+                    .as_ref()
+                    .is_none_or(|old| old.get(name) != values.get(name))
+            }) {
+                client.send(Reply::ParameterStatus {
+                    name,
+                    value: values.get(name).unwrap_or_default(),
+                })?;
             }
             self.state.activity.progress.lock().application_name =
                 values.get("application_name").unwrap_or_default().into();
         }
         let mut progress = self.state.activity.progress.lock();
         (progress.idle, progress.changed_at) = (Some(self.status), Some(timestamp_now()));
-        progress.transaction_started_at = self.runner.as_ref().map(siding_values::Context::transaction_time);
+        progress.transaction_started_at = self
+            .runner
+            .as_ref()
+            .map(siding_values::Context::transaction_time);
         drop(progress);
         self.row_buffer.shrink_to(1 << 16);
         self.pause();
@@ -295,7 +359,10 @@ impl Session {
         Some(match self.status {
             TransactionStatus::Idle => (
                 values.idle_timeout?,
-                error!(IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout"),
+                error!(
+                    IDLE_SESSION_TIMEOUT,
+                    "terminating connection due to idle-session timeout"
+                ),
             ),
             _ => (
                 values.idle_in_transaction_timeout?,
@@ -317,10 +384,21 @@ impl Drop for Session {
 /// The settings in the `options` parameter: `-c name=value` or `--name=value`, with spaces escaped by backslashes.
 fn command_line_settings(options: &str) -> Result<Vec<(String, String)>> {
     let mut settings = Vec::new();
-    for word in options.replace("\\ ", "\0").split_whitespace().filter(|word| *word != "-c") {
-        let Some((name, value)) = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word).split_once('=')
+    for word in options
+        .replace("\\ ", "\0")
+        .split_whitespace()
+        .filter(|word| *word != "-c")
+    {
+        let Some((name, value)) = word
+            .strip_prefix("-c")
+            .or(word.strip_prefix("--"))
+            .unwrap_or(word)
+            .split_once('=')
         else {
-            bail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
+            bail!(
+                SYNTAX_ERROR,
+                "invalid command-line argument for server process: {word}"
+            );
         };
         settings.push((name.replace('-', "_"), value.replace('\0', " ")));
     }

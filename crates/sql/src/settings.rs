@@ -14,7 +14,8 @@ use siding_syntax::ast::IsolationLevel;
 use siding_syntax::ast::{SetValue, TransactionModes};
 use siding_tables::Isolation;
 use siding_values::{
-    DateOrder, DateStyle, Error, IntervalStyle, Result, bail, error, parse_time_zone, quote_identifier,
+    DateOrder, DateStyle, Error, IntervalStyle, Result, bail, error, parse_time_zone,
+    quote_identifier,
 };
 pub use table::{DEFINITIONS, Kind, REPORTED, on_or_off, parse_boolean};
 use table::{Definition, LEVELS};
@@ -56,7 +57,9 @@ const ISOLATION_NAMES: [(IsolationLevel, &str); 4] = [
 impl Modes {
     pub fn isolation(self) -> Isolation {
         match self.isolation {
-            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => Isolation::ReadCommitted,
+            IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
+                Isolation::ReadCommitted
+            }
             IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
             IsolationLevel::Serializable => Isolation::Serializable,
         }
@@ -68,25 +71,44 @@ fn isolation_name(level: IsolationLevel) -> &'static str {
 }
 
 fn isolation_named(name: &str) -> Option<IsolationLevel> {
-    ISOLATION_NAMES.iter().find(|(_, known)| *known == name).map(|(level, _)| *level)
+    ISOLATION_NAMES
+        .iter()
+        .find(|(_, known)| *known == name)
+        .map(|(level, _)| *level)
 }
 
 /// Whether this names the one encoding that Siding has.
 pub fn is_utf8(encoding: &str) -> bool {
-    matches!(encoding.trim_matches('\'').to_ascii_lowercase().replace(['-', '_'], "").as_str(), "utf8" | "unicode")
+    matches!(
+        encoding
+            .trim_matches('\'')
+            .to_ascii_lowercase()
+            .replace(['-', '_'], "")
+            .as_str(),
+        "utf8" | "unicode"
+    )
 }
 
 fn unrecognised(name: &str) -> Error {
-    crate::missing::setting(name)
-        .unwrap_or_else(|| error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""))
+    crate::missing::setting(name).unwrap_or_else(|| {
+        error!(
+            UNDEFINED_OBJECT,
+            "unrecognized configuration parameter \"{name}\""
+        )
+    })
 }
 
 impl Values {
     /// What a session of this user starts from.
     pub fn new(user: &str, superuser: bool) -> Self {
-        let texts = [("session_authorization", user), ("is_superuser", on_or_off(superuser))];
+        let texts = [
+            ("session_authorization", user),
+            ("is_superuser", on_or_off(superuser)),
+        ];
         Self {
-            texts: texts.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
+            texts: texts
+                .map(|(name, value)| (name.to_owned(), value.to_owned()))
+                .into(),
             formats: Default::default(),
             search_path: ["$user", "public"].map(str::to_owned).into(),
             current_user: user.into(),
@@ -94,7 +116,11 @@ impl Values {
             lock_timeout: None,
             idle_timeout: None,
             idle_in_transaction_timeout: None,
-            default_modes: Modes { isolation: IsolationLevel::ReadCommitted, read_only: false, deferrable: false },
+            default_modes: Modes {
+                isolation: IsolationLevel::ReadCommitted,
+                read_only: false,
+                deferrable: false,
+            },
             is_replica: false,
         }
     }
@@ -106,15 +132,25 @@ impl Values {
 
     pub fn get(&self, name: &str) -> Option<&str> {
         match table::find(name) {
-            Some(known) => Some(self.texts.get(known.name).map_or(known.default, String::as_str)),
-            None => self.texts.get(&name.to_ascii_lowercase()).map(String::as_str),
+            Some(known) => Some(
+                self.texts
+                    .get(known.name)
+                    .map_or(known.default, String::as_str),
+            ),
+            None => self
+                .texts
+                .get(&name.to_ascii_lowercase())
+                .map(String::as_str),
         }
     }
 
     /// Sets one of the table's settings, or one of the application's own, whose names have a dot.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let (name, text) = match table::find(name) {
-            Some(known) => (known.name.to_owned(), self.interpret(known, known.normalise(value)?)?),
+            Some(known) => (
+                known.name.to_owned(),
+                self.interpret(known, known.normalise(value)?)?,
+            ),
             None if name.contains('.') => (name.to_ascii_lowercase(), value.to_owned()),
             None => return Err(unrecognised(name)),
         };
@@ -124,20 +160,32 @@ impl Values {
 
     /// Puts a value into effect, and gives the text to show for it.
     fn interpret(&mut self, setting: &Definition, text: String) -> Result<String> {
-        let limit = setting.quantity(&text).filter(|&amount| amount > 0).map(|ms| Duration::from_millis(ms as u64));
+        let limit = setting
+            .quantity(&text)
+            .filter(|&amount| amount > 0)
+            .map(|ms| Duration::from_millis(ms as u64));
         match setting.name {
             "bytea_output" => Rc::make_mut(&mut self.formats).escape_bytea = text == "escape",
             "client_encoding" if is_utf8(&text) => return Ok("UTF8".to_owned()),
             // This asks for no conversion, which is what there is.
-            "client_encoding" if text.eq_ignore_ascii_case("sql_ascii") => return Ok("SQL_ASCII".to_owned()),
-            "client_encoding" => return Err(Error::unsupported(format_args!("the client encoding \"{text}\""))),
+            "client_encoding" if text.eq_ignore_ascii_case("sql_ascii") => {
+                return Ok("SQL_ASCII".to_owned());
+            }
+            "client_encoding" => {
+                return Err(Error::unsupported(format_args!(
+                    "the client encoding \"{text}\""
+                )));
+            }
             "DateStyle" => return self.set_date_style(setting, &text),
             "default_transaction_deferrable" => self.default_modes.deferrable = text == "on",
             "default_transaction_isolation" => {
-                self.default_modes.isolation = isolation_named(&text).ok_or_else(|| setting.invalid(&text))?;
+                self.default_modes.isolation =
+                    isolation_named(&text).ok_or_else(|| setting.invalid(&text))?;
             }
             "default_transaction_read_only" => self.default_modes.read_only = text == "on",
-            "extra_float_digits" => Rc::make_mut(&mut self.formats).extra_float_digits = text.parse().unwrap_or(1),
+            "extra_float_digits" => {
+                Rc::make_mut(&mut self.formats).extra_float_digits = text.parse().unwrap_or(1)
+            }
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit,
             "idle_session_timeout" => self.idle_timeout = limit,
             "IntervalStyle" => {
@@ -154,8 +202,9 @@ impl Values {
             }
             "role" | "session_authorization" => self.current_user = text.as_str().into(),
             "search_path" => {
-                self.search_path =
-                    crate::names::split_identifiers(&text, ',').ok_or_else(|| setting.invalid(&text))?.into();
+                self.search_path = crate::names::split_identifiers(&text, ',')
+                    .ok_or_else(|| setting.invalid(&text))?
+                    .into();
             }
             "session_replication_role" => self.is_replica = text == "replica",
             "statement_timeout" => self.statement_timeout = limit,
@@ -176,7 +225,9 @@ impl Values {
                 "iso" => style = DateStyle::Iso,
                 "sql" => style = DateStyle::Sql,
                 "postgres" => style = DateStyle::Postgres,
-                "german" => (style, order) = (DateStyle::German, order.or(Some(DateOrder::DayMonthYear))),
+                "german" => {
+                    (style, order) = (DateStyle::German, order.or(Some(DateOrder::DayMonthYear)))
+                }
                 "mdy" | "us" | "noneuropean" | "default" => order = Some(DateOrder::MonthDayYear),
                 "dmy" | "euro" | "european" => order = Some(DateOrder::DayMonthYear),
                 "ymd" => order = Some(DateOrder::YearMonthDay),
@@ -186,13 +237,18 @@ impl Values {
         let formats = Rc::make_mut(&mut self.formats);
         (formats.date_style, formats.date_order) = (style, order.unwrap_or(formats.date_order));
         let style = ["ISO", "SQL", "Postgres", "German"][style as usize];
-        Ok(format!("{style}, {}", ["MDY", "DMY", "YMD"][formats.date_order as usize]))
+        Ok(format!(
+            "{style}, {}",
+            ["MDY", "DMY", "YMD"][formats.date_order as usize]
+        ))
     }
 
     /// Whether the client wants notices of this severity.
     pub fn shows(&self, severity: &str) -> bool {
         let rank = |level: &str| LEVELS.iter().rposition(|known| known.starts_with(level));
-        severity == "INFO" || rank(&severity.to_ascii_lowercase()) >= self.get("client_min_messages").and_then(rank)
+        severity == "INFO"
+            || rank(&severity.to_ascii_lowercase())
+                >= self.get("client_min_messages").and_then(rank)
     }
 }
 
@@ -211,7 +267,10 @@ impl Runner {
 
     /// The name and value of each setting but the application's own.
     pub fn settings_list(&self) -> Vec<(&'static str, String)> {
-        DEFINITIONS.iter().map(|setting| (setting.name, self.show(setting.name).unwrap_or_default())).collect()
+        DEFINITIONS
+            .iter()
+            .map(|setting| (setting.name, self.show(setting.name).unwrap_or_default()))
+            .collect()
     }
 
     /// The text that a SET clause assigns, or `None` for the default.
@@ -219,13 +278,20 @@ impl Runner {
         Ok(match value {
             SetValue::Default => None,
             SetValue::Current => Some(self.show(name)?),
-            SetValue::List(items) if name.eq_ignore_ascii_case("search_path") => {
-                Some(items.iter().map(|item| quote_identifier(item)).collect::<Vec<_>>().join(", "))
-            }
+            SetValue::List(items) if name.eq_ignore_ascii_case("search_path") => Some(
+                items
+                    .iter()
+                    .map(|item| quote_identifier(item))
+                    .collect::<Vec<_>>()
+                    .join(", "),
+            ),
             SetValue::List(items) if items.len() == 1 || name.eq_ignore_ascii_case("datestyle") => {
                 Some(items.join(", "))
             }
-            SetValue::List(_) => bail!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument"),
+            SetValue::List(_) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "SET {name} takes only one argument"
+            ),
         })
     }
 
@@ -233,7 +299,11 @@ impl Runner {
     pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let initial = Rc::clone(&self.session.initial_values);
         let value = value.or(initial.get(name)).unwrap_or_default();
-        let normal = || table::find(name).ok_or_else(|| unrecognised(name))?.normalise(value);
+        let normal = || {
+            table::find(name)
+                .ok_or_else(|| unrecognised(name))?
+                .normalise(value)
+        };
         let mut modes = TransactionModes::default();
         match name.to_ascii_lowercase().as_str() {
             "transaction_isolation" => modes.isolation = isolation_named(&normal()?),
@@ -241,7 +311,9 @@ impl Runner {
             "transaction_deferrable" => modes.deferrable = Some(normal()? == "on"),
             "role" if value == "none" => {}
             "role" | "session_authorization" => self.check_may_become(value)?,
-            "session_replication_role" if normal()? == "replica" => self.check_superuser("turn triggers off")?,
+            "session_replication_role" if normal()? == "replica" => {
+                self.check_superuser("turn triggers off")?
+            }
             _ => {}
         }
         if modes != TransactionModes::default() {
@@ -253,18 +325,34 @@ impl Runner {
     /// `SET SESSION CHARACTERISTICS`.
     pub fn set_default_modes(&self, modes: TransactionModes) -> Result<()> {
         let settings = [
-            ("default_transaction_isolation", modes.isolation.map(isolation_name)),
-            ("default_transaction_read_only", modes.read_only.map(on_or_off)),
-            ("default_transaction_deferrable", modes.deferrable.map(on_or_off)),
+            (
+                "default_transaction_isolation",
+                modes.isolation.map(isolation_name),
+            ),
+            (
+                "default_transaction_read_only",
+                modes.read_only.map(on_or_off),
+            ),
+            (
+                "default_transaction_deferrable",
+                modes.deferrable.map(on_or_off),
+            ),
         ];
-        settings.iter().filter(|(_, value)| value.is_some()).try_for_each(|(name, value)| self.set(name, *value, false))
+        settings
+            .iter()
+            .filter(|(_, value)| value.is_some())
+            .try_for_each(|(name, value)| self.set(name, *value, false))
     }
 
     /// `RESET ALL`. The application's own settings stay known, but empty.
     pub fn reset_all(&self) -> Result<()> {
         self.change_values(false, |values| {
             let before = std::mem::replace(values, (*self.session.initial_values).clone());
-            for name in before.texts.into_keys().filter(|name| table::find(name).is_none()) {
+            for name in before
+                .texts
+                .into_keys()
+                .filter(|name| table::find(name).is_none())
+            {
                 values.texts.entry(name).or_default();
             }
             Ok(())

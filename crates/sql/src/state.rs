@@ -40,7 +40,12 @@ pub struct SessionState {
 }
 
 impl SessionState {
-    pub fn new(engine: Arc<Engine>, connection: Connection, activity: Arc<Activity>, values: Values) -> Self {
+    pub fn new(
+        engine: Arc<Engine>,
+        connection: Connection,
+        activity: Arc<Activity>,
+        values: Values,
+    ) -> Self {
         let initial_values = Rc::new(values);
         Self {
             engine,
@@ -59,10 +64,20 @@ impl SessionState {
     }
 
     pub fn prepared_statement(&self, name: &str) -> Result<Rc<Statement>> {
-        self.statements.borrow().get(name).cloned().ok_or_else(|| match name {
-            "" => error!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist"),
-            name => error!(INVALID_SQL_STATEMENT_NAME, "prepared statement \"{name}\" does not exist"),
-        })
+        self.statements
+            .borrow()
+            .get(name)
+            .cloned()
+            .ok_or_else(|| match name {
+                "" => error!(
+                    INVALID_SQL_STATEMENT_NAME,
+                    "unnamed prepared statement does not exist"
+                ),
+                name => error!(
+                    INVALID_SQL_STATEMENT_NAME,
+                    "prepared statement \"{name}\" does not exist"
+                ),
+            })
     }
 
     /// `noun` is what the caller knows it as: a portal or a cursor.

@@ -5,7 +5,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Command, Memory, OnAmbiguity, OutputColumn, Parameters, Prepared, Reservation, Rows};
+use siding_query::{
+    Command, Memory, OnAmbiguity, OutputColumn, Parameters, Prepared, Reservation, Rows,
+};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::{Oid, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
@@ -52,7 +54,14 @@ pub struct Inputs<'a> {
 
 impl<'a> Inputs<'a> {
     pub fn new(cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Self {
-        Self { cache, types, values, variables: &[], on_ambiguity: OnAmbiguity::UseColumn, used: None }
+        Self {
+            cache,
+            types,
+            values,
+            variables: &[],
+            on_ambiguity: OnAmbiguity::UseColumn,
+            used: None,
+        }
     }
 
     fn parameters(&self) -> Parameters {
@@ -74,12 +83,16 @@ impl Statement {
 
     /// Fails if a change of schema has given the result other columns than the client was told of.
     pub fn check_columns(&self, results: &Results) -> Result<()> {
-        let same = |(old, new): (&OutputColumn, &OutputColumn)| old.ty.is(&new.ty) && old.name == new.name;
+        let same =
+            |(old, new): (&OutputColumn, &OutputColumn)| old.ty.is(&new.ty) && old.name == new.name;
         match (&self.columns, results.columns()) {
             (Some(old), Some(new)) if old.len() != new.len() || !old.iter().zip(new).all(same) => {
                 // By the routine, drivers know to prepare the statement again.
-                Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-                    .with_routine("RevalidateCachedQuery"))
+                Err(error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cached plan must not change result type"
+                )
+                .with_routine("RevalidateCachedQuery"))
             }
             _ => Ok(()),
         }
@@ -88,7 +101,9 @@ impl Statement {
 
 /// Turns the byte offset in a binder's error into the count of characters that clients expect.
 pub fn locate(mut error: Error, text: &str) -> Error {
-    error.position = error.position.and_then(|offset| Some(text.get(..offset.checked_sub(1)?)?.chars().count() + 1));
+    error.position = error
+        .position
+        .and_then(|offset| Some(text.get(..offset.checked_sub(1)?)?.chars().count() + 1));
     error
 }
 
@@ -100,9 +115,9 @@ fn planned_part(tree: &ast::Statement) -> Option<Cow<'_, DataStatement>> {
         ast::Statement::Explain { statement, .. } => planned_part(statement),
         ast::Statement::Call(call) => Some(Cow::Owned(crate::procedural::call_as_query(call))),
         ast::Statement::Definition(definition) => match &**definition {
-            ast::Definition::CreateTableAs(create) => {
-                Some(Cow::Owned(DataStatement::Query(create.query.clone().into())))
-            }
+            ast::Definition::CreateTableAs(create) => Some(Cow::Owned(DataStatement::Query(
+                create.query.clone().into(),
+            ))),
             _ => None,
         },
         _ => None,
@@ -111,7 +126,12 @@ fn planned_part(tree: &ast::Statement) -> Option<Cow<'_, DataStatement>> {
 
 impl Runner {
     /// Prepares a statement, inferring the types of the parameters that are `unknown` or not listed.
-    pub fn prepare(&self, text: Arc<str>, tree: Option<ast::Statement>, types: Vec<Type>) -> Result<Statement> {
+    pub fn prepare(
+        &self,
+        text: Arc<str>,
+        tree: Option<ast::Statement>,
+        types: Vec<Type>,
+    ) -> Result<Statement> {
         let mut statement = Statement {
             text,
             tree: None,
@@ -121,22 +141,38 @@ impl Runner {
             from_sql: false,
             plan: PlanCache::default(),
         };
-        let Some(tree) = tree else { return Ok(statement) };
+        let Some(tree) = tree else {
+            return Ok(statement);
+        };
         if let Some(part) = planned_part(&tree) {
             let (catalog_version, types) = (self.catalog().version(), statement.parameter_types);
-            let parameters = Parameters { types, extensible: true, ..Parameters::default() };
-            self.binding_call.set(matches!(tree, ast::Statement::Call(_)));
+            let parameters = Parameters {
+                types,
+                extensible: true,
+                ..Parameters::default()
+            };
+            self.binding_call
+                .set(matches!(tree, ast::Statement::Call(_)));
             let plan = Prepared::new(self, &part, &parameters);
             self.binding_call.set(false);
             let (plan, search_path) = (Rc::new(plan?), self.written_search_path());
             statement.parameter_types = plan.parameter_types().to_vec();
             statement.columns = plan.columns().map(<[_]>::to_vec);
             let types = statement.parameter_types.clone();
-            statement.plan.0.replace(Some(CachedPlan { catalog_version, search_path, types, plan }));
+            statement.plan.0.replace(Some(CachedPlan {
+                catalog_version,
+                search_path,
+                types,
+                plan,
+            }));
         }
         statement.columns = self.columns_of(&tree, statement.columns)?;
         if let Some(index) = statement.parameter_types.iter().position(Type::is_unknown) {
-            bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", index + 1);
+            bail!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                index + 1
+            );
         }
         statement.tree = Some(tree);
         Ok(statement)
@@ -144,13 +180,22 @@ impl Runner {
 
     /// Those that have names.
     pub fn prepared_statements(&self) -> Vec<(String, Rc<Statement>)> {
-        self.session.statements.borrow().clone().into_iter().filter(|(name, _)| !name.is_empty()).collect()
+        self.session
+            .statements
+            .borrow()
+            .clone()
+            .into_iter()
+            .filter(|(name, _)| !name.is_empty())
+            .collect()
     }
 
     pub fn keep_statement(&self, name: &str, statement: Statement) -> Result<()> {
         let mut statements = self.session.statements.borrow_mut();
         if !name.is_empty() && statements.contains_key(name) {
-            bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
+            bail!(
+                DUPLICATE_PREPARED_STATEMENT,
+                "prepared statement \"{name}\" already exists"
+            );
         }
         statements.insert(name.to_owned(), Rc::new(statement));
         Ok(())
@@ -158,19 +203,33 @@ impl Runner {
 
     fn written_search_path(&self) -> (Rc<[String]>, Rc<str>) {
         let values = self.values();
-        (Rc::clone(&values.search_path), Rc::clone(&values.current_user))
+        (
+            Rc::clone(&values.search_path),
+            Rc::clone(&values.current_user),
+        )
     }
 
     /// A plan that is good for the current schema, with its tables locked so that it stays good.
-    fn locked_plan(&self, inputs: Inputs, bind: impl Fn(&Parameters) -> Result<Prepared>) -> Result<Rc<Prepared>> {
+    fn locked_plan(
+        &self,
+        inputs: Inputs,
+        bind: impl Fn(&Parameters) -> Result<Prepared>,
+    ) -> Result<Rc<Prepared>> {
         loop {
-            let (catalog_version, search_path) = (self.catalog().version(), &self.written_search_path());
+            let (catalog_version, search_path) =
+                (self.catalog().version(), &self.written_search_path());
             let is_good = |cached: &&CachedPlan| {
                 cached.catalog_version == catalog_version
                     && cached.search_path == *search_path
                     && cached.types == inputs.types
             };
-            let cached = inputs.cache.0.borrow().as_ref().filter(is_good).map(|cached| Rc::clone(&cached.plan));
+            let cached = inputs
+                .cache
+                .0
+                .borrow()
+                .as_ref()
+                .filter(is_good)
+                .map(|cached| Rc::clone(&cached.plan));
             let plan = match cached {
                 Some(plan) => plan,
                 None => {
@@ -194,7 +253,9 @@ impl Runner {
     }
 
     pub fn plan(&self, statement: &DataStatement, inputs: Inputs) -> Result<Rc<Prepared>> {
-        self.locked_plan(inputs, |parameters| Prepared::new(self, statement, parameters))
+        self.locked_plan(inputs, |parameters| {
+            Prepared::new(self, statement, parameters)
+        })
     }
 
     /// Starts a query or a write.
@@ -204,7 +265,8 @@ impl Runner {
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {
         self.check_may_run(&plan)?;
-        let rows = self.while_running(&plan, || plan.run(self, self.snapshot(), values.to_vec()))?;
+        let rows =
+            self.while_running(&plan, || plan.run(self, self.snapshot(), values.to_vec()))?;
         Ok(Results::Running { plan, rows })
     }
 
@@ -223,27 +285,53 @@ impl Runner {
     pub fn check_not_in_use(&self, table: &Table, command: &str) -> Result<()> {
         let (oid, name) = (table.oid, &table.name);
         if self.triggers.is_firing_on(oid)
-            || self.cursors().iter().any(|(_, portal)| portal.is_reading(oid))
-            || self.writing.borrow().iter().any(|plan| plan.dependencies().contains(&oid))
+            || self
+                .cursors()
+                .iter()
+                .any(|(_, portal)| portal.is_reading(oid))
+            || self
+                .writing
+                .borrow()
+                .iter()
+                .any(|plan| plan.dependencies().contains(&oid))
         {
             bail!(
                 OBJECT_IN_USE,
                 "cannot {command} \"{name}\" because it is being used by active queries in this session"
             );
-        } else if self.transaction.has_pending_checks(oid) || self.postponed().iter().any(|it| it.table() == oid) {
-            bail!(OBJECT_IN_USE, "cannot {command} \"{name}\" because it has pending trigger events");
+        } else if self.transaction.has_pending_checks(oid)
+            || self.postponed().iter().any(|it| it.table() == oid)
+        {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot {command} \"{name}\" because it has pending trigger events"
+            );
         }
         Ok(())
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
-        if plan.writes() { self.check_may_write(command_name(plan.command())) } else { Ok(()) }
+        if plan.writes() {
+            self.check_may_write(command_name(plan.command()))
+        } else {
+            Ok(())
+        }
     }
 
     /// The value and type of an expression. With a `target`, it is converted as if assigned.
-    pub fn evaluate(&self, expression: &ast::Expr, target: Option<&Type>, inputs: Inputs) -> Result<(Value, Type)> {
-        let plan = self.locked_plan(inputs, |parameters| Prepared::expression(self, expression, parameters, target))?;
-        let ty = plan.columns().and_then(<[_]>::first).map_or(Type::TEXT, |column| column.ty.clone());
+    pub fn evaluate(
+        &self,
+        expression: &ast::Expr,
+        target: Option<&Type>,
+        inputs: Inputs,
+    ) -> Result<(Value, Type)> {
+        let plan = self.locked_plan(inputs, |parameters| {
+            Prepared::expression(self, expression, parameters, target)
+        })?;
+        let ty = plan
+            .columns()
+            .and_then(<[_]>::first)
+            .map_or(Type::TEXT, |column| column.ty.clone());
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }
@@ -260,18 +348,40 @@ fn command_name(command: Command) -> &'static str {
 
 /// What a statement gives: rows, if it has columns, and then a command tag.
 pub enum Results {
-    Running { plan: Rc<Prepared>, rows: Rows },
-    Listed { columns: Option<Vec<OutputColumn>>, rows: Vec<Vec<Value>>, next: usize, tag: Cow<'static, str> },
+    Running {
+        plan: Rc<Prepared>,
+        rows: Rows,
+    },
+    Listed {
+        columns: Option<Vec<OutputColumn>>,
+        rows: Vec<Vec<Value>>,
+        next: usize,
+        tag: Cow<'static, str>,
+    },
 }
 
 impl Results {
     /// A statement that has finished, and has no rows.
     pub fn done(tag: impl Into<Cow<'static, str>>) -> Self {
-        Self::Listed { columns: None, rows: Vec::new(), next: 0, tag: tag.into() }
+        Self::Listed {
+            columns: None,
+            rows: Vec::new(),
+            next: 0,
+            tag: tag.into(),
+        }
     }
 
-    pub fn listed(columns: Vec<OutputColumn>, rows: Vec<Vec<Value>>, tag: impl Into<Cow<'static, str>>) -> Self {
-        Self::Listed { columns: Some(columns), rows, next: 0, tag: tag.into() }
+    pub fn listed(
+        columns: Vec<OutputColumn>,
+        rows: Vec<Vec<Value>>,
+        tag: impl Into<Cow<'static, str>>,
+    ) -> Self {
+        Self::Listed {
+            columns: Some(columns),
+            rows,
+            next: 0,
+            tag: tag.into(),
+        }
     }
 
     pub fn columns(&self) -> Option<&[OutputColumn]> {
@@ -285,14 +395,23 @@ impl Results {
         Ok(self.next_with_columns(runner)?.map(|(row, _)| row))
     }
 
-    pub fn next_with_columns(&mut self, runner: &Runner) -> Result<Option<(&[Value], &[OutputColumn])>> {
+    pub fn next_with_columns(
+        &mut self,
+        runner: &Runner,
+    ) -> Result<Option<(&[Value], &[OutputColumn])>> {
         Ok(match self {
-            Self::Running { plan, rows } => {
-                runner.while_running(plan, || rows.next(runner))?.map(|row| (row, plan.columns().unwrap_or_default()))
-            }
-            Self::Listed { columns, rows, next, .. } => {
+            Self::Running { plan, rows } => runner
+                .while_running(plan, || rows.next(runner))?
+                .map(|row| (row, plan.columns().unwrap_or_default())),
+            Self::Listed {
+                columns,
+                rows,
+                next,
+                ..
+            } => {
                 *next += 1;
-                rows.get(*next - 1).map(|row| (row.as_slice(), columns.as_deref().unwrap_or_default()))
+                rows.get(*next - 1)
+                    .map(|row| (row.as_slice(), columns.as_deref().unwrap_or_default()))
             }
         })
     }
@@ -338,6 +457,7 @@ impl Budget {
     }
 
     pub fn spend(&mut self, row: &[Value]) -> Result<()> {
-        self.0.grow(size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>())
+        self.0
+            .grow(size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>())
     }
 }

@@ -64,7 +64,10 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(runner: &'a Runner) -> Self {
-        Self { runner, catalog: runner.catalog() }
+        Self {
+            runner,
+            catalog: runner.catalog(),
+        }
     }
 }
 
@@ -81,10 +84,15 @@ pub(crate) fn relation(schema: &str, name: &str) -> Option<Relation> {
 
 /// The rows of a system relation.
 pub(crate) fn rows(runner: &Runner, relation: Oid) -> Result<SharedRows> {
-    let declared = declaration::with_oid(relation).ok_or_else(|| Error::internal("no such system relation"))?;
+    let declared = declaration::with_oid(relation)
+        .ok_or_else(|| Error::internal("no such system relation"))?;
     let (reader, cache) = (Reader::new(runner), &runner.engine().catalog_cache.0);
     let version = reader.catalog.version();
-    if let Some((_, rows)) = cache.lock().get(&relation).filter(|(cached, _)| *cached == version) {
+    if let Some((_, rows)) = cache
+        .lock()
+        .get(&relation)
+        .filter(|(cached, _)| *cached == version)
+    {
         return Ok(rows.clone());
     }
     let (name, mut rows) = (declared.relation.name.as_str(), Rows::new(declared));
@@ -152,7 +160,9 @@ impl Reader<'_> {
             "pg_stat_all_indexes" | "pg_stat_user_indexes" | "pg_statio_user_indexes" => {
                 self.pg_stat_user_indexes(rows)
             }
-            "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_user_tables" => self.pg_stat_user_tables(rows),
+            "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_user_tables" => {
+                self.pg_stat_user_tables(rows)
+            }
             "pg_tables" => self.pg_tables(rows),
             "pg_timezone_names" => self.pg_timezone_names(rows),
             "pg_views" => self.pg_views(rows),

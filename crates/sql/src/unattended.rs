@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use siding_tables::catalog::{Column, is_users};
 use siding_tables::{Interpreter, Interrupt, Judge};
-use siding_values::{Error, Expr, Function, Result, SqlState, Value, Volatility, builtins, error, timestamp_now};
+use siding_values::{
+    Error, Expr, Function, Result, SqlState, Value, Volatility, builtins, error, timestamp_now,
+};
 
 use crate::activity::Activity;
 use crate::runner::Runner;
@@ -25,7 +27,10 @@ pub struct Unattended(pub Weak<Engine>);
 
 impl Unattended {
     fn session(&self, is_read_only: bool) -> Result<Rc<SessionState>> {
-        let engine = self.0.upgrade().ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
+        let engine = self
+            .0
+            .upgrade()
+            .ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
         let login = engine.administrator();
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_read_only, Some(LOCK_PATIENCE));
@@ -39,23 +44,32 @@ impl Unattended {
             wake: Box::new(|| ()),
         };
         let activity = Arc::new(Activity::new(0, startup, &connection));
-        Ok(Rc::new(SessionState::new(engine, connection, activity, values)))
+        Ok(Rc::new(SessionState::new(
+            engine, connection, activity, values,
+        )))
     }
 }
 
 impl Interpreter for Unattended {
     fn is_ready(&self) -> bool {
-        self.0.upgrade().is_some_and(|engine| engine.network.readiness().is_ok())
+        self.0
+            .upgrade()
+            .is_some_and(|engine| engine.network.readiness().is_ok())
     }
 
     fn default_of(&self, column: &Column) -> Result<Value> {
         let runner = Runner::begin(&self.session(false)?, timestamp_now());
-        let value = runner.default_of(column)?.map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
+        let value = runner
+            .default_of(column)?
+            .map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
         runner.commit().map(|()| value)
     }
 
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>> {
-        Ok(Box::new(ConfinedSession { session: self.session(true)?, interrupt: Arc::clone(interrupt) }))
+        Ok(Box::new(ConfinedSession {
+            session: self.session(true)?,
+            interrupt: Arc::clone(interrupt),
+        }))
     }
 }
 
@@ -67,13 +81,24 @@ struct ConfinedSession {
 impl Judge for ConfinedSession {
     fn evaluate(&self, condition: &Expr, row: &[Value], now: i64) -> Result<Value> {
         let mut runner = Runner::begin(&self.session, now);
-        runner.confinement =
-            Some(Confinement { interrupt: Arc::clone(&self.interrupt), has_strayed: Cell::new(false) });
+        runner.confinement = Some(Confinement {
+            interrupt: Arc::clone(&self.interrupt),
+            has_strayed: Cell::new(false),
+        });
         let outcome = condition.eval(row, &runner);
         self.session.notices.take();
-        let has_strayed = runner.confinement.as_ref().is_some_and(|confinement| confinement.has_strayed.get());
-        let has_written = outcome.as_ref().is_err_and(|error| error.state == SqlState::READ_ONLY_SQL_TRANSACTION);
-        if has_strayed || has_written { Err(strayed()) } else { outcome }
+        let has_strayed = runner
+            .confinement
+            .as_ref()
+            .is_some_and(|confinement| confinement.has_strayed.get());
+        let has_written = outcome
+            .as_ref()
+            .is_err_and(|error| error.state == SqlState::READ_ONLY_SQL_TRANSACTION);
+        if has_strayed || has_written {
+            Err(strayed())
+        } else {
+            outcome
+        }
     }
 }
 
@@ -92,9 +117,14 @@ impl Confinement {
     }
 
     pub fn admit(&self, function: &Function) -> Result<()> {
-        let needs_no_session = function.volatility != Volatility::Volatile && builtins().find(function).is_some();
+        let needs_no_session =
+            function.volatility != Volatility::Volatile && builtins().find(function).is_some();
         let is_pure = function.volatility == Volatility::Immutable;
-        if is_users(function.oid) || needs_no_session || is_pure { Ok(()) } else { self.refuse() }
+        if is_users(function.oid) || needs_no_session || is_pure {
+            Ok(())
+        } else {
+            self.refuse()
+        }
     }
 }
 

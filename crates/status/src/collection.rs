@@ -25,15 +25,28 @@ pub(crate) struct Awaited {
 impl Collection {
     pub fn new(rows: Vec<siding_net::Collection>) -> Self {
         let (mut scopes, mut nodes) = (BTreeMap::new(), BTreeMap::new());
-        for siding_net::Collection { scope, tombstones, waiting_for } in rows {
+        for siding_net::Collection {
+            scope,
+            tombstones,
+            waiting_for,
+        } in rows
+        {
             scopes.insert(scope, tombstones);
             if let Some((name, since)) = waiting_for {
-                let node = nodes.entry(name.clone()).or_insert(Awaited { name, since: u64::MAX, tombstones: 0 });
-                (node.since, node.tombstones) = (node.since.min(seconds(since)), node.tombstones + tombstones);
+                let node = nodes.entry(name.clone()).or_insert(Awaited {
+                    name,
+                    since: u64::MAX,
+                    tombstones: 0,
+                });
+                (node.since, node.tombstones) =
+                    (node.since.min(seconds(since)), node.tombstones + tombstones);
             }
         }
         let mut waiting_for = Vec::from_iter(nodes.into_values());
         waiting_for.sort_by_key(|node| node.since);
-        Self { tombstones: scopes.into_values().sum(), waiting_for }
+        Self {
+            tombstones: scopes.into_values().sum(),
+            waiting_for,
+        }
     }
 }

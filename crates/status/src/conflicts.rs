@@ -25,7 +25,11 @@ pub(crate) struct Conflict {
 impl Watcher {
     /// Adds one page of the conflicts that `login` can read. Pages count from 1.
     pub(crate) fn add_rows(&self, report: &mut Report, login: Login, page: u32) {
-        if report.survey.as_ref().is_none_or(|survey| survey.conflicts.is_empty()) {
+        if report
+            .survey
+            .as_ref()
+            .is_none_or(|survey| survey.conflicts.is_empty())
+        {
             return;
         }
         let query = format!(
@@ -37,7 +41,9 @@ impl Watcher {
         );
         match sql::rows(&self.sources.engine, login, &query) {
             Ok(rows) => report.rows = rows,
-            Err(error) => report.warnings.push(format!("The conflicts cannot be read: {}.", error.message)),
+            Err(error) => report
+                .warnings
+                .push(format!("The conflicts cannot be read: {}.", error.message)),
         }
     }
 }

@@ -49,7 +49,11 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn new(sources: Sources) -> Arc<Self> {
-        Arc::new(Self { sources, started: Instant::now(), survey: Default::default() })
+        Arc::new(Self {
+            sources,
+            started: Instant::now(),
+            survey: Default::default(),
+        })
     }
 
     /// The report for a terminal, or in JSON. It has rows, so it is only for someone who could read the node's folder.

@@ -37,7 +37,11 @@ pub(crate) struct Caller {
 }
 
 /// Serves the status page, `/metrics` and `/healthz` for as long as the process runs.
-pub fn serve(listener: std::net::TcpListener, watcher: Arc<Watcher>, tls: Option<Tls>) -> io::Result<()> {
+pub fn serve(
+    listener: std::net::TcpListener,
+    watcher: Arc<Watcher>,
+    tls: Option<Tls>,
+) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(THREADS)
         .thread_name("http")
@@ -47,7 +51,9 @@ pub fn serve(listener: std::net::TcpListener, watcher: Arc<Watcher>, tls: Option
     listener.set_nonblocking(true)?;
     let router = routes::router(watcher, listener.local_addr()?.port());
     let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(accept(listener, router, tls)))?;
+    std::thread::Builder::new()
+        .name("http".into())
+        .spawn(move || runtime.block_on(accept(listener, router, tls)))?;
     Ok(())
 }
 
@@ -63,28 +69,66 @@ async fn accept(listener: TcpListener, router: Router, tls: Option<Tls>) {
         if connections.len() >= CONNECTIONS_MAX {
             connections.pop_front().inspect(|oldest| oldest.abort());
         }
-        connections.push_back(tokio::spawn(greet(stream, address, router.clone(), tls.clone())));
+        connections.push_back(tokio::spawn(greet(
+            stream,
+            address,
+            router.clone(),
+            tls.clone(),
+        )));
     }
 }
 
-async fn greet(stream: TcpStream, address: SocketAddr, router: Router, tls: Option<Tls>) -> io::Result<()> {
+async fn greet(
+    stream: TcpStream,
+    address: SocketAddr,
+    router: Router,
+    tls: Option<Tls>,
+) -> io::Result<()> {
     let mut first = [0];
     timeout(REQUEST_TIME, stream.peek(&mut first)).await??;
     match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
-            let stream = timeout(REQUEST_TIME, TlsAcceptor::from(tls.config()).accept(stream)).await??;
-            converse(stream, router, Caller { address, is_encrypted: true, may_log_in: true }).await
+            let stream =
+                timeout(REQUEST_TIME, TlsAcceptor::from(tls.config()).accept(stream)).await??;
+            converse(
+                stream,
+                router,
+                Caller {
+                    address,
+                    is_encrypted: true,
+                    may_log_in: true,
+                },
+            )
+            .await
         }
         _ => {
             let may_log_in = !tls.is_some_and(|tls| tls.is_required());
-            converse(stream, router, Caller { address, is_encrypted: false, may_log_in }).await
+            converse(
+                stream,
+                router,
+                Caller {
+                    address,
+                    is_encrypted: false,
+                    may_log_in,
+                },
+            )
+            .await
         }
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, caller: Caller) -> io::Result<()> {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    caller: Caller,
+) -> io::Result<()> {
     let service = TowerToHyperService::new(router.layer(Extension(caller)));
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIME).max_buf_size(64 << 10).half_close(true);
-    http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    http.timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIME)
+        .max_buf_size(64 << 10)
+        .half_close(true);
+    http.serve_connection(TokioIo::new(stream), service)
+        .await
+        .map_err(io::Error::other)
 }

@@ -27,8 +27,16 @@ impl Logins {
     }
 
     pub fn find(&self, engine: &Engine, token: u128) -> Option<Login> {
-        let (_, login, since) = self.0.lock().iter().find(|(known, ..)| *known == token)?.clone();
-        engine.login(&login.name).ok()?.filter(|now| now.verifier == login.verifier && since.elapsed() < LIFETIME)
+        let (_, login, since) = self
+            .0
+            .lock()
+            .iter()
+            .find(|(known, ..)| *known == token)?
+            .clone();
+        engine
+            .login(&login.name)
+            .ok()?
+            .filter(|now| now.verifier == login.verifier && since.elapsed() < LIFETIME)
     }
 
     pub fn log_out(&self, token: u128) {

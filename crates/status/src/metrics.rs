@@ -11,52 +11,147 @@ use crate::report::{Report, Unsynced};
 type Metric<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
 const NODE: &[Metric<Report>] = &[
-    ("ready", "Whether the node accepts logins.", |report| flag(report.node.ready)),
-    ("warnings", "Things that need an operator; the status page lists them.", |it| count(it.warnings.len() as u64)),
-    ("uptime_seconds", "Time since the node started.", |report| count(report.node.up_seconds)),
-    ("rows", "Rows in all tables.", |report| count(report.node.rows)),
-    ("disk_bytes", "The size of the node's folder.", |report| count(report.node.disk_bytes)),
-    ("sessions", "Open SQL sessions.", |report| count(report.node.sessions)),
-    ("connections_total", "SQL connections accepted.", |report| count(report.node.connections)),
-    ("refused_connections_total", "SQL connections refused a session.", |it| count(it.node.refused_connections)),
-    ("conflicts", "Entries in siding.conflicts.", |report| {
-        count(report.survey.as_ref()?.conflicts.iter().map(|kind| kind.count).sum())
+    ("ready", "Whether the node accepts logins.", |report| {
+        flag(report.node.ready)
     }),
-    ("in_doubt", "Strict transactions whose outcome is not known here.", |it| count(it.survey.as_ref()?.in_doubt)),
-    ("tombstones", "Deleted rows that are not collected yet.", |it| count(it.survey.as_ref()?.collection.tombstones)),
+    (
+        "warnings",
+        "Things that need an operator; the status page lists them.",
+        |it| count(it.warnings.len() as u64),
+    ),
+    ("uptime_seconds", "Time since the node started.", |report| {
+        count(report.node.up_seconds)
+    }),
+    ("rows", "Rows in all tables.", |report| {
+        count(report.node.rows)
+    }),
+    ("disk_bytes", "The size of the node's folder.", |report| {
+        count(report.node.disk_bytes)
+    }),
+    ("sessions", "Open SQL sessions.", |report| {
+        count(report.node.sessions)
+    }),
+    ("connections_total", "SQL connections accepted.", |report| {
+        count(report.node.connections)
+    }),
+    (
+        "refused_connections_total",
+        "SQL connections refused a session.",
+        |it| count(it.node.refused_connections),
+    ),
+    ("conflicts", "Entries in siding.conflicts.", |report| {
+        count(
+            report
+                .survey
+                .as_ref()?
+                .conflicts
+                .iter()
+                .map(|kind| kind.count)
+                .sum(),
+        )
+    }),
+    (
+        "in_doubt",
+        "Strict transactions whose outcome is not known here.",
+        |it| count(it.survey.as_ref()?.in_doubt),
+    ),
+    (
+        "tombstones",
+        "Deleted rows that are not collected yet.",
+        |it| count(it.survey.as_ref()?.collection.tombstones),
+    ),
 ];
 
-const AWAITED: &[Metric<Awaited>] =
-    &[("collection_waiting_timestamp_seconds", "Since when collection has waited for it.", |node| count(node.since))];
+const AWAITED: &[Metric<Awaited>] = &[(
+    "collection_waiting_timestamp_seconds",
+    "Since when collection has waited for it.",
+    |node| count(node.since),
+)];
 
 const UNSYNCED: &[Metric<Unsynced>] = &[
-    ("unsynced_commits", "This node's commits that no peer, or no depot, has.", |unsynced| count(unsynced.commits)),
-    ("unsynced_oldest_timestamp_seconds", "When the oldest of them was made.", |unsynced| count(unsynced.oldest_at?)),
+    (
+        "unsynced_commits",
+        "This node's commits that no peer, or no depot, has.",
+        |unsynced| count(unsynced.commits),
+    ),
+    (
+        "unsynced_oldest_timestamp_seconds",
+        "When the oldest of them was made.",
+        |unsynced| count(unsynced.oldest_at?),
+    ),
 ];
 
 const PEER: &[Metric<Node>] = &[
-    ("peer_connected", "Whether there is a connection to the peer.", |peer| flag(peer.traffic.as_ref()?.connected)),
-    ("peer_in_sync", "Whether both nodes show all that either has.", |peer| flag(peer.traffic.as_ref()?.in_sync)),
-    ("peer_held_back", "Whether a batch of the peer's waits for the rest of a transaction.", |peer| {
-        flag(peer.traffic.as_ref()?.held_back)
-    }),
-    ("peer_last_seen_timestamp_seconds", "When it was last heard from, here or by another depot.", |peer| {
-        count(peer.last_seen_at?)
-    }),
-    ("peer_last_synced_timestamp_seconds", "When the two were last in sync, or 0.", |peer| {
-        peer.traffic.as_ref().and(count(peer.last_synced_at.unwrap_or(0)))
-    }),
-    ("peer_clock_skew_seconds", "How far the peer's clock is ahead.", |peer| peer.traffic.as_ref()?.clock_skew_seconds),
-    ("peer_sent_bytes_total", "UDP payload sent to the peer.", |peer| count(peer.traffic.as_ref()?.bytes_sent)),
-    ("peer_received_bytes_total", "UDP payload received from it.", |peer| count(peer.traffic.as_ref()?.bytes_received)),
-    ("peer_sent_rows_total", "Changed rows sent to the peer.", |peer| count(peer.traffic.as_ref()?.rows_sent)),
-    ("peer_received_rows_total", "Changed rows received from it.", |peer| count(peer.traffic.as_ref()?.rows_received)),
+    (
+        "peer_connected",
+        "Whether there is a connection to the peer.",
+        |peer| flag(peer.traffic.as_ref()?.connected),
+    ),
+    (
+        "peer_in_sync",
+        "Whether both nodes show all that either has.",
+        |peer| flag(peer.traffic.as_ref()?.in_sync),
+    ),
+    (
+        "peer_held_back",
+        "Whether a batch of the peer's waits for the rest of a transaction.",
+        |peer| flag(peer.traffic.as_ref()?.held_back),
+    ),
+    (
+        "peer_last_seen_timestamp_seconds",
+        "When it was last heard from, here or by another depot.",
+        |peer| count(peer.last_seen_at?),
+    ),
+    (
+        "peer_last_synced_timestamp_seconds",
+        "When the two were last in sync, or 0.",
+        |peer| {
+            peer.traffic
+                .as_ref()
+                .and(count(peer.last_synced_at.unwrap_or(0)))
+        },
+    ),
+    (
+        "peer_clock_skew_seconds",
+        "How far the peer's clock is ahead.",
+        |peer| peer.traffic.as_ref()?.clock_skew_seconds,
+    ),
+    (
+        "peer_sent_bytes_total",
+        "UDP payload sent to the peer.",
+        |peer| count(peer.traffic.as_ref()?.bytes_sent),
+    ),
+    (
+        "peer_received_bytes_total",
+        "UDP payload received from it.",
+        |peer| count(peer.traffic.as_ref()?.bytes_received),
+    ),
+    (
+        "peer_sent_rows_total",
+        "Changed rows sent to the peer.",
+        |peer| count(peer.traffic.as_ref()?.rows_sent),
+    ),
+    (
+        "peer_received_rows_total",
+        "Changed rows received from it.",
+        |peer| count(peer.traffic.as_ref()?.rows_received),
+    ),
 ];
 
 const TRANSFER: &[Metric<RunningTransfer>] = &[
-    ("transfer_done_rows", "How far a running transfer has come.", |transfer| count(transfer.rows_done)),
-    ("transfer_rows", "How large it is.", |transfer| count(transfer.rows_total)),
-    ("transfer_left_seconds", "How long it has left, by its speed so far.", |transfer| count(transfer.seconds_left?)),
+    (
+        "transfer_done_rows",
+        "How far a running transfer has come.",
+        |transfer| count(transfer.rows_done),
+    ),
+    ("transfer_rows", "How large it is.", |transfer| {
+        count(transfer.rows_total)
+    }),
+    (
+        "transfer_left_seconds",
+        "How long it has left, by its speed so far.",
+        |transfer| count(transfer.seconds_left?),
+    ),
 ];
 
 fn flag(flag: bool) -> Option<f64> {
@@ -71,30 +166,82 @@ pub(crate) fn render(report: &Report) -> String {
     let mut text = String::new();
     write(&mut text, NODE, [(String::new(), report)]);
     let unsynced = [("peer", &report.on_no_peer), ("depot", &report.on_no_depot)];
-    write(&mut text, UNSYNCED, unsynced.map(|(lacking, unsynced)| (labels(&[("on_no", lacking)]), unsynced)));
-    write(&mut text, PEER, report.nodes.list.iter().map(|node| (labels(&[("peer", &node.name)]), node)));
-    let awaited = report.survey.iter().flat_map(|survey| &survey.collection.waiting_for);
-    write(&mut text, AWAITED, awaited.map(|node| (labels(&[("peer", &node.name)]), node)));
-    let transfer_labels = |it: &RunningTransfer| labels(&[("peer", &it.peer), ("direction", it.direction)]);
-    write(&mut text, TRANSFER, report.transfers.iter().map(|transfer| (transfer_labels(transfer), transfer)));
+    write(
+        &mut text,
+        UNSYNCED,
+        unsynced.map(|(lacking, unsynced)| (labels(&[("on_no", lacking)]), unsynced)),
+    );
+    write(
+        &mut text,
+        PEER,
+        report
+            .nodes
+            .list
+            .iter()
+            .map(|node| (labels(&[("peer", &node.name)]), node)),
+    );
+    let awaited = report
+        .survey
+        .iter()
+        .flat_map(|survey| &survey.collection.waiting_for);
+    write(
+        &mut text,
+        AWAITED,
+        awaited.map(|node| (labels(&[("peer", &node.name)]), node)),
+    );
+    let transfer_labels =
+        |it: &RunningTransfer| labels(&[("peer", &it.peer), ("direction", it.direction)]);
+    write(
+        &mut text,
+        TRANSFER,
+        report
+            .transfers
+            .iter()
+            .map(|transfer| (transfer_labels(transfer), transfer)),
+    );
     text
 }
 
 /// Prometheus refuses a series that comes twice, and a node that joined again has its old name. The first one counts.
-fn write<'a, T: 'a>(text: &mut String, metrics: &[Metric<T>], subjects: impl IntoIterator<Item = (String, &'a T)>) {
+fn write<'a, T: 'a>(
+    text: &mut String,
+    metrics: &[Metric<T>],
+    subjects: impl IntoIterator<Item = (String, &'a T)>,
+) {
     let mut seen = BTreeSet::new();
-    let subjects = Vec::from_iter(subjects.into_iter().filter(|(labels, _)| seen.insert(labels.clone())));
+    let subjects = Vec::from_iter(
+        subjects
+            .into_iter()
+            .filter(|(labels, _)| seen.insert(labels.clone())),
+    );
     for (name, help, read) in metrics {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        _ = writeln!(text, "# HELP siding_{name} {help}\n# TYPE siding_{name} {kind}");
-        for (labels, value) in subjects.iter().filter_map(|(labels, subject)| Some((labels, read(subject)?))) {
+        let kind = if name.ends_with("_total") {
+            "counter"
+        } else {
+            "gauge"
+        };
+        _ = writeln!(
+            text,
+            "# HELP siding_{name} {help}\n# TYPE siding_{name} {kind}"
+        );
+        for (labels, value) in subjects
+            .iter()
+            .filter_map(|(labels, subject)| Some((labels, read(subject)?)))
+        {
             _ = writeln!(text, "siding_{name}{labels} {value}");
         }
     }
 }
 
 fn labels(pairs: &[(&str, &str)]) -> String {
-    let escape = |value: &str| value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-    let pairs = pairs.iter().map(|(name, value)| format!("{name}=\"{}\"", escape(value)));
+    let escape = |value: &str| {
+        value
+            .replace('\\', "\\\\")
+            .replace('"', "\\\"")
+            .replace('\n', "\\n")
+    };
+    let pairs = pairs
+        .iter()
+        .map(|(name, value)| format!("{name}=\"{}\"", escape(value)));
     format!("{{{}}}", Vec::from_iter(pairs).join(","))
 }

@@ -96,7 +96,9 @@ pub(crate) struct Listing {
 }
 
 pub(crate) fn seconds(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+    time.duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs()
 }
 
 fn name(peer: &PeerReport) -> String {
@@ -109,23 +111,50 @@ pub(crate) fn transfers(peers: &[PeerReport]) -> Vec<RunningTransfer> {
         direction,
         rows_done: transfer.done,
         rows_total: transfer.total,
-        seconds_left: transfer.time_left.map(|time| time.saturating_add(Duration::from_millis(999)).as_secs()),
+        seconds_left: transfer
+            .time_left
+            .map(|time| time.saturating_add(Duration::from_millis(999)).as_secs()),
     };
-    let both = peers.iter().flat_map(|peer| [(peer, "receiving", peer.receiving), (peer, "sending", peer.sending)]);
-    both.filter_map(|(peer, direction, transfer)| Some(running(peer, direction, transfer?))).collect()
+    let both = peers.iter().flat_map(|peer| {
+        [
+            (peer, "receiving", peer.receiving),
+            (peer, "sending", peer.sending),
+        ]
+    });
+    both.filter_map(|(peer, direction, transfer)| Some(running(peer, direction, transfer?)))
+        .collect()
 }
 
 /// The peers, and those of `members` that are none. This node must not be among those.
-pub(crate) fn gather(peers: &[PeerReport], members: Vec<Member>, sightings: &BTreeMap<NodeId, Sighting>) -> Vec<Node> {
+pub(crate) fn gather(
+    peers: &[PeerReport],
+    members: Vec<Member>,
+    sightings: &BTreeMap<NodeId, Sighting>,
+) -> Vec<Node> {
     let members = BTreeMap::from_iter(members.into_iter().map(|member| (member.node, member)));
     let describe = |id: Option<NodeId>, peer| {
         let sighting = id.and_then(|id| sightings.get(&id));
-        let by = sighting.and_then(|sighting| members.get(&sighting.by)).map(|depot| depot.name.clone());
-        describe(id, id.and_then(|id| members.get(&id)), peer, sighting.map(|sighting| seconds(sighting.at)), by)
+        let by = sighting
+            .and_then(|sighting| members.get(&sighting.by))
+            .map(|depot| depot.name.clone());
+        describe(
+            id,
+            id.and_then(|id| members.get(&id)),
+            peer,
+            sighting.map(|sighting| seconds(sighting.at)),
+            by,
+        )
     };
     let met = BTreeSet::from_iter(peers.iter().filter_map(|peer| peer.node));
-    let others = members.keys().filter(|id| !met.contains(id)).map(|id| describe(Some(*id), None));
-    peers.iter().map(|peer| describe(peer.node, Some(peer))).chain(others).collect()
+    let others = members
+        .keys()
+        .filter(|id| !met.contains(id))
+        .map(|id| describe(Some(*id), None));
+    peers
+        .iter()
+        .map(|peer| describe(peer.node, Some(peer)))
+        .chain(others)
+        .collect()
 }
 
 fn describe(
@@ -135,18 +164,32 @@ fn describe(
     last_seen_at: Option<u64>,
     last_seen_by: Option<String>,
 ) -> Node {
-    let is_lately = last_seen_at.is_some_and(|at| at.saturating_add(LATELY_SECONDS) > seconds(SystemTime::now()));
+    let is_lately = last_seen_at
+        .is_some_and(|at| at.saturating_add(LATELY_SECONDS) > seconds(SystemTime::now()));
     let (state, group) = match peer {
         _ if member.is_some_and(|member| member.shut_out.is_some()) => ("shut out", Show::ShutOut),
-        Some(PeerReport { connected: true, held_back: true, .. }) => ("held back", Show::Connected),
-        Some(PeerReport { connected: true, in_sync: true, .. }) => ("in sync", Show::Connected),
-        Some(PeerReport { connected: true, .. }) => ("syncing", Show::Connected),
+        Some(PeerReport {
+            connected: true,
+            held_back: true,
+            ..
+        }) => ("held back", Show::Connected),
+        Some(PeerReport {
+            connected: true,
+            in_sync: true,
+            ..
+        }) => ("in sync", Show::Connected),
+        Some(PeerReport {
+            connected: true, ..
+        }) => ("syncing", Show::Connected),
         None if last_seen_at.is_none() => ("not seen", Show::NotSeen),
         _ if last_seen_by.is_some() && is_lately => ("elsewhere", Show::Elsewhere),
         _ => ("offline", Show::Offline),
     };
     Node {
-        name: member.map(|member| member.name.clone()).or(peer.map(name)).unwrap_or_default(),
+        name: member
+            .map(|member| member.name.clone())
+            .or(peer.map(name))
+            .unwrap_or_default(),
         key: id.map(|id| id.to_string()),
         address: peer.map(|peer| peer.address.clone()),
         holds: member.map(|member| member.scopes.to_string()),
@@ -171,24 +214,55 @@ fn describe(
 
 impl Selection {
     pub(crate) fn apply(&self, mut nodes: Vec<Node>) -> Listing {
-        let (total, connected) = (nodes.len(), nodes.iter().filter(|node| node.group == Show::Connected).count());
+        let (total, connected) = (
+            nodes.len(),
+            nodes
+                .iter()
+                .filter(|node| node.group == Show::Connected)
+                .count(),
+        );
         let search = self.search.trim().to_lowercase();
         nodes.retain(|node| node.matches(&search));
         let mut counts = BTreeMap::from([(Show::All, nodes.len())]);
-        nodes.iter().for_each(|node| *counts.entry(node.group).or_default() += 1);
+        nodes
+            .iter()
+            .for_each(|node| *counts.entry(node.group).or_default() += 1);
         nodes.retain(|node| self.show == Show::All || node.group == self.show);
 
         // The length puts tablet-9 before tablet-10.
         let absence = |node: &Node| node.last_seen_at.filter(|_| self.show == Show::Offline);
-        let stem = |node: &Node| node.name.trim_end_matches(|last: char| last.is_ascii_digit()).to_owned();
+        let stem = |node: &Node| {
+            node.name
+                .trim_end_matches(|last: char| last.is_ascii_digit())
+                .to_owned()
+        };
         nodes.sort_by_cached_key(|node| {
-            (node.group, absence(node), stem(node), node.name.len(), node.name.clone(), Reverse(node.last_seen_at))
+            (
+                node.group,
+                absence(node),
+                stem(node),
+                node.name.len(),
+                node.name.clone(),
+                Reverse(node.last_seen_at),
+            )
         });
         let (matching, size) = (nodes.len(), self.page.map_or(usize::MAX, |_| PAGE_NODES));
         let pages = matching.div_ceil(size).max(1);
         let page = self.page.map_or(1, |page| (page as usize).clamp(1, pages));
-        let list = nodes.into_iter().skip((page - 1) * size).take(size).collect();
-        Listing { total, connected, counts, matching, page, pages, list }
+        let list = nodes
+            .into_iter()
+            .skip((page - 1) * size)
+            .take(size)
+            .collect();
+        Listing {
+            total,
+            connected,
+            counts,
+            matching,
+            page,
+            pages,
+            list,
+        }
     }
 }
 
@@ -198,6 +272,10 @@ impl Node {
         self.name.to_lowercase().contains(search)
             || scopes.any(|scope| scope.to_lowercase() == search)
             || self.key.as_deref() == Some(search)
-            || (search.contains(['.', ':']) && self.address.as_ref().is_some_and(|address| address.contains(search)))
+            || (search.contains(['.', ':'])
+                && self
+                    .address
+                    .as_ref()
+                    .is_some_and(|address| address.contains(search)))
     }
 }

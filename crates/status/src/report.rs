@@ -65,12 +65,16 @@ pub(crate) struct Unsynced {
 impl Watcher {
     pub(crate) fn report(&self, selection: &Selection) -> Report {
         let network = &self.sources.network;
-        let (roster, peers, mut warnings) = (network.membership().roster(), network.peers(), Vec::new());
+        let (roster, peers, mut warnings) =
+            (network.membership().roster(), network.peers(), Vec::new());
         let own = roster.local().unwrap_or_default();
         let node = self.describe(own.as_ref());
         let members = match node.lists_fleet {
             true => roster.members(),
-            false => peers.iter().filter_map(|peer| roster.member(peer.node?).transpose()).collect(),
+            false => peers
+                .iter()
+                .filter_map(|peer| roster.member(peer.node?).transpose())
+                .collect(),
         };
         let mut members = members.unwrap_or_else(|error| {
             warnings.push(format!("The fleet's members cannot be read: {error}."));
@@ -78,18 +82,31 @@ impl Watcher {
         });
         members.retain(|member| member.node != self.sources.store.node());
 
-        let survey = node.ready.then(|| self.survey.latest(&self.sources)).flatten().and_then(|survey| {
-            survey
-                .inspect_err(|error| {
-                    warnings.push(format!("Conflicts and deleted rows cannot be counted: {}.", error.message))
-                })
-                .ok()
-        });
-        warnings.extend(own.and_then(|own| own.shut_out).map(|why| format!("This node is shut out: {why}.")));
+        let survey = node
+            .ready
+            .then(|| self.survey.latest(&self.sources))
+            .flatten()
+            .and_then(|survey| {
+                survey
+                    .inspect_err(|error| {
+                        warnings.push(format!(
+                            "Conflicts and deleted rows cannot be counted: {}.",
+                            error.message
+                        ))
+                    })
+                    .ok()
+            });
+        warnings.extend(
+            own.and_then(|own| own.shut_out)
+                .map(|why| format!("This node is shut out: {why}.")),
+        );
         warnings.extend(warnings_about(&peers, survey.as_ref()));
         let unsynced = |reached| {
             let found = network.unsynced(reached);
-            found.map(|it| Unsynced { commits: it.commits, oldest_at: Some(it.oldest_time / 1_000_000) })
+            found.map(|it| Unsynced {
+                commits: it.commits,
+                oldest_at: Some(it.oldest_time / 1_000_000),
+            })
         };
         Report {
             now: seconds(SystemTime::now()),
@@ -105,14 +122,21 @@ impl Watcher {
     }
 
     fn describe(&self, own: Option<&Member>) -> ThisNode {
-        let Sources { store, network, server, .. } = &self.sources;
-        let (connections, readiness, snapshot) = (server.statistics(), network.readiness(), store.snapshot());
+        let Sources {
+            store,
+            network,
+            server,
+            ..
+        } = &self.sources;
+        let (connections, readiness, snapshot) =
+            (server.statistics(), network.readiness(), store.snapshot());
         ThisNode {
             name: own.map_or_else(|| store.node().to_string(), |own| own.name.clone()),
             key: store.node().to_string(),
             version: env!("CARGO_PKG_VERSION"),
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
-            lists_fleet: *snapshot.holdings() == Holdings::Everything || network.local_address().is_some(),
+            lists_fleet: *snapshot.holdings() == Holdings::Everything
+                || network.local_address().is_some(),
             ready: readiness.is_ok(),
             waiting_because: readiness.err(),
             up_seconds: self.started.elapsed().as_secs(),
@@ -128,9 +152,18 @@ impl Watcher {
 
 fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterator<Item = String> {
     let names = |is_meant: fn(&PeerReport) -> bool| {
-        let names = Vec::from_iter(peers.iter().filter(|peer| is_meant(peer)).filter_map(|peer| peer.name.as_deref()));
+        let names = Vec::from_iter(
+            peers
+                .iter()
+                .filter(|peer| is_meant(peer))
+                .filter_map(|peer| peer.name.as_deref()),
+        );
         let (named, others) = names.split_at(names.len().min(NAMES_MAX));
-        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        let others = if others.is_empty() {
+            String::new()
+        } else {
+            format!(" and {} more", others.len())
+        };
         (!named.is_empty()).then(|| named.join(", ") + &others)
     };
     let held_back = names(|peer| peer.held_back).map(|names| {
@@ -139,7 +172,10 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
              the rest; if it is lost for good, call siding.release."
         )
     });
-    let skewed = names(|peer| peer.clock_skew_micros.is_some_and(|skew| skew.unsigned_abs() > NOTABLE_SKEW_MICROS));
+    let skewed = names(|peer| {
+        peer.clock_skew_micros
+            .is_some_and(|skew| skew.unsigned_abs() > NOTABLE_SKEW_MICROS)
+    });
     let skewed = skewed.map(|names| {
         format!("This node's clock differs from that of {names}, so a later write may lose a merge. Set the clocks.")
     });
@@ -157,5 +193,13 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
 fn size(path: &Path) -> u64 {
     let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
     let sizes = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)));
-    sizes.map(|(path, found)| if found.is_dir() { size(&path) } else { found.len() }).sum()
+    sizes
+        .map(|(path, found)| {
+            if found.is_dir() {
+                size(&path)
+            } else {
+                found.len()
+            }
+        })
+        .sum()
 }

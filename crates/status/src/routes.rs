@@ -53,16 +53,28 @@ pub(crate) fn router(watcher: Arc<Watcher>, port: u16) -> Router {
     Router::new()
         .route("/", get(page))
         .route("/page.css", get(async || typed("text/css", views::STYLE)))
-        .route("/page.js", get(async || typed("text/javascript", views::SCRIPT)))
+        .route(
+            "/page.js",
+            get(async || typed("text/javascript", views::SCRIPT)),
+        )
         .route("/login", post(log_in).get(async || Redirect::to("/")))
         .route("/logout", post(log_out))
         .route("/status.json", get(json))
         .route("/metrics", get(metrics))
         .route("/healthz", get(health))
-        .fallback(async || (StatusCode::NOT_FOUND, "there are /, /status.json, /metrics and /healthz\n"))
+        .fallback(async || {
+            (
+                StatusCode::NOT_FOUND,
+                "there are /, /status.json, /metrics and /healthz\n",
+            )
+        })
         .layer(DefaultBodyLimit::max(16 << 10))
         .layer(middleware::map_response(protect))
-        .with_state(Arc::new(Site { watcher, logins: Logins::default(), cookie: format!("siding-{port}") }))
+        .with_state(Arc::new(Site {
+            watcher,
+            logins: Logins::default(),
+            cookie: format!("siding-{port}"),
+        }))
 }
 
 async fn protect(mut response: Response) -> Response {
@@ -71,17 +83,25 @@ async fn protect(mut response: Response) -> Response {
         (header::CACHE_CONTROL, "no-store"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ];
-    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+        .headers_mut()
+        .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
     response
 }
 
 fn typed(kind: &str, body: impl IntoResponse) -> Response {
-    ([(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"))], body).into_response()
+    (
+        [(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"))],
+        body,
+    )
+        .into_response()
 }
 
 /// For whatever may read the disk.
 async fn blocking(answer: impl FnOnce() -> Response + Send + 'static) -> Response {
-    tokio::task::spawn_blocking(answer).await.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
+    tokio::task::spawn_blocking(answer)
+        .await
+        .unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
 }
 
 /// It takes no turn with the reports, so that a probe is answered however busy they are.
@@ -93,12 +113,18 @@ async fn health(State(site): Shared) -> Response {
 }
 
 async fn metrics(State(site): Shared) -> Response {
-    blocking(move || typed("text/plain; version=0.0.4", metrics::render(&site.watcher.report(&Selection::default()))))
-        .await
+    blocking(move || {
+        typed(
+            "text/plain; version=0.0.4",
+            metrics::render(&site.watcher.report(&Selection::default())),
+        )
+    })
+    .await
 }
 
 async fn json(State(site): Shared, Query(selection): Query<Selection>) -> Response {
-    let render = move || serde_json::to_string(&site.watcher.report(&selection)).expect("reports serialise");
+    let render =
+        move || serde_json::to_string(&site.watcher.report(&selection)).expect("reports serialise");
     blocking(move || typed("application/json", render())).await
 }
 
@@ -106,7 +132,11 @@ async fn page(State(site): Shared, headers: HeaderMap, Query(visit): Query<Visit
     blocking(move || site.render(visit, site.token(&headers)).into_response()).await
 }
 
-async fn log_in(State(site): Shared, Extension(caller): Extension<Caller>, Form(given): Form<Credentials>) -> Response {
+async fn log_in(
+    State(site): Shared,
+    Extension(caller): Extension<Caller>,
+    Form(given): Form<Credentials>,
+) -> Response {
     blocking(move || {
         let refuse =
             |status, refusal| (status, site.render(Visit { refusal, ..Visit::default() }, None)).into_response();
@@ -126,31 +156,46 @@ async fn log_in(State(site): Shared, Extension(caller): Extension<Caller>, Form(
 }
 
 async fn log_out(State(site): Shared, headers: HeaderMap) -> Response {
-    site.token(&headers).inspect(|token| site.logins.log_out(*token));
+    site.token(&headers)
+        .inspect(|token| site.logins.log_out(*token));
     site.go_home("; Max-Age=0")
 }
 
 impl Site {
     fn render(&self, mut visit: Visit, token: Option<u128>) -> Html<String> {
         let login = token.and_then(|token| self.logins.find(&self.watcher.sources.engine, token));
-        (visit.conflicts_page, visit.page_rows) = (visit.conflicts_page.max(1), conflicts::PAGE_ROWS);
+        (visit.conflicts_page, visit.page_rows) =
+            (visit.conflicts_page.max(1), conflicts::PAGE_ROWS);
         visit.login = login.as_ref().map(|login| login.name.clone());
-        let selection = Selection { search: visit.search.clone(), show: visit.show, page: Some(visit.page) };
+        let selection = Selection {
+            search: visit.search.clone(),
+            show: visit.show,
+            page: Some(visit.page),
+        };
         let mut report = self.watcher.report(&selection);
         if let Some(login) = login {
-            self.watcher.add_rows(&mut report, login, visit.conflicts_page);
+            self.watcher
+                .add_rows(&mut report, login, visit.conflicts_page);
         }
         Html(views::page(&report, &visit))
     }
 
     fn token(&self, headers: &HeaderMap) -> Option<u128> {
-        let lines = headers.get_all(header::COOKIE).into_iter().filter_map(|line| line.to_str().ok());
-        let mut cookies = lines.flat_map(|line| line.split(';')).filter_map(|cookie| cookie.trim().split_once('='));
+        let lines = headers
+            .get_all(header::COOKIE)
+            .into_iter()
+            .filter_map(|line| line.to_str().ok());
+        let mut cookies = lines
+            .flat_map(|line| line.split(';'))
+            .filter_map(|cookie| cookie.trim().split_once('='));
         u128::from_str_radix(cookies.find(|(name, _)| *name == self.cookie)?.1, 16).ok()
     }
 
     fn go_home(&self, cookie: &str) -> Response {
-        let cookie = format!("{}={cookie}; Path=/; HttpOnly; SameSite=Strict", self.cookie);
+        let cookie = format!(
+            "{}={cookie}; Path=/; HttpOnly; SameSite=Strict",
+            self.cookie
+        );
         ([(header::SET_COOKIE, cookie)], Redirect::to("/")).into_response()
     }
 }

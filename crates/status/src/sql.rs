@@ -7,9 +7,19 @@ use siding_sql::{Client, Engine, Login, Reply, Startup};
 use siding_values::{Error, Result};
 
 /// The rows of `query`, each made into a `T` by the names of its columns.
-pub(crate) fn rows<T: DeserializeOwned>(engine: &Arc<Engine>, login: Login, query: &str) -> Result<Vec<T>> {
-    let parameters = [("application_name", "siding status"), ("search_path", "pg_catalog"), ("timezone", "UTC")];
-    let parameters = parameters.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
+pub(crate) fn rows<T: DeserializeOwned>(
+    engine: &Arc<Engine>,
+    login: Login,
+    query: &str,
+) -> Result<Vec<T>> {
+    let parameters = [
+        ("application_name", "siding status"),
+        ("search_path", "pg_catalog"),
+        ("timezone", "UTC"),
+    ];
+    let parameters = parameters
+        .map(|(name, value)| (name.to_owned(), value.to_owned()))
+        .into();
     let database = engine.database_name().to_owned();
     let mut session = engine.connect(Startup {
         login,
@@ -20,7 +30,10 @@ pub(crate) fn rows<T: DeserializeOwned>(engine: &Arc<Engine>, login: Login, quer
         wake: Box::new(|| ()),
     })?;
     let mut collector = Collector(Vec::new());
-    session.simple_query(&format!("SELECT row_to_json(found) FROM ({query}) found"), &mut collector)?;
+    session.simple_query(
+        &format!("SELECT row_to_json(found) FROM ({query}) found"),
+        &mut collector,
+    )?;
     Ok(collector.0)
 }
 
@@ -31,7 +44,8 @@ impl<T: DeserializeOwned> Client for Collector<T> {
         // The count of fields, and the only one's length.
         const HEADER_BYTES: usize = 6;
         if let Reply::DataRow(row) = reply {
-            self.0.push(serde_json::from_slice(&row[HEADER_BYTES..]).map_err(Error::internal)?);
+            self.0
+                .push(serde_json::from_slice(&row[HEADER_BYTES..]).map_err(Error::internal)?);
         }
         Ok(())
     }

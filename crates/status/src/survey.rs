@@ -38,7 +38,11 @@ struct Count {
 }
 
 impl Survey {
-    fn take(Sources { engine, network, .. }: &Sources) -> Result<Self> {
+    fn take(
+        Sources {
+            engine, network, ..
+        }: &Sources,
+    ) -> Result<Self> {
         let login = || engine.administrator();
         let conflicts = "SELECT kind, count(*) FROM siding.conflicts GROUP BY kind ORDER BY kind";
         let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
@@ -65,11 +69,17 @@ impl Surveyor {
     pub fn latest(&self, sources: &Sources) -> Option<Result<Survey>> {
         let (state, finished) = &*self.0;
         let mut state = state.lock();
-        if state.running_since.is_none() && state.rests_until.is_none_or(|end| end <= Instant::now()) {
+        if state.running_since.is_none()
+            && state.rests_until.is_none_or(|end| end <= Instant::now())
+        {
             state.running_since = self.start(sources.clone());
         }
         if let Some(since) = state.running_since {
-            finished.wait_while_until(&mut state, |state| state.running_since == Some(since), since + PATIENCE);
+            finished.wait_while_until(
+                &mut state,
+                |state| state.running_since == Some(since),
+                since + PATIENCE,
+            );
         }
         state.latest.clone()
     }
@@ -79,10 +89,16 @@ impl Surveyor {
         let survey = move || {
             let (latest, time) = (Some(Survey::take(&sources)), started.elapsed());
             let rests_until = (time > QUICK).then(|| Instant::now() + time * REST_PER_SURVEY);
-            *shared.0.lock() = State { latest, running_since: None, rests_until };
+            *shared.0.lock() = State {
+                latest,
+                running_since: None,
+                rests_until,
+            };
             shared.1.notify_all();
         };
-        let thread = std::thread::Builder::new().name("survey".into()).stack_size(siding_store::STACK_BYTES);
+        let thread = std::thread::Builder::new()
+            .name("survey".into())
+            .stack_size(siding_store::STACK_BYTES);
         thread.spawn(survey).ok().map(|_| started)
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use crate::changes::Changes;
 use crate::draft::LocalWrites;
-use crate::{Census, Document, Error, Heads, Holdings, Item, Location, Place, Result, RowKey, ScopeId, keys};
+use crate::{
+    Census, Document, Error, Heads, Holdings, Item, Location, Place, Result, RowKey, ScopeId, keys,
+};
 
 /// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
 pub struct Batch {
@@ -22,7 +24,12 @@ impl Batch {
 
     /// Items may come in any order and more than once. Whether the sender had the right is for the caller to check.
     pub fn add(&mut self, item: Item) -> Result<()> {
-        let Item { key, scope, place, mut cells } = item;
+        let Item {
+            key,
+            scope,
+            place,
+            mut cells,
+        } = item;
         if place.position == 0 {
             return Err(Error::Malformed("an item has no position"));
         }
@@ -44,10 +51,15 @@ impl Batch {
 
     /// Adds all the items of a row at once, as another store had them.
     pub fn add_row(&mut self, key: RowKey, document: Document) -> Result<()> {
-        if document.cells().iter().any(|cell| cell.place.position == 0 || cell.place == Place::PENDING) {
+        if document
+            .cells()
+            .iter()
+            .any(|cell| cell.place.position == 0 || cell.place == Place::PENDING)
+        {
             return Err(Error::Malformed("an item has no position"));
         }
-        self.scopes.extend(document.fragments().map(|fragment| fragment[0].scope));
+        self.scopes
+            .extend(document.fragments().map(|fragment| fragment[0].scope));
         self.changes.add(key, document)
     }
 
@@ -81,11 +93,16 @@ pub struct Publication {
 
 impl Publication {
     pub fn new(batches: Vec<Batch>, heads: Heads) -> Self {
-        Self { batches, heads, ..Self::default() }
+        Self {
+            batches,
+            heads,
+            ..Self::default()
+        }
     }
 
     pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
-        self.local.set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+        self.local
+            .set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
     }
 
     pub fn delete_local(&mut self, key: &[u8]) {

@@ -24,7 +24,10 @@ use crate::rootless::epitaph;
 use crate::run::Run;
 use crate::smuggling::link;
 use crate::store::Shared;
-use crate::{Cell, ColumnId, Document, Horizon, Location, Place, Position, Result, RowKey, Schema, ScopeId, Snapshot};
+use crate::{
+    Cell, ColumnId, Document, Horizon, Location, Place, Position, Result, RowKey, Schema, ScopeId,
+    Snapshot,
+};
 use crate::{TableId, WriterId, tombstone};
 
 /// Which items one snapshot has in one scope.
@@ -44,14 +47,26 @@ struct Survivors {
 impl Snapshot {
     /// It reads the key of every item in the scope, but no row.
     pub fn census(&self, scope: ScopeId) -> Result<Census> {
-        let (mut writers, mut items) = (BTreeMap::new(), self.item_keys(scope, Place::MIN..=Place::MAX).peekable());
+        let (mut writers, mut items) = (
+            BTreeMap::new(),
+            self.item_keys(scope, Place::MIN..=Place::MAX).peekable(),
+        );
         for head in self.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let ((writer, head), mut positions) = (head?, RoaringTreemap::new());
-            while let Some(item) = items.next_if(|item| item.as_ref().map_or(true, |(at, _)| at.writer <= writer)) {
+            while let Some(item) =
+                items.next_if(|item| item.as_ref().map_or(true, |(at, _)| at.writer <= writer))
+            {
                 positions.insert(item?.0.position);
             }
             positions.optimize();
-            writers.insert(writer, Survivors { head: head.position, horizon: head.horizon, positions });
+            writers.insert(
+                writer,
+                Survivors {
+                    head: head.position,
+                    horizon: head.horizon,
+                    positions,
+                },
+            );
         }
         Ok(Census { scope, writers })
     }
@@ -64,7 +79,10 @@ impl Census {
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.writers.values().map(|it| 4 * size_of::<Survivors>() + it.positions.serialized_size()).sum()
+        self.writers
+            .values()
+            .map(|it| 4 * size_of::<Survivors>() + it.positions.serialized_size())
+            .sum()
     }
 
     /// ```text
@@ -77,7 +95,10 @@ impl Census {
             put_varint(&mut bytes, survivors.head);
             put_varint(&mut bytes, survivors.horizon.position);
             put_varint(&mut bytes, survivors.horizon.inserted);
-            survivors.positions.serialize_into(&mut bytes).expect("writing to memory cannot fail");
+            survivors
+                .positions
+                .serialize_into(&mut bytes)
+                .expect("writing to memory cannot fail");
         }
         bytes
     }
@@ -87,16 +108,29 @@ impl Census {
         let scope = ScopeId(reader.u64()?);
         while !reader.is_empty() {
             let (writer, head) = (WriterId(reader.u64()?), reader.varint()?);
-            let horizon = Horizon { position: reader.varint()?, inserted: reader.varint()? };
+            let horizon = Horizon {
+                position: reader.varint()?,
+                inserted: reader.varint()?,
+            };
             let positions = RoaringTreemap::deserialize_from(&mut reader.0).ok()?;
-            writers.insert(writer, Survivors { head, horizon, positions });
+            writers.insert(
+                writer,
+                Survivors {
+                    head,
+                    horizon,
+                    positions,
+                },
+            );
         }
         Some(Self { scope, writers })
     }
 
     /// The receiver lacks the same tombstones as the sender, so it takes these on.
     pub(crate) fn horizons(&self) -> impl Iterator<Item = (WriterId, Horizon)> {
-        self.writers.iter().filter(|(_, it)| it.horizon.position > 0).map(|(writer, it)| (*writer, it.horizon))
+        self.writers
+            .iter()
+            .filter(|(_, it)| it.horizon.position > 0)
+            .map(|(writer, it)| (*writer, it.horizon))
     }
 
     /// An empty change for each row of `ours` that the sender may have collected, so that a publish looks at it.
@@ -104,7 +138,11 @@ impl Census {
         let mut changes = Changes::new(shared);
         for item in ours.item_keys(self.scope, Place::MIN..=Place::MAX) {
             let (place, key) = item?;
-            if self.writers.get(&place.writer).is_none_or(|it| !it.positions.contains(place.position)) {
+            if self
+                .writers
+                .get(&place.writer)
+                .is_none_or(|it| !it.positions.contains(place.position))
+            {
                 changes.add(key, Document::default())?;
             }
         }
@@ -126,32 +164,57 @@ impl Census {
             return false;
         }
         let inserted_at = root.map(|root| root.place);
-        let is_gone =
-            |cell: &Cell| cell.scope == self.scope && (self.lacks(cell.place) || Some(cell.place) == inserted_at);
+        let is_gone = |cell: &Cell| {
+            cell.scope == self.scope && (self.lacks(cell.place) || Some(cell.place) == inserted_at)
+        };
         if !document.cells().iter().any(is_gone) {
             return false;
         }
-        let (gone, kept): (Vec<_>, _) = std::mem::take(document).into_cells().into_iter().partition(is_gone);
+        let (gone, kept): (Vec<_>, _) = std::mem::take(document)
+            .into_cells()
+            .into_iter()
+            .partition(is_gone);
         *document = Document::from_cells(kept);
-        document.join(epitaph(&Document::from_cells(gone), document, &schema.key_columns(key.table)));
+        document.join(epitaph(
+            &Document::from_cells(gone),
+            document,
+            &schema.key_columns(key.table),
+        ));
         true
     }
 
     /// A root that the sender lacks beyond its horizon is one that it has lost, and repair will give that back.
     fn has_collected(&self, root: &Cell) -> bool {
         let Place { writer, position } = root.place;
-        let horizon = |writer| self.writers.get(&writer).map(|it| it.horizon).unwrap_or_default();
-        let is_there = self.writers.get(&writer).is_some_and(|it| it.positions.contains(position));
-        !is_there && (position <= horizon(writer).position || horizon(root.version.author).has_outlived(root))
+        let horizon = |writer| {
+            self.writers
+                .get(&writer)
+                .map(|it| it.horizon)
+                .unwrap_or_default()
+        };
+        let is_there = self
+            .writers
+            .get(&writer)
+            .is_some_and(|it| it.positions.contains(position));
+        !is_there
+            && (position <= horizon(writer).position
+                || horizon(root.version.author).has_outlived(root))
     }
 }
 
 /// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those. No item of the tombstone
 /// is at the places that differ, so repair would never send it. This announces the winners again.
 fn overrule(stored: &Document, change: &mut Document) {
-    let winners =
-        change.columns().filter_map(|late| stored.cell(late.column).filter(|ours| ours.version >= late.version));
-    let again = winners.map(|ours| Cell { version: ours.version.converted(), place: Place::PENDING, ..ours.clone() });
+    let winners = change.columns().filter_map(|late| {
+        stored
+            .cell(late.column)
+            .filter(|ours| ours.version >= late.version)
+    });
+    let again = winners.map(|ours| Cell {
+        version: ours.version.converted(),
+        place: Place::PENDING,
+        ..ours.clone()
+    });
     change.join(Document::from_cells(again.collect()));
 }
 
@@ -168,10 +231,19 @@ impl<'a> Sieve<'a> {
     /// one, so it knew of every delete.
     pub(crate) fn new(snapshot: &'a Snapshot, mends: Option<u64>) -> Self {
         let is_open = mends.is_some_and(|sequence| snapshot.facts().last_collection <= sequence);
-        Self { snapshot, is_open, heads: Default::default() }
+        Self {
+            snapshot,
+            is_open,
+            heads: Default::default(),
+        }
     }
 
-    pub(crate) fn sift(&mut self, key: RowKey, stored: &Document, change: &mut Document) -> Result<()> {
+    pub(crate) fn sift(
+        &mut self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
         if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
             overrule(stored, change);
         }
@@ -181,12 +253,19 @@ impl<'a> Sieve<'a> {
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
         }
-        let is_local = change.cells().iter().all(|cell| cell.place == Place::PENDING);
+        let is_local = change
+            .cells()
+            .iter()
+            .all(|cell| cell.place == Place::PENDING);
         if !is_local && let Some(inserted_at) = self.outlived_root(change)? {
             change.retain(|cell| (cell.scope, cell.place) != inserted_at);
         }
         let (mut has_root, mut may_be_collected) = (false, false);
-        for root in change.cells().iter().filter(|cell| cell.column == ColumnId::LOCATION) {
+        for root in change
+            .cells()
+            .iter()
+            .filter(|cell| cell.column == ColumnId::LOCATION)
+        {
             has_root = true;
             may_be_collected |= root.place != Place::PENDING
                 && root.place.position <= self.head(root.scope, root.place.writer)?.1.position;
@@ -196,7 +275,9 @@ impl<'a> Sieve<'a> {
         }
         let mut news = Vec::new();
         for cell in std::mem::take(change).into_cells() {
-            if cell.place == Place::PENDING || cell.place.position > self.head(cell.scope, cell.place.writer)?.0 {
+            if cell.place == Place::PENDING
+                || cell.place.position > self.head(cell.scope, cell.place.writer)?.0
+            {
                 news.push(cell);
             }
         }
@@ -206,16 +287,23 @@ impl<'a> Sieve<'a> {
 
     /// The scope and place of the insert in `change`, if it is [another node's announcement](Horizon::has_outlived).
     fn outlived_root(&mut self, change: &Document) -> Result<Option<(ScopeId, Place)>> {
-        let Some(root) = change.cells().iter().find(|cell| cell.is_adopted_root()) else { return Ok(None) };
+        let Some(root) = change.cells().iter().find(|cell| cell.is_adopted_root()) else {
+            return Ok(None);
+        };
         let (_, horizon) = self.head(root.scope, root.version.author)?;
-        Ok(horizon.has_outlived(root).then_some((root.scope, root.place)))
+        Ok(horizon
+            .has_outlived(root)
+            .then_some((root.scope, root.place)))
     }
 
     /// A move can come without its half in the scope of the insert, if that was lost for good and released. The copy of the
     /// root must not then pass for the real one, which may have been collected here.
     fn expose_copy(&mut self, change: &mut Document) -> Result<()> {
-        let Some(copy) = change.cell(ColumnId::LOCATION) else { return Ok(()) };
-        let birthplace = Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
+        let Some(copy) = change.cell(ColumnId::LOCATION) else {
+            return Ok(());
+        };
+        let birthplace =
+            Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
             && self.head(birthplace, copy.version.author)?.1.inserted >= copy.version.time.micros
         {
@@ -228,15 +316,29 @@ impl<'a> Sieve<'a> {
     fn replace_root(&mut self, stored: &Document, change: &mut Document) -> Result<()> {
         let mut joined = stored.clone();
         joined.join(change.clone());
-        let Some((copy, home)) = joined.cell(ColumnId::LOCATION).zip(joined.scope()) else { return Ok(()) };
-        let has_cells_at_home = |document: &Document| document.cells().iter().any(|cell| cell.scope == home);
-        let returns = Location::decode(&copy.value).is_some_and(|birthplace| birthplace.scope == home)
+        let Some((copy, home)) = joined.cell(ColumnId::LOCATION).zip(joined.scope()) else {
+            return Ok(());
+        };
+        let has_cells_at_home =
+            |document: &Document| document.cells().iter().any(|cell| cell.scope == home);
+        let returns = Location::decode(&copy.value)
+            .is_some_and(|birthplace| birthplace.scope == home)
             && self.snapshot.holdings().contains(home)
             && !has_cells_at_home(stored)
             && (stored.has_root() || !has_cells_at_home(change));
-        let is_unsaid = joined.cell_in(home, ColumnId::LOCATION).or(joined.cell(ColumnId::ROOTLESS)).is_none();
-        if returns && is_unsaid && self.head(home, copy.version.author)?.1.inserted < copy.version.time.micros {
-            change.join_cell(Cell { scope: home, place: Place::PENDING, ..copy.clone() });
+        let is_unsaid = joined
+            .cell_in(home, ColumnId::LOCATION)
+            .or(joined.cell(ColumnId::ROOTLESS))
+            .is_none();
+        if returns
+            && is_unsaid
+            && self.head(home, copy.version.author)?.1.inserted < copy.version.time.micros
+        {
+            change.join_cell(Cell {
+                scope: home,
+                place: Place::PENDING,
+                ..copy.clone()
+            });
         }
         Ok(())
     }

@@ -31,7 +31,10 @@ pub(crate) struct Changes {
 impl Changes {
     pub(crate) fn new(shared: &Shared) -> Self {
         // A depot holds one of these for each tablet that is sending to it.
-        let sorter = Sorter::new(shared.engine.scratch(), shared.options.sort_bytes().min(4 << 20));
+        let sorter = Sorter::new(
+            shared.engine.scratch(),
+            shared.options.sort_bytes().min(4 << 20),
+        );
         let listed_max = shared.options.small_rows;
         Self {
             listed: Some(Vec::new()),
@@ -75,7 +78,11 @@ impl Changes {
     }
 
     fn stop_listing(&mut self) {
-        self.listed.take().into_iter().flatten().for_each(|(key, change)| self.sort(key, &change));
+        self.listed
+            .take()
+            .into_iter()
+            .flatten()
+            .for_each(|(key, change)| self.sort(key, &change));
     }
 
     fn sort(&mut self, key: RowKey, change: &Document) {
@@ -98,7 +105,10 @@ pub(crate) fn value_bytes(document: &Document) -> usize {
 
 /// Gives the cells of a local transaction their version.
 pub(crate) fn stamp(change: &mut Document, version: Version) {
-    let pending = change.cells_mut().iter_mut().filter(|cell| cell.version == Version::PENDING);
+    let pending = change
+        .cells_mut()
+        .iter_mut()
+        .filter(|cell| cell.version == Version::PENDING);
     pending.for_each(|cell| cell.version = version);
 }
 
@@ -110,7 +120,10 @@ impl Chunk {
     pub(crate) fn cut(mut merge: Merge<'_>) -> impl Iterator<Item = Result<Self>> + Send {
         let mut next = move || {
             let (mut bytes, mut last_key) = (Vec::new(), Vec::new());
-            while let Some(entry) = merge.peek().filter(|(key, _)| bytes.len() < CHUNK_BYTES || *key == last_key) {
+            while let Some(entry) = merge
+                .peek()
+                .filter(|(key, _)| bytes.len() < CHUNK_BYTES || *key == last_key)
+            {
                 entry.0.clone_into(&mut last_key);
                 put_entry(&mut bytes, entry);
                 merge.skip()?;

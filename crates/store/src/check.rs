@@ -75,20 +75,31 @@ impl Store {
             return Ok(0);
         }
         let mut publisher = Publisher::begin(&self.shared);
-        let (mut spool, mut totals, mut failure) = (Spool::new(&self.shared), Totals::default(), Ok(()));
-        compare(&self.shared, &publisher.staged.basis, &mut |Disagreement { key, stored, expected }| {
-            let summary = |bytes: &Option<Vec<u8>>| bytes.as_deref().map_or(Ok(Summary::EMPTY), Summary::decode);
-            match &expected {
-                _ if keys::is_additive(&key) => {
-                    match summary(&expected).and_then(|right| Ok(right - summary(&stored)?)) {
-                        Ok(difference) => totals.correct(&key, difference),
-                        Err(error) => failure = Err(error),
+        let (mut spool, mut totals, mut failure) =
+            (Spool::new(&self.shared), Totals::default(), Ok(()));
+        compare(
+            &self.shared,
+            &publisher.staged.basis,
+            &mut |Disagreement {
+                      key,
+                      stored,
+                      expected,
+                  }| {
+                let summary = |bytes: &Option<Vec<u8>>| {
+                    bytes.as_deref().map_or(Ok(Summary::EMPTY), Summary::decode)
+                };
+                match &expected {
+                    _ if keys::is_additive(&key) => {
+                        match summary(&expected).and_then(|right| Ok(right - summary(&stored)?)) {
+                            Ok(difference) => totals.correct(&key, difference),
+                            Err(error) => failure = Err(error),
+                        }
                     }
+                    Some(value) => spool.put(&key, value),
+                    None => spool.delete(&key),
                 }
-                Some(value) => spool.put(&key, value),
-                None => spool.delete(&key),
-            }
-        })?;
+            },
+        )?;
         failure?;
         publisher.staged.plan.stale = Stale::Everything;
         publisher.staged.add(spool.finish()?, totals);
@@ -97,13 +108,26 @@ impl Store {
     }
 }
 
-fn compare(shared: &Shared, snapshot: &Snapshot, report: &mut dyn FnMut(Disagreement)) -> Result<()> {
+fn compare(
+    shared: &Shared,
+    snapshot: &Snapshot,
+    report: &mut dyn FnMut(Disagreement),
+) -> Result<()> {
     let mut staged = derive_everything(shared, snapshot)?;
     let runs = staged.take_unwritten(shared, false)?;
-    for space in [keys::CHILD, keys::ENTRY, keys::ITEM, keys::SUMMARY, keys::TABLE_SIZE, keys::WANDERER] {
+    for space in [
+        keys::CHILD,
+        keys::ENTRY,
+        keys::ITEM,
+        keys::SUMMARY,
+        keys::TABLE_SIZE,
+        keys::WANDERER,
+    ] {
         let end = [space + 1];
-        let (mut made, mut scan) =
-            (Merge::new(runs.iter().copied(), &[space], Some(&end))?, snapshot.scan_prefix(&[space], 0));
+        let (mut made, mut scan) = (
+            Merge::new(runs.iter().copied(), &[space], Some(&end))?,
+            snapshot.scan_prefix(&[space], 0),
+        );
         let (mut expected, mut stored) = (made.next_latest()?, scan.advance()?);
         loop {
             let order = match (expected, stored) {
@@ -112,12 +136,23 @@ fn compare(shared: &Shared, snapshot: &Snapshot, report: &mut dyn FnMut(Disagree
                 (Some(_), None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
             };
-            let (left, right) = (expected.filter(|_| order.is_le()), stored.filter(|_| order.is_ge()));
-            let key = left.map(|(key, _)| key).or(right.map(|(key, _)| key)).expect("one of the two is first");
+            let (left, right) = (
+                expected.filter(|_| order.is_le()),
+                stored.filter(|_| order.is_ge()),
+            );
+            let key = left
+                .map(|(key, _)| key)
+                .or(right.map(|(key, _)| key))
+                .expect("one of the two is first");
             // A sum that has come back to nothing is as good as none.
-            let is_void = |value: &&[u8]| keys::is_additive(key) && *value == Summary::EMPTY.encode();
-            let (wanted, found) =
-                (left.and_then(|(_, value)| value), right.map(|(_, value)| value).filter(|value| !is_void(value)));
+            let is_void =
+                |value: &&[u8]| keys::is_additive(key) && *value == Summary::EMPTY.encode();
+            let (wanted, found) = (
+                left.and_then(|(_, value)| value),
+                right
+                    .map(|(_, value)| value)
+                    .filter(|value| !is_void(value)),
+            );
             if wanted != found {
                 report(Disagreement {
                     key: key.to_vec(),
@@ -138,18 +173,32 @@ fn compare(shared: &Shared, snapshot: &Snapshot, report: &mut dyn FnMut(Disagree
 
 fn derive_everything(shared: &Shared, snapshot: &Snapshot) -> Result<Staged> {
     let rewriter = || Rewriter::new(Spool::new(shared), snapshot.fleet(), None);
-    let chunks = Chunk::scan([keys::DOCUMENT, keys::GRAVE].map(|space| snapshot.scan_prefix(&[space], 0)).into());
-    let rows: u64 = snapshot.facts().row_counts.values().fold(0, |sum, count| sum.saturating_add(*count));
-    let mut results = share_out(shared.options.threads_for((rows as usize).saturating_mul(256)), chunks, |chunks| {
-        let mut out = rewriter();
-        for chunk in chunks {
-            for (key, document) in chunk.decode()? {
-                out.pointers(&**snapshot.schema(), key, Document::EMPTY, &document);
-                out.sums(key, Document::EMPTY, &document);
+    let chunks = Chunk::scan(
+        [keys::DOCUMENT, keys::GRAVE]
+            .map(|space| snapshot.scan_prefix(&[space], 0))
+            .into(),
+    );
+    let rows: u64 = snapshot
+        .facts()
+        .row_counts
+        .values()
+        .fold(0, |sum, count| sum.saturating_add(*count));
+    let mut results = share_out(
+        shared
+            .options
+            .threads_for((rows as usize).saturating_mul(256)),
+        chunks,
+        |chunks| {
+            let mut out = rewriter();
+            for chunk in chunks {
+                for (key, document) in chunk.decode()? {
+                    out.pointers(&**snapshot.schema(), key, Document::EMPTY, &document);
+                    out.sums(key, Document::EMPTY, &document);
+                }
             }
-        }
-        spooled(out)
-    })?;
+            spooled(out)
+        },
+    )?;
 
     let (mut out, mut heads) = (rewriter(), snapshot.scan_prefix(&[keys::HEAD], 0));
     while let Some((key, value)) = heads.advance()? {
@@ -159,6 +208,8 @@ fn derive_everything(shared: &Shared, snapshot: &Snapshot) -> Result<Staged> {
     results.push(spooled(out)?);
 
     let mut staged = Staged::new(Plan::keeping(snapshot), snapshot.clone());
-    results.into_iter().for_each(|(runs, totals)| staged.add(runs, totals));
+    results
+        .into_iter()
+        .for_each(|(runs, totals)| staged.add(runs, totals));
     Ok(staged)
 }

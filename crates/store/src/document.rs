@@ -42,8 +42,19 @@ impl Cell {
 
     /// What a delete that saw this write announces in `scope`.
     pub(crate) fn erasure(&self, scope: ScopeId, keep: &[ColumnId]) -> Self {
-        let value = if keep.contains(&self.column) { self.value.clone() } else { CellValue::new() };
-        Self { scope, place: Place::PENDING, erased: true, value, seal: None, ..*self }
+        let value = if keep.contains(&self.column) {
+            self.value.clone()
+        } else {
+            CellValue::new()
+        };
+        Self {
+            scope,
+            place: Place::PENDING,
+            erased: true,
+            value,
+            seal: None,
+            ..*self
+        }
     }
 
     /// Whether this is an insert's location that was announced by another writer than its author, as when a strict copy
@@ -57,7 +68,9 @@ impl Cell {
     /// Two nodes may announce the same write. Everybody keeps the author's own root, and otherwise the place settles it.
     fn beats(&self, other: &Self) -> bool {
         let standing = |cell: &Self| (!cell.is_adopted_root(), cell.place);
-        self.compare_writes(other).then_with(|| standing(self).cmp(&standing(other))).is_gt()
+        self.compare_writes(other)
+            .then_with(|| standing(self).cmp(&standing(other)))
+            .is_gt()
     }
 
     fn slot(&self) -> (ScopeId, ColumnId) {
@@ -119,7 +132,10 @@ impl Document {
             *self = other;
             return !self.is_empty();
         }
-        other.cells.into_iter().fold(false, |changed, cell| self.join_cell(cell) | changed)
+        other
+            .cells
+            .into_iter()
+            .fold(false, |changed, cell| self.join_cell(cell) | changed)
     }
 
     pub(crate) fn join_cell(&mut self, cell: Cell) -> bool {
@@ -134,12 +150,18 @@ impl Document {
     /// The cell that queries see for `column`.
     #[inline]
     pub fn cell(&self, column: ColumnId) -> Option<&Cell> {
-        if self.has_fragments() { self.greatest_cell(column) } else { find(&self.cells, column) }
+        if self.has_fragments() {
+            self.greatest_cell(column)
+        } else {
+            find(&self.cells, column)
+        }
     }
 
     #[cold]
     fn greatest_cell(&self, column: ColumnId) -> Option<&Cell> {
-        let candidates = self.fragments().filter_map(|fragment| find(fragment, column));
+        let candidates = self
+            .fragments()
+            .filter_map(|fragment| find(fragment, column));
         candidates.reduce(|best, cell| if cell.beats(best) { cell } else { best })
     }
 
@@ -152,8 +174,15 @@ impl Document {
     /// are the updates that lost to the delete.
     pub fn columns(&self) -> impl Iterator<Item = &Cell> {
         let single = !self.has_fragments();
-        let wins = move |cell: &Cell| single || self.cell(cell.column).is_some_and(|best| std::ptr::eq(best, cell));
-        self.cells.iter().filter(move |cell| cell.column.is_user() && wins(cell))
+        let wins = move |cell: &Cell| {
+            single
+                || self
+                    .cell(cell.column)
+                    .is_some_and(|best| std::ptr::eq(best, cell))
+        };
+        self.cells
+            .iter()
+            .filter(move |cell| cell.column.is_user() && wins(cell))
     }
 
     /// Where the row lives, which may be a scope that this node does not hold.
@@ -163,19 +192,25 @@ impl Document {
 
     /// The cell that says where the row lives.
     pub fn location_cell(&self) -> Option<&Cell> {
-        self.cell(ColumnId::RELOCATION).or_else(|| self.cell(ColumnId::LOCATION))
+        self.cell(ColumnId::RELOCATION)
+            .or_else(|| self.cell(ColumnId::LOCATION))
     }
 
     /// The scope in which the row lives or was deleted. Of a row that was collected, that of its late writes.
     pub fn scope(&self) -> Option<ScopeId> {
-        self.location().map(|location| location.scope).or(self.cells.first().map(|cell| cell.scope))
+        self.location()
+            .map(|location| location.scope)
+            .or(self.cells.first().map(|cell| cell.scope))
     }
 
     /// Whether the insert's own [`ColumnId::LOCATION`] is here, or a copy if this node lacks the scope of the insert.
     /// Nothing overwrites that cell, so cells without it are late writes to a row that was deleted and collected.
     pub fn has_root(&self) -> bool {
-        let Some(cell) = self.cell(ColumnId::LOCATION) else { return false };
-        let birthplace = Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
+        let Some(cell) = self.cell(ColumnId::LOCATION) else {
+            return false;
+        };
+        let birthplace =
+            Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
         cell.scope == birthplace
             || self.cell_in(birthplace, ColumnId::LOCATION).is_some()
             || (self.cells.iter().all(|cell| cell.scope != birthplace)
@@ -184,8 +219,11 @@ impl Document {
 
     /// Whether the row lives, or was deleted, in a scope that this node holds.
     pub fn is_here(&self) -> bool {
-        let Some(cell) = self.location_cell() else { return !self.is_empty() };
-        Location::decode(&cell.value).is_some_and(|location| self.cell_in(location.scope, cell.column).is_some())
+        let Some(cell) = self.location_cell() else {
+            return !self.is_empty();
+        };
+        Location::decode(&cell.value)
+            .is_some_and(|location| self.cell_in(location.scope, cell.column).is_some())
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -194,7 +232,8 @@ impl Document {
 
     /// What a delete remembers of the writes that it saw.
     pub(crate) fn digests(&self) -> CellValue {
-        let mut digests: SmallVec<[_; 4]> = self.columns().map(|cell| cell.version.digest()).collect();
+        let mut digests: SmallVec<[_; 4]> =
+            self.columns().map(|cell| cell.version.digest()).collect();
         digests.sort_unstable();
         digests.dedup();
         CellValue::from_slice(digests.as_flattened())
@@ -203,8 +242,16 @@ impl Document {
     /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
     pub fn was_seen_by_delete(&self, cell: &Cell) -> bool {
         let collected = self.value(ColumnId::ROOTLESS).filter(|_| !self.has_root());
-        let mut lists = self.value(ColumnId::DELETED).into_iter().chain(collected).map(|seen| seen.as_chunks().0);
-        lists.any(|seen| cell.version.sources().any(|source| seen.contains(&source.digest())))
+        let mut lists = self
+            .value(ColumnId::DELETED)
+            .into_iter()
+            .chain(collected)
+            .map(|seen| seen.as_chunks().0);
+        lists.any(|seen| {
+            cell.version
+                .sources()
+                .any(|source| seen.contains(&source.digest()))
+        })
     }
 
     /// Whether queries on this node return the row.
@@ -227,7 +274,10 @@ impl Document {
         if !self.has_fragments() {
             return find(&self.cells, column).filter(|cell| cell.scope == scope);
         }
-        self.cells.binary_search_by_key(&(scope, column), Cell::slot).ok().map(|index| &self.cells[index])
+        self.cells
+            .binary_search_by_key(&(scope, column), Cell::slot)
+            .ok()
+            .map(|index| &self.cells[index])
     }
 
     /// The scope and place of each of this row's items.
@@ -241,8 +291,14 @@ impl Document {
         places
     }
 
-    pub(crate) fn cells_at(&self, scope: ScopeId, place: Place) -> impl Iterator<Item = &Cell> + Clone {
-        self.cells.iter().filter(move |cell| cell.scope == scope && cell.place == place)
+    pub(crate) fn cells_at(
+        &self,
+        scope: ScopeId,
+        place: Place,
+    ) -> impl Iterator<Item = &Cell> + Clone {
+        self.cells
+            .iter()
+            .filter(move |cell| cell.scope == scope && cell.place == place)
     }
 
     /// For stamping. Callers leave scopes and columns alone, since the order depends on them.
@@ -259,9 +315,15 @@ impl Document {
 fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
     // The store's own cells come first, and are asked for many times in each merge.
     if column < ColumnId::FIRST_USER {
-        return fragment.iter().find(|cell| cell.column >= column).filter(|cell| cell.column == column);
+        return fragment
+            .iter()
+            .find(|cell| cell.column >= column)
+            .filter(|cell| cell.column == column);
     }
-    fragment.binary_search_by_key(&column, |cell| cell.column).ok().map(|index| &fragment[index])
+    fragment
+        .binary_search_by_key(&column, |cell| cell.column)
+        .ok()
+        .map(|index| &fragment[index])
 }
 
 #[cfg(test)]
@@ -273,14 +335,25 @@ pub(crate) mod tests {
 
     /// Documents drawn from few enough values that cells often collide.
     pub(crate) fn documents() -> impl Strategy<Value = Document> {
-        let version = (0..2u32, 0..3u64, 1..3u64)
-            .prop_map(|(era, micros, author)| Version { time: Time { era, micros }, author: WriterId(author) });
-        let place = (1..3u64, 1..3u64).prop_map(|(writer, position)| Place::new(WriterId(writer), position));
+        let version = (0..2u32, 0..3u64, 1..3u64).prop_map(|(era, micros, author)| Version {
+            time: Time { era, micros },
+            author: WriterId(author),
+        });
+        let place = (1..3u64, 1..3u64)
+            .prop_map(|(writer, position)| Place::new(WriterId(writer), position));
         let value = prop::collection::vec(0..2u8, 0..3);
         let cell = (0..2u64, 15..19u32, version, place, any::<bool>(), value).prop_map(
             |(scope, column, version, place, erased, value)| {
                 let (scope, column) = (ScopeId(scope), ColumnId(column));
-                Cell { scope, column, version, place, erased, value: value.into(), seal: None }
+                Cell {
+                    scope,
+                    column,
+                    version,
+                    place,
+                    erased,
+                    value: value.into(),
+                    seal: None,
+                }
             },
         );
         prop::collection::vec(cell, 0..10).prop_map(Document::from_cells)

@@ -12,7 +12,8 @@ use crate::keys::{self, Sink};
 use crate::snapshot::row_key;
 use crate::store::Shared;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot, Time, Version,
+    Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot,
+    Time, Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -65,7 +66,8 @@ pub struct Draft {
 impl Draft {
     pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
         let (local, unsigned, scopes, replaces, waited) = Default::default();
-        let thinned = Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
+        let thinned =
+            Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
         Self {
             shared,
@@ -105,17 +107,34 @@ impl Draft {
         let (values, previous) = (values.into_iter(), seen.location());
         let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
         if previous != Some(location) {
-            let column = if previous.is_some() { ColumnId::RELOCATION } else { ColumnId::LOCATION };
-            self.replaces = self.replaces.max(seen.location_cell().map_or(Time::default(), |cell| cell.version.time));
+            let column = if previous.is_some() {
+                ColumnId::RELOCATION
+            } else {
+                ColumnId::LOCATION
+            };
+            self.replaces = self.replaces.max(
+                seen.location_cell()
+                    .map_or(Time::default(), |cell| cell.version.time),
+            );
             cells.push(self.cell(seen, location.scope, column, location.encode()));
         }
         for (column, value) in values {
             assert!(column.is_user(), "the other columns are the store's own");
-            cells.push(self.cell(seen, location.scope, column, CellValue::from_slice(value.as_ref())));
+            cells.push(self.cell(
+                seen,
+                location.scope,
+                column,
+                CellValue::from_slice(value.as_ref()),
+            ));
         }
         if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
             // Forwarding would copy it there, but not if the row is collected before this commits.
-            cells.push(self.cell(seen, previous.scope, ColumnId::RELOCATION, location.encode()));
+            cells.push(self.cell(
+                seen,
+                previous.scope,
+                ColumnId::RELOCATION,
+                location.encode(),
+            ));
             self.count_followers(&self.shared.snapshot(), key)?;
         }
         self.add(key, Document::from_cells(cells))
@@ -124,25 +143,35 @@ impl Draft {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
-        let Some(scope) = seen.scope() else { return Ok(()) };
+        let Some(scope) = seen.scope() else {
+            return Ok(());
+        };
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
             cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
         }
-        cells.extend(seen.columns().filter(|cell| !cell.erased).map(|cell| cell.erasure(scope, keep)));
+        cells.extend(
+            seen.columns()
+                .filter(|cell| !cell.erased)
+                .map(|cell| cell.erasure(scope, keep)),
+        );
         self.add(key, Document::from_cells(cells))
     }
 
     /// Announces cells that already have their versions, such as a row of another node's [`Proposal`](crate::Proposal).
     /// If their author announces them too, they are merged as one write.
     pub fn adopt(&mut self, key: RowKey, mut change: Document) -> Result<()> {
-        change.cells_mut().iter_mut().for_each(|cell| cell.place = Place::PENDING);
+        change
+            .cells_mut()
+            .iter_mut()
+            .for_each(|cell| cell.place = Place::PENDING);
         self.keep_notes();
         self.add(key, change)
     }
 
     pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
-        self.local.set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+        self.local
+            .set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
     }
 
     pub fn delete_local(&mut self, key: &[u8]) {
@@ -175,11 +204,25 @@ impl Draft {
         }
     }
 
-    fn cell(&mut self, seen: &Document, scope: ScopeId, column: ColumnId, value: CellValue) -> Cell {
+    fn cell(
+        &mut self,
+        seen: &Document,
+        scope: ScopeId,
+        column: ColumnId,
+        value: CellValue,
+    ) -> Cell {
         if let Some(replaced) = seen.cell(column) {
             self.replaces = self.replaces.max(replaced.version.time);
         }
-        Cell { scope, column, version: Version::PENDING, place: Place::PENDING, erased: false, value, seal: None }
+        Cell {
+            scope,
+            column,
+            version: Version::PENDING,
+            place: Place::PENDING,
+            erased: false,
+            value,
+            seal: None,
+        }
     }
 
     fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
@@ -189,7 +232,8 @@ impl Draft {
         if value_bytes(&change) > ROW_BYTES_MAX {
             return Err(Error::RowTooBig);
         }
-        self.scopes.extend(change.fragments().map(|fragment| fragment[0].scope));
+        self.scopes
+            .extend(change.fragments().map(|fragment| fragment[0].scope));
         if key.table.is_catalog() {
             self.unsigned.push((key, change));
             return Ok(());
@@ -198,9 +242,17 @@ impl Draft {
     }
 
     fn count_followers(&mut self, snapshot: &Snapshot, moved: RowKey) -> Result<()> {
-        let (mut parents, enough) = (vec![moved], self.shared.options.small_rows.saturating_sub(self.changes.count));
+        let (mut parents, enough) = (
+            vec![moved],
+            self.shared
+                .options
+                .small_rows
+                .saturating_sub(self.changes.count),
+        );
         while let Some(parent) = parents.pop().filter(|_| self.followers < enough) {
-            let children = snapshot.scan_prefix(&keys::row(keys::CHILD, parent), 0).decoded(|key, _| row_key(key));
+            let children = snapshot
+                .scan_prefix(&keys::row(keys::CHILD, parent), 0)
+                .decoded(|key, _| row_key(key));
             for child in children.take(enough - self.followers) {
                 self.followers += 1;
                 parents.push(child?);

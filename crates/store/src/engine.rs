@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rocksdb::{DB, DBRecoveryMode, IngestExternalFileOptions, SstFileWriter, WriteBatch, WriteOptions};
+use rocksdb::{
+    DB, DBRecoveryMode, IngestExternalFileOptions, SstFileWriter, WriteBatch, WriteOptions,
+};
 use tempfile::TempPath;
 
 use crate::folder::Folder;
@@ -76,7 +78,17 @@ impl Engine {
             health.note_failed_write();
         }
         let (runway, files_put_off) = Default::default();
-        Self { db, options, read_only, pages, health, watermark, runway, files_put_off, folder }
+        Self {
+            db,
+            options,
+            read_only,
+            pages,
+            health,
+            watermark,
+            runway,
+            files_put_off,
+            folder,
+        }
     }
 
     /// Converts an error of the database, and takes notice if it means damage.
@@ -94,7 +106,9 @@ impl Engine {
     /// Makes a call that changes the database's files.
     fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
         self.read_only.clone().map_or(Ok(()), Err)?;
-        call(&self.db).map_err(|error| self.failure(error)).inspect_err(|_| self.health.note_failed_write())
+        call(&self.db)
+            .map_err(|error| self.failure(error))
+            .inspect_err(|_| self.health.note_failed_write())
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
@@ -120,7 +134,8 @@ impl Engine {
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
-        self.pages.note_ranges(files.iter().map(|file| &file.changed));
+        self.pages
+            .note_ranges(files.iter().map(|file| &file.changed));
         ingested?;
         self.raise_watermark(0);
         Ok(())
@@ -139,19 +154,32 @@ impl Engine {
 
     /// The number of the last change, if it is in no table yet.
     pub(crate) fn logged_sequence(&self) -> Option<u64> {
-        let changes = self.db.property_int_value("rocksdb.num-entries-active-mem-table").ok().flatten();
+        let changes = self
+            .db
+            .property_int_value("rocksdb.num-entries-active-mem-table")
+            .ok()
+            .flatten();
         (changes > Some(0)).then(|| self.db.latest_sequence_number())
     }
 
     pub(crate) fn set_pace(&self, pace: Pace) {
-        self.files_put_off.store(pace.files_put_off(), Ordering::Relaxed);
+        self.files_put_off
+            .store(pace.files_put_off(), Ordering::Relaxed);
         // This fails only on a bad disk, where compaction cannot run anyway.
-        _ = self.db.set_options(&pace.options().each_ref().map(|(name, value)| (*name, &value[..])));
+        _ = self.db.set_options(
+            &pace
+                .options()
+                .each_ref()
+                .map(|(name, value)| (*name, &value[..])),
+        );
     }
 
     /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
     pub(crate) fn throttle(&self) -> Result<()> {
-        let (start, files_max) = (Instant::now(), LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed));
+        let (start, files_max) = (
+            Instant::now(),
+            LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed),
+        );
         while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(files_max) {
             if start.elapsed() > THROTTLE_MAX || self.health.is_damaged() {
                 break;
@@ -166,10 +194,19 @@ impl Engine {
     }
 
     pub(crate) fn sorted_file(&self) -> Result<SortedFile<'_>> {
-        let path = tempfile::Builder::new().suffix(".sst").tempfile_in(self.scratch())?.into_temp_path();
+        let path = tempfile::Builder::new()
+            .suffix(".sst")
+            .tempfile_in(self.scratch())?
+            .into_temp_path();
         let writer = SstFileWriter::create(&self.options);
         writer.open(&path)?;
-        Ok(SortedFile { writer, file: WrittenFile { path, changed: ChangedRanges::default() } })
+        Ok(SortedFile {
+            writer,
+            file: WrittenFile {
+                path,
+                changed: ChangedRanges::default(),
+            },
+        })
     }
 }
 
@@ -180,7 +217,11 @@ pub(crate) struct Writes(WriteBatch, ChangedKeys);
 impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.1.add(key);
-        if keys::is_additive(key) { self.0.merge(key, value) } else { self.0.put(key, value) }
+        if keys::is_additive(key) {
+            self.0.merge(key, value)
+        } else {
+            self.0.put(key, value)
+        }
     }
 
     fn delete(&mut self, key: &[u8]) {

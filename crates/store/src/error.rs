@@ -12,7 +12,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the folder {0} is in use by another node; stop that node or choose another folder")]
     InUse(PathBuf),
-    #[error("the folder has format {found} and this version of Siding reads format {supported}; upgrade Siding")]
+    #[error(
+        "the folder has format {found} and this version of Siding reads format {supported}; upgrade Siding"
+    )]
     Format { found: u32, supported: u32 },
     #[error("the folder already holds another fleet's data; use an empty folder")]
     OtherFleet,
@@ -65,7 +67,9 @@ impl Error {
 
     /// At a start, a file that RocksDB misses or cannot make sense of is damage too.
     pub(crate) fn at_opening(error: rocksdb::Error) -> Self {
-        match error.kind() == rocksdb::ErrorKind::NotSupported || error.as_ref().contains("No such file") {
+        match error.kind() == rocksdb::ErrorKind::NotSupported
+            || error.as_ref().contains("No such file")
+        {
             true => Self::Damaged(error.into_string()),
             false => error.into(),
         }
@@ -79,7 +83,9 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => Self::DiskFull,
+            io::ErrorKind::StorageFull
+            | io::ErrorKind::QuotaExceeded
+            | io::ErrorKind::FileTooLarge => Self::DiskFull,
             _ => Self::Io(error.to_string()),
         }
     }

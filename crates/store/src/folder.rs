@@ -32,30 +32,53 @@ impl Folder {
     /// Opens the folder for this process alone, making it if need be. A folder of another format is left untouched.
     pub(crate) fn open(path: &Path) -> Result<Self> {
         let in_context = |error: std::io::Error| Error::Io(format!("{}: {error}", path.display()));
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(in_context)?;
-        let lock = File::options().create(true).append(true).open(path.join("LOCK")).map_err(in_context)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path)
+            .map_err(in_context)?;
+        let lock = File::options()
+            .create(true)
+            .append(true)
+            .open(path.join("LOCK"))
+            .map_err(in_context)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.to_owned())),
             locked => locked.map_err(|error| in_context(error.into()))?,
         }
-        let folder = Self { path: path.to_owned(), _lock: lock };
+        let folder = Self {
+            path: path.to_owned(),
+            _lock: lock,
+        };
         folder.check_format()?;
         // The folder itself stays, since a full disk might have no room for a new one.
         fs::create_dir_all(folder.scratch())?;
         for file in fs::read_dir(folder.scratch())? {
             let path = file?.path();
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            if path.is_dir() {
+                fs::remove_dir_all(path)
+            } else {
+                fs::remove_file(path)
+            }?;
         }
         Ok(folder)
     }
 
     /// Every format is a number, so anything else is damage.
     fn check_format(&self) -> Result<()> {
-        let found =
-            self.read("FORMAT")?.and_then(|bytes| String::from_utf8(bytes).ok()?.strip_suffix('\n')?.parse().ok());
+        let found = self.read("FORMAT")?.and_then(|bytes| {
+            String::from_utf8(bytes)
+                .ok()?
+                .strip_suffix('\n')?
+                .parse()
+                .ok()
+        });
         match found {
             Some(FORMAT) => Ok(()),
-            Some(found) => Err(Error::Format { found, supported: FORMAT }),
+            Some(found) => Err(Error::Format {
+                found,
+                supported: FORMAT,
+            }),
             None => self.write("FORMAT", format!("{FORMAT}\n").as_bytes()),
         }
     }
@@ -84,7 +107,11 @@ impl Folder {
 
     /// Makes an empty file whose presence is what matters.
     pub(crate) fn mark(&self, name: &str) -> Result<()> {
-        if self.has(name) { Ok(()) } else { self.write(name, b"") }
+        if self.has(name) {
+            Ok(())
+        } else {
+            self.write(name, b"")
+        }
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
@@ -100,7 +127,10 @@ impl Folder {
 
     /// Writes the file unless it has these bytes already.
     pub(crate) fn keep(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        if self.read(name).is_ok_and(|found| found.as_deref() == Some(bytes)) {
+        if self
+            .read(name)
+            .is_ok_and(|found| found.as_deref() == Some(bytes))
+        {
             Ok(())
         } else {
             self.write(name, bytes)
@@ -112,7 +142,8 @@ impl Folder {
         let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(self.path.join(name)).map_err(|failure| failure.error)?;
+        file.persist(self.path.join(name))
+            .map_err(|failure| failure.error)?;
         self.sync()
     }
 }

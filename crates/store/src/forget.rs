@@ -7,7 +7,10 @@ use crate::changes::Changes;
 use crate::publish::Publisher;
 use crate::snapshot::row_key;
 use crate::store::Terms;
-use crate::{Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, TableId, Version, WriterId, keys};
+use crate::{
+    Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, TableId, Version, WriterId,
+    keys,
+};
 
 impl Store {
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
@@ -18,7 +21,11 @@ impl Store {
         let mut publisher = Publisher::begin(&self.shared);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
-        for scope in basis.scopes()?.into_iter().filter(|scope| !keep.contains(*scope)) {
+        for scope in basis
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !keep.contains(*scope))
+        {
             for item in basis.item_keys(scope, Place::MIN..=Place::MAX) {
                 changes.add(item?.1, Document::default())?;
             }
@@ -27,7 +34,11 @@ impl Store {
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
         publisher.finish(Terms::default(), |now, out| {
             let writers = WriterId::MIN..=WriterId::MAX;
-            for scope in now.scopes()?.into_iter().filter(|scope| !keep.contains(*scope)) {
+            for scope in now
+                .scopes()?
+                .into_iter()
+                .filter(|scope| !keep.contains(*scope))
+            {
                 let summary = |snapshot: &Snapshot| snapshot.head_summary(scope, writers.clone());
                 if summary(now)? != summary(delivered)? || summary(now)? != summary(&basis)? {
                     return Err(Error::ScopeChanged);
@@ -46,24 +57,39 @@ impl Store {
 
     /// Removes what the rows of these tables have left in the scopes where they once lived. That is only right if no other
     /// node has it, which `is_alone` says. If that changes meanwhile, the error is [`Error::ScopeChanged`].
-    pub fn forget_former_scopes(&self, tables: &[TableId], is_alone: impl Fn(&Snapshot) -> bool) -> Result<()> {
-        let (mut publisher, mut changes) = (Publisher::begin(&self.shared), Changes::new(&self.shared));
+    pub fn forget_former_scopes(
+        &self,
+        tables: &[TableId],
+        is_alone: impl Fn(&Snapshot) -> bool,
+    ) -> Result<()> {
+        let (mut publisher, mut changes) =
+            (Publisher::begin(&self.shared), Changes::new(&self.shared));
         for table in tables {
-            let wanderers = publisher.staged.basis.scan_prefix(&keys::table(keys::WANDERER, *table), 0);
-            wanderers.decoded(|key, _| row_key(key)).try_for_each(|key| changes.add(key?, Document::default()))?;
+            let wanderers = publisher
+                .staged
+                .basis
+                .scan_prefix(&keys::table(keys::WANDERER, *table), 0);
+            wanderers
+                .decoded(|key, _| row_key(key))
+                .try_for_each(|key| changes.add(key?, Document::default()))?;
         }
         if changes.count == 0 {
             return Ok(());
         }
         publisher.staged.plan.homebound = tables.to_vec();
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
-        publisher.finish(Terms::default(), |now, _| is_alone(now).then_some(()).ok_or(Error::ScopeChanged)).map(drop)
+        publisher
+            .finish(Terms::default(), |now, _| {
+                is_alone(now).then_some(()).ok_or(Error::ScopeChanged)
+            })
+            .map(drop)
     }
 
     /// Removes `rows` and leaves the heads as they are, as a bug or a damaged disk might. Only repair brings them back.
     pub fn lose_rows(&self, rows: BTreeSet<RowKey>) -> Result<()> {
         let mut changes = Changes::new(&self.shared);
-        rows.iter().try_for_each(|key| changes.add(*key, Document::default()))?;
+        rows.iter()
+            .try_for_each(|key| changes.add(*key, Document::default()))?;
         let mut publisher = Publisher::begin(&self.shared);
         publisher.staged.plan.lost = rows;
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;

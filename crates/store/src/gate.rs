@@ -52,7 +52,9 @@ impl Proposal {
     /// Calls `visit` with each row and the cells written to it, in the form that [`Draft::adopt`](crate::Draft::adopt)
     /// takes.
     pub fn rows(&self, mut visit: impl FnMut(RowKey, &Document) -> Result<()>) -> Result<()> {
-        self.listed.iter().try_for_each(|(key, change)| visit(*key, change))?;
+        self.listed
+            .iter()
+            .try_for_each(|(key, change)| visit(*key, change))?;
         for chunk in Chunk::cut(Merge::new(&self.runs, &[], None)?) {
             for (key, mut change) in chunk?.decode()? {
                 stamp(&mut change, self.version);

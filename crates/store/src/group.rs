@@ -42,11 +42,20 @@ pub(crate) struct Queue {
 
 impl Queue {
     /// Returns once the changes are durable and visible.
-    pub(crate) fn submit(&self, shared: &Shared, changes: ChangeList, terms: Terms) -> Result<Receipt> {
+    pub(crate) fn submit(
+        &self,
+        shared: &Shared,
+        changes: ChangeList,
+        terms: Terms,
+    ) -> Result<Receipt> {
         let mut waiting = self.waiting.lock();
         waiting.tickets += 1;
         let ticket = waiting.tickets;
-        waiting.requests.push_back(Request { ticket, changes, terms });
+        waiting.requests.push_back(Request {
+            ticket,
+            changes,
+            terms,
+        });
         loop {
             if let Some(outcome) = waiting.outcomes.remove(&ticket) {
                 return outcome;
@@ -70,11 +79,21 @@ impl Queue {
         let tickets: Vec<u64> = group.iter().map(|request| request.ticket).collect();
         waiting.has_leader = true;
         // A bug that panics must cost this group, and not leave every later commit waiting for a leader that is gone.
-        let written = MutexGuard::unlocked(waiting, || catch_unwind(AssertUnwindSafe(|| write_group(shared, group))));
+        let written = MutexGuard::unlocked(waiting, || {
+            catch_unwind(AssertUnwindSafe(|| write_group(shared, group)))
+        });
         waiting.has_leader = false;
-        match written.unwrap_or_else(|_| Err(Error::Io("the commit failed on an internal error; see the log".into()))) {
+        match written.unwrap_or_else(|_| {
+            Err(Error::Io(
+                "the commit failed on an internal error; see the log".into(),
+            ))
+        }) {
             Ok(outcomes) => waiting.outcomes.extend(tickets.into_iter().zip(outcomes)),
-            Err(error) => waiting.outcomes.extend(tickets.into_iter().map(|ticket| (ticket, Err(error.clone())))),
+            Err(error) => waiting.outcomes.extend(
+                tickets
+                    .into_iter()
+                    .map(|ticket| (ticket, Err(error.clone()))),
+            ),
         }
         self.group_done.notify_all();
         MutexGuard::unlocked(waiting, || shared.announce());
@@ -88,11 +107,17 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
     let mut facts = now.facts().clone();
     facts.sequence += 1;
 
-    let (mut placer, mut round) = (Placer::new(shared.writers.read().group, now.clone()), Round::new(&now, None));
+    let (mut placer, mut round) = (
+        Placer::new(shared.writers.read().group, now.clone()),
+        Round::new(&now, None),
+    );
     let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
-    for Request { changes, mut terms, .. } in group {
+    for Request {
+        changes, mut terms, ..
+    } in group
+    {
         if let Err(refusal) = terms.check(&lock, now.holdings()) {
             outcomes.push(Err(refusal));
             continue;
@@ -101,7 +126,11 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
             facts.last_merge = facts.sequence;
         }
         wants_notes |= terms.wants_notes(facts.last_merge);
-        let tables = if terms.is_clients() { &mut by_clients } else { by_others.get_or_insert_default() };
+        let tables = if terms.is_clients() {
+            &mut by_clients
+        } else {
+            by_others.get_or_insert_default()
+        };
         tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
         let mut sieve = Sieve::new(&now, terms.mends);
@@ -109,19 +138,30 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
             round.admit(key, change, &terms.doubted, &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
-        outcomes.push(Ok(Receipt { reach: placer.end_transaction(&now, now.holdings())?, sequence: facts.sequence }));
+        outcomes.push(Ok(Receipt {
+            reach: placer.end_transaction(&now, now.holdings())?,
+            sequence: facts.sequence,
+        }));
         terms.write_local(shared, &now, &mut writes);
     }
 
-    let mut rewriter = Rewriter::new(writes, now.fleet(), wants_notes.then_some(&shared.note_numbers));
+    let mut rewriter = Rewriter::new(
+        writes,
+        now.fleet(),
+        wants_notes.then_some(&shared.note_numbers),
+    );
     let rows = round.write(&mut rewriter);
     let heads = placer.write(&now, &mut rewriter)?;
     let (mut writes, totals) = rewriter.finish();
     totals.write(&mut writes);
     totals.apply(&mut facts);
     if let Some(by_others) = by_others {
-        facts
-            .note_merged(totals.tables.iter().filter(|table| by_others.contains(table) || !by_clients.contains(table)));
+        facts.note_merged(
+            totals
+                .tables
+                .iter()
+                .filter(|table| by_others.contains(table) || !by_clients.contains(table)),
+        );
     }
     shared.engine.write(writes)?;
     if let Some(written) = &mut lock.written {

@@ -33,7 +33,10 @@ pub struct Horizon {
 
 impl Horizon {
     pub(crate) fn join(self, other: Self) -> Self {
-        Self { position: self.position.max(other.position), inserted: self.inserted.max(other.inserted) }
+        Self {
+            position: self.position.max(other.position),
+            inserted: self.inserted.max(other.inserted),
+        }
     }
 
     /// Whether `root`, which this writer inserted, is another node's announcement of a row that has been collected. The
@@ -75,14 +78,19 @@ impl Head {
     pub fn join(&mut self, other: &Self) -> bool {
         let is_newer = other.position > self.position;
         if is_newer {
-            *self = Self { horizon: self.horizon.join(other.horizon), ..other.clone() };
+            *self = Self {
+                horizon: self.horizon.join(other.horizon),
+                ..other.clone()
+            };
         }
         is_newer
     }
 
     /// Whether this is a head of `writer` in `scope` that the writer's own node signed.
     pub fn is_authentic(&self, fleet: FleetId, scope: ScopeId, writer: WriterId) -> bool {
-        let is_signed = |signature: Signature| signature.is_by(self.origin.node, &self.signed_message(fleet, scope));
+        let is_signed = |signature: Signature| {
+            signature.is_by(self.origin.node, &self.signed_message(fleet, scope))
+        };
         self.origin.writer() == writer && self.signature.is_some_and(is_signed)
     }
 
@@ -91,14 +99,17 @@ impl Head {
     }
 
     fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
-        let content = postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs, &self.proofs));
+        let content =
+            postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs, &self.proofs));
         digest("head", &[&fleet.0, &content.expect("heads serialise")])
     }
 }
 
 /// Adds to an ordered list, which keeps the furthest need of each scope and writer.
 pub(crate) fn require(needs: &mut Vec<Need>, need: Need) {
-    match needs.binary_search_by_key(&(need.scope, need.writer), |known| (known.scope, known.writer)) {
+    match needs.binary_search_by_key(&(need.scope, need.writer), |known| {
+        (known.scope, known.writer)
+    }) {
         Ok(index) => needs[index] = need.max(needs[index]),
         Err(index) => needs.insert(index, need),
     }

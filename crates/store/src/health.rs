@@ -48,7 +48,11 @@ impl Health {
     fn note(&self, flag: impl FnOnce(&mut State) -> &mut bool) {
         let mut state = self.0.lock();
         let is_news = !std::mem::replace(flag(&mut state), true);
-        state.listener.iter().filter(|_| is_news).for_each(|listener| listener());
+        state
+            .listener
+            .iter()
+            .filter(|_| is_news)
+            .for_each(|listener| listener());
     }
 }
 
@@ -105,7 +109,13 @@ impl Store {
 
     /// The size of the database's files.
     pub fn bytes_on_disk(&self) -> u64 {
-        bytes_in(fs::read_dir(self.shared.engine.folder.rows()).into_iter().flatten().flatten().map(|file| file.path()))
+        bytes_in(
+            fs::read_dir(self.shared.engine.folder.rows())
+                .into_iter()
+                .flatten()
+                .flatten()
+                .map(|file| file.path()),
+        )
     }
 
     /// Whether a new copy would fit beside the database.
@@ -115,7 +125,9 @@ impl Store {
 
     /// Reads every key, which checks the checksum of every block that a query could need.
     pub fn read_through(&self) -> Result<()> {
-        let mut cursor = self.snapshot().scan(Vec::new(), Bound::Unbounded, Direction::Forward, 0);
+        let mut cursor = self
+            .snapshot()
+            .scan(Vec::new(), Bound::Unbounded, Direction::Forward, 0);
         while cursor.advance()?.is_some() {}
         Ok(())
     }
@@ -137,17 +149,28 @@ impl Store {
 pub(crate) fn check_room(rows: &Path, bytes: u64) -> Result<()> {
     let is_disk_full = free_bytes(rows).is_some_and(|free| free < bytes + RESERVED_BYTES);
     let newest_log = || bytes_in(logs(rows).pop());
-    let is_log_full =
-        getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
-    if is_disk_full || is_log_full { Err(Error::DiskFull) } else { Ok(()) }
+    let is_log_full = getrlimit(Resource::Fsize)
+        .current
+        .is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
+    if is_disk_full || is_log_full {
+        Err(Error::DiskFull)
+    } else {
+        Ok(())
+    }
 }
 
 /// Some file systems have no size, and say that they are full.
 fn free_bytes(path: &Path) -> Option<u64> {
-    let disk = rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0)?;
+    let disk = rustix::fs::statvfs(path)
+        .ok()
+        .filter(|disk| disk.f_blocks > 0)?;
     Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {
-    files.into_iter().filter_map(|file| fs::metadata(file).ok()).map(|metadata| metadata.len()).sum()
+    files
+        .into_iter()
+        .filter_map(|file| fs::metadata(file).ok())
+        .map(|metadata| metadata.len())
+        .sum()
 }

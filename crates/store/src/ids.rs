@@ -94,7 +94,10 @@ impl RowKey {
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (table, row) = bytes.split_first_chunk()?;
-        Some(Self::new(TableId(u32::from_be_bytes(*table)), RowId(u128::from_be_bytes(row.try_into().ok()?))))
+        Some(Self::new(
+            TableId(u32::from_be_bytes(*table)),
+            RowId(u128::from_be_bytes(row.try_into().ok()?)),
+        ))
     }
 }
 
@@ -158,7 +161,12 @@ pub enum Holdings {
 
 impl Holdings {
     pub fn only(scopes: impl IntoIterator<Item = ScopeId>) -> Self {
-        Self::Only(scopes.into_iter().filter(|scope| *scope != ScopeId::GLOBAL).collect())
+        Self::Only(
+            scopes
+                .into_iter()
+                .filter(|scope| *scope != ScopeId::GLOBAL)
+                .collect(),
+        )
     }
 
     pub fn contains(&self, scope: ScopeId) -> bool {
@@ -177,7 +185,9 @@ impl Holdings {
 
     pub fn intersection(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.intersection(theirs).copied()),
+            (Self::Only(ours), Self::Only(theirs)) => {
+                Self::only(ours.intersection(theirs).copied())
+            }
             (Self::Everything, rest) | (rest, Self::Everything) => rest.clone(),
         }
     }
@@ -199,7 +209,9 @@ pub struct NodeId(pub [u8; 32]);
 impl fmt::Display for NodeId {
     /// Enough of the key to tell nodes apart in a message.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0[..8].iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+        self.0[..8]
+            .iter()
+            .try_for_each(|byte| write!(formatter, "{byte:02x}"))
     }
 }
 
@@ -223,7 +235,9 @@ impl FleetId {
 pub(crate) fn digest<const N: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; N] {
     let mut hasher = blake3::Hasher::new();
     for part in std::iter::once(&purpose.as_bytes()).chain(parts) {
-        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        hasher
+            .update(&(part.len() as u64).to_le_bytes())
+            .update(part);
     }
     let mut bytes = [0; N];
     hasher.finalize_xof().fill(&mut bytes);

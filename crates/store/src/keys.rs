@@ -86,7 +86,13 @@ pub(crate) fn row(space: u8, key: RowKey) -> [u8; 21] {
 
 /// The space in which `document` is stored, if it is stored at all.
 pub(crate) fn space_of(document: &Document) -> Option<u8> {
-    (!document.is_empty()).then(|| if document.is_visible() { DOCUMENT } else { GRAVE })
+    (!document.is_empty()).then(|| {
+        if document.is_visible() {
+            DOCUMENT
+        } else {
+            GRAVE
+        }
+    })
 }
 
 pub(crate) fn table(space: u8, table: TableId) -> [u8; 5] {
@@ -102,12 +108,18 @@ pub(crate) fn head(scope: ScopeId, writer: WriterId) -> [u8; 17] {
 }
 
 pub(crate) fn item(scope: ScopeId, place: Place) -> [u8; 25] {
-    join(ITEM, &[&scope.0.to_be_bytes(), &place.to_number().to_be_bytes()])
+    join(
+        ITEM,
+        &[&scope.0.to_be_bytes(), &place.to_number().to_be_bytes()],
+    )
 }
 
 pub(crate) fn split_item(key: &[u8]) -> Option<(ScopeId, Place)> {
     let mut reader = Reader(key.get(1..)?);
-    Some((ScopeId(reader.u64()?), Place::from_number(u128::from_be_bytes(reader.array()?))))
+    Some((
+        ScopeId(reader.u64()?),
+        Place::from_number(u128::from_be_bytes(reader.array()?)),
+    ))
 }
 
 pub(crate) fn note(number: u64) -> [u8; 9] {

@@ -44,7 +44,10 @@ impl Location {
     pub const GLOBAL: Self = Self::of(ScopeId::GLOBAL);
 
     pub const fn of(scope: ScopeId) -> Self {
-        Self { scope, parent: None }
+        Self {
+            scope,
+            parent: None,
+        }
     }
 
     /// The value of a location that was written, not dragged.
@@ -54,8 +57,15 @@ impl Location {
 
     pub fn decode(value: &[u8]) -> Option<Self> {
         let (rest, scope) = value.split_last_chunk()?;
-        let parent = if rest.is_empty() { None } else { Some(RowKey::from_bytes(rest.get(..RowKey::LEN)?)?) };
-        Some(Self { scope: ScopeId(u64::from_be_bytes(*scope)), parent })
+        let parent = if rest.is_empty() {
+            None
+        } else {
+            Some(RowKey::from_bytes(rest.get(..RowKey::LEN)?)?)
+        };
+        Some(Self {
+            scope: ScopeId(u64::from_be_bytes(*scope)),
+            parent,
+        })
     }
 
     fn encode_ranked(self, rank: &[u8]) -> CellValue {
@@ -76,8 +86,13 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Place); 2]>;
 /// Brings a document's fragments into line with its location. The copies have no place yet.
 pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
     let mut sources = Sources::new();
-    let Some(home) = document.location().map(|location| location.scope) else { return sources };
-    if document.fragments().all(|fragment| fragment[0].scope == home) {
+    let Some(home) = document.location().map(|location| location.scope) else {
+        return sources;
+    };
+    if document
+        .fragments()
+        .all(|fragment| fragment[0].scope == home)
+    {
         return sources;
     }
     if let Some(mark) = word_on_root(document) {
@@ -85,18 +100,33 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         document.join_cell(mark);
     }
     let mut copies = Vec::new();
-    for cell in document.cells().iter().filter(|cell| !cell.column.is_link()) {
-        if !document.cell(cell.column).is_some_and(|winner| std::ptr::eq(winner, cell)) {
+    for cell in document
+        .cells()
+        .iter()
+        .filter(|cell| !cell.column.is_link())
+    {
+        if !document
+            .cell(cell.column)
+            .is_some_and(|winner| std::ptr::eq(winner, cell))
+        {
             continue;
         }
         let fragments = document.fragments().map(|fragment| fragment[0].scope);
-        let informed = fragments.filter(|scope| cell.column == ColumnId::RELOCATION && *scope != home);
+        let informed =
+            fragments.filter(|scope| cell.column == ColumnId::RELOCATION && *scope != home);
         // A copy must not stand in for a root that was collected.
-        let is_root =
-            cell.column == ColumnId::LOCATION && Location::decode(&cell.value).is_some_and(|at| at.scope == home);
+        let is_root = cell.column == ColumnId::LOCATION
+            && Location::decode(&cell.value).is_some_and(|at| at.scope == home);
         for scope in informed.chain((holdings.contains(home) && !is_root).then_some(home)) {
-            if document.cell_in(scope, cell.column).is_none_or(|there| cell.compare_writes(there).is_gt()) {
-                copies.push(Cell { scope, place: Place::PENDING, ..cell.clone() });
+            if document
+                .cell_in(scope, cell.column)
+                .is_none_or(|there| cell.compare_writes(there).is_gt())
+            {
+                copies.push(Cell {
+                    scope,
+                    place: Place::PENDING,
+                    ..cell.clone()
+                });
                 let source = source_of(document, cell);
                 if !sources.contains(&source) {
                     sources.push(source);
@@ -105,8 +135,14 @@ pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
         }
     }
     document.join(Document::from_cells(copies));
-    let scopes: Vec<_> = document.fragments().map(|fragment| fragment[0].scope).collect();
-    for (&scope, &other) in scopes.iter().flat_map(|scope| scopes.iter().map(move |other| (scope, other))) {
+    let scopes: Vec<_> = document
+        .fragments()
+        .map(|fragment| fragment[0].scope)
+        .collect();
+    for (&scope, &other) in scopes
+        .iter()
+        .flat_map(|scope| scopes.iter().map(move |other| (scope, other)))
+    {
         if scope != other && document.join_cell(link(scope, other)) {
             sources.push((other, Place::PENDING));
         }
@@ -120,9 +156,13 @@ fn source_of(document: &Document, cell: &Cell) -> (ScopeId, Place) {
     if cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN {
         return (cell.scope, Place::PENDING);
     }
-    let mut alike =
-        document.cells().iter().filter(|other| other.column == cell.column && other.compare_writes(cell).is_eq());
-    let original = alike.find(|other| other.place.writer == other.version.author).unwrap_or(cell);
+    let mut alike = document
+        .cells()
+        .iter()
+        .filter(|other| other.column == cell.column && other.compare_writes(cell).is_eq());
+    let original = alike
+        .find(|other| other.place.writer == other.version.author)
+        .unwrap_or(cell);
     (original.scope, original.place)
 }
 
@@ -138,16 +178,36 @@ pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
         return None;
     }
     // Otherwise naming any row as its parent would put a child into that row's scope.
-    if !child.fragments().any(|fragment| parent.cells().iter().any(|cell| cell.scope == fragment[0].scope)) {
+    if !child.fragments().any(|fragment| {
+        parent
+            .cells()
+            .iter()
+            .any(|cell| cell.scope == fragment[0].scope)
+    }) {
         return None;
     }
     let (current, leader) = (child.location_cell()?, parent.location_cell()?);
     let mut rank = rank_step(leader.version).to_vec();
-    rank.extend_from_slice(leader.value.get(RowKey::LEN..leader.value.len().saturating_sub(9)).unwrap_or_default());
-    let value = Location { scope: to.scope, ..from }.encode_ranked(&rank);
-    let dragged =
-        Cell { scope: to.scope, column: ColumnId::RELOCATION, place: Place::PENDING, value, ..current.clone() };
-    (rank.len() <= RANK_STEPS_MAX * RANK_STEP_LEN && dragged.compare_writes(current).is_gt()).then_some(dragged)
+    rank.extend_from_slice(
+        leader
+            .value
+            .get(RowKey::LEN..leader.value.len().saturating_sub(9))
+            .unwrap_or_default(),
+    );
+    let value = Location {
+        scope: to.scope,
+        ..from
+    }
+    .encode_ranked(&rank);
+    let dragged = Cell {
+        scope: to.scope,
+        column: ColumnId::RELOCATION,
+        place: Place::PENDING,
+        value,
+        ..current.clone()
+    };
+    (rank.len() <= RANK_STEPS_MAX * RANK_STEP_LEN && dragged.compare_writes(current).is_gt())
+        .then_some(dragged)
 }
 
 fn rank_step(version: Version) -> [u8; RANK_STEP_LEN] {

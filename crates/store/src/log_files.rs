@@ -41,12 +41,19 @@ pub(crate) fn check(rows: &Path) -> Result<()> {
 
 /// A crash can leave a write that was never synced, and nobody may be shown what a power cut could still take back.
 pub(crate) fn sync(rows: &Path) -> std::io::Result<()> {
-    logs(rows).into_iter().chain([current_list(rows)?.1]).try_for_each(|file| fs::File::open(file)?.sync_data())
+    logs(rows)
+        .into_iter()
+        .chain([current_list(rows)?.1])
+        .try_for_each(|file| fs::File::open(file)?.sync_data())
 }
 
 /// The logs in a database's folder, oldest first.
 pub(crate) fn logs(rows: &Path) -> Vec<PathBuf> {
-    let files = fs::read_dir(rows).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = fs::read_dir(rows)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
     let mut logs = Vec::from_iter(files.filter(|file| is_log(file)));
     logs.sort_by_key(|log| (log.as_os_str().len(), log.clone()));
     logs
@@ -65,7 +72,10 @@ fn check_log(path: &Path) -> Result<bool> {
             return Ok(true);
         }
         if has_strange_kind(&log, flaw) {
-            fs::File::options().write(true).open(path)?.write_all_at(&[WHOLE], (flaw + KIND_AT) as u64)?;
+            fs::File::options()
+                .write(true)
+                .open(path)?
+                .write_all_at(&[WHOLE], (flaw + KIND_AT) as u64)?;
         }
         from = (flaw + 1).next_multiple_of(BLOCK_BYTES);
     }
@@ -88,7 +98,9 @@ pub(crate) fn reach(rows: &Path, sequence: Option<u64>) -> bool {
         if next_flaw(&log, 0).is_some() {
             return false;
         }
-        end = sound_writes(&log).filter_map(|write| end_of_write(&write)).fold(end, u64::max);
+        end = sound_writes(&log)
+            .filter_map(|write| end_of_write(&write))
+            .fold(end, u64::max);
     }
     sequence.is_none_or(|sequence| sequence < end)
 }
@@ -109,7 +121,14 @@ pub(crate) fn mended(log: &[u8]) -> Vec<u8> {
             let room = BLOCK_BYTES - mended.len() % BLOCK_BYTES - HEADER_BYTES;
             let (payload, later) = rest.split_at(room.min(rest.len()));
             let checked = [&[kinds[usize::from(later.is_empty())]], payload].concat();
-            mended.extend([&checksum(&checked)[..], &(payload.len() as u16).to_le_bytes(), &checked].concat());
+            mended.extend(
+                [
+                    &checksum(&checked)[..],
+                    &(payload.len() as u16).to_le_bytes(),
+                    &checked,
+                ]
+                .concat(),
+            );
             (rest, kinds) = (later, [MIDDLE, LAST]);
         }
     }
@@ -159,12 +178,18 @@ fn next_flaw(file: &[u8], from: usize) -> Option<usize> {
 /// its first.
 fn next_write(file: &[u8], flaw: usize) -> Option<usize> {
     let begins_write = |at: &usize| matches!(file.get(at + KIND_AT), Some(&(WHOLE | FIRST)));
-    (flaw + 1..file.len()).filter(begins_write).find(|at| sound_record(file, *at).is_some())
+    (flaw + 1..file.len())
+        .filter(begins_write)
+        .find(|at| sound_record(file, *at).is_some())
 }
 
 /// The end of a block is skipped if no header fits there.
 fn past_padding(at: usize) -> usize {
-    if BLOCK_BYTES - at % BLOCK_BYTES < HEADER_BYTES { at.next_multiple_of(BLOCK_BYTES) } else { at }
+    if BLOCK_BYTES - at % BLOCK_BYTES < HEADER_BYTES {
+        at.next_multiple_of(BLOCK_BYTES)
+    } else {
+        at
+    }
 }
 
 /// The kind and the payload of the record at `at`, if there is one.
@@ -178,5 +203,8 @@ fn sound_record(file: &[u8], at: usize) -> Option<(u8, &[u8])> {
 
 /// RocksDB masks a checksum that it stores.
 fn checksum(kind_and_payload: &[u8]) -> [u8; 4] {
-    crc32c::crc32c(kind_and_payload).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes()
+    crc32c::crc32c(kind_and_payload)
+        .rotate_right(15)
+        .wrapping_add(0xa282_ead8)
+        .to_le_bytes()
 }

@@ -28,7 +28,10 @@ impl Iterator for Documents {
     type Item = Result<Document>;
 
     fn next(&mut self) -> Option<Result<Document>> {
-        self.read.next().map(Ok).or_else(|| self.unread.next().map(|key| self.snapshot.document(key)))
+        self.read
+            .next()
+            .map(Ok)
+            .or_else(|| self.unread.next().map(|key| self.snapshot.document(key)))
     }
 }
 
@@ -55,14 +58,22 @@ impl Found {
 impl Snapshot {
     /// [`Snapshot::document`] for each of `rows`, which may be in any order.
     pub fn documents(&self, rows: &[RowKey]) -> Result<Documents> {
-        let (read, unread) =
-            self.read_together(rows)?.map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
-        Ok(Documents { snapshot: self.clone(), read: read.into_iter(), unread: unread.into_iter() })
+        let (read, unread) = self
+            .read_together(rows)?
+            .map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
+        Ok(Documents {
+            snapshot: self.clone(),
+            read: read.into_iter(),
+            unread: unread.into_iter(),
+        })
     }
 
     /// `None` if they turn out to be large.
     fn read_together(&self, rows: &[RowKey]) -> Result<Option<Vec<Document>>> {
-        let mut found = Found { documents: vec![Document::default(); rows.len()], bytes: 0 };
+        let mut found = Found {
+            documents: vec![Document::default(); rows.len()],
+            bytes: 0,
+        };
         let mut missing = Vec::from_iter(rows.iter().copied().zip(0..));
         missing.sort_unstable();
         for space in [keys::DOCUMENT, keys::GRAVE] {
@@ -75,7 +86,11 @@ impl Snapshot {
                 }
             }
             let (sample, rest) = scattered.split_at(scattered.len().min(SAMPLE_ROWS));
-            for some in [sample].into_iter().filter(|sample| !sample.is_empty()).chain(rest.chunks(LOOK_UPS_AT_ONCE)) {
+            for some in [sample]
+                .into_iter()
+                .filter(|sample| !sample.is_empty())
+                .chain(rest.chunks(LOOK_UPS_AT_ONCE))
+            {
                 if !found.is_too_much() {
                     let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
                     self.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
@@ -88,11 +103,15 @@ impl Snapshot {
 
     /// `wanted` has rows in order, each with its place among the documents.
     fn scan_for(&self, space: u8, mut wanted: &[(RowKey, usize)], found: &mut Found) -> Result<()> {
-        let mut cursor =
-            self.scan_between(&keys::row(space, wanted[0].0), &keys::row(space, wanted[wanted.len() - 1].0));
+        let mut cursor = self.scan_between(
+            &keys::row(space, wanted[0].0),
+            &keys::row(space, wanted[wanted.len() - 1].0),
+        );
         while let Some((key, bytes)) = cursor.advance()?.filter(|_| !found.is_too_much()) {
             let stored = row_key(key)?;
-            while let Some(((row, index), rest)) = wanted.split_first().filter(|((row, _), _)| *row <= stored) {
+            while let Some(((row, index), rest)) =
+                wanted.split_first().filter(|((row, _), _)| *row <= stored)
+            {
                 if *row == stored {
                     found.add(*index, bytes)?;
                 }

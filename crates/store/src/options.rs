@@ -22,8 +22,17 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let threads = std::thread::available_parallelism().map_or(2, usize::from).min(16);
-        Self { cache_bytes: 256 << 20, threads, small_rows: 512, clock: Arc::new(system_clock), seed: None, key: None }
+        let threads = std::thread::available_parallelism()
+            .map_or(2, usize::from)
+            .min(16);
+        Self {
+            cache_bytes: 256 << 20,
+            threads,
+            small_rows: 512,
+            clock: Arc::new(system_clock),
+            seed: None,
+            key: None,
+        }
     }
 }
 

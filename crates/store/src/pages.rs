@@ -59,7 +59,8 @@ struct Keeper {
 }
 
 fn split(key: &[u8]) -> Option<(&Prefix, &[u8])> {
-    key.split_first_chunk().filter(|(prefix, _)| matches!(prefix[0], keys::DOCUMENT | keys::ENTRY))
+    key.split_first_chunk()
+        .filter(|(prefix, _)| matches!(prefix[0], keys::DOCUMENT | keys::ENTRY))
 }
 
 /// The keys of a write batch that the cache must hear of.
@@ -81,7 +82,9 @@ pub(crate) struct ChangedRanges(Vec<(Prefix, Key, Vec<u8>)>);
 impl ChangedRanges {
     #[inline]
     pub(crate) fn add(&mut self, key: &[u8]) {
-        let Some((prefix, key)) = split(key) else { return };
+        let Some((prefix, key)) = split(key) else {
+            return;
+        };
         match self.0.last_mut() {
             Some((known, _, last)) if known == prefix => key.clone_into(last),
             _ => self.0.push((*prefix, Key::new(key), key.to_vec())),
@@ -92,8 +95,19 @@ impl ChangedRanges {
 impl Pages {
     pub(crate) fn new(capacity: usize, on_resize: impl FnMut(usize) + Send + 'static) -> Self {
         let (spaces, version, memory_size, misses_owed, reported_size) = Default::default();
-        let keeper = Mutex::new(Keeper { hand: Default::default(), on_resize: Box::new(on_resize) });
-        Self { spaces, version, memory_size, capacity, misses_owed, keeper, reported_size }
+        let keeper = Mutex::new(Keeper {
+            hand: Default::default(),
+            on_resize: Box::new(on_resize),
+        });
+        Self {
+            spaces,
+            version,
+            memory_size,
+            capacity,
+            misses_owed,
+            keeper,
+            reported_size,
+        }
     }
 
     /// That of a snapshot made now. No write of a row or an entry may be under way.
@@ -106,7 +120,8 @@ impl Pages {
         if keys.is_empty() {
             return;
         }
-        let (spaces, version, mut keys) = (self.spaces.read(), self.version() + 1, bytes::Reader(keys));
+        let (spaces, version, mut keys) =
+            (self.spaces.read(), self.version() + 1, bytes::Reader(keys));
         while let Some((prefix, key)) = keys.sized().and_then(split) {
             if let Some(space) = spaces.get(prefix) {
                 self.change(space, |space| space.change(Key::new(key), version));
@@ -119,7 +134,9 @@ impl Pages {
         let (spaces, version, mut dropped) = (self.spaces.read(), self.version() + 1, Vec::new());
         for (prefix, first, last) in files.flat_map(|file| &file.0) {
             if let Some(space) = spaces.get(prefix) {
-                dropped.extend(self.change(space, |space| space.change_all(first, &Key::new(last), version)));
+                dropped.extend(self.change(space, |space| {
+                    space.change_all(first, &Key::new(last), version)
+                }));
             }
         }
         self.version.store(version, Ordering::Release);
@@ -137,10 +154,16 @@ impl Pages {
             return space.clone();
         }
         let new = || {
-            self.memory_size.fetch_add(Space::EMPTY_SIZE, Ordering::Relaxed);
+            self.memory_size
+                .fetch_add(Space::EMPTY_SIZE, Ordering::Relaxed);
             Arc::new(RwLock::new(Space::new(self.version())))
         };
-        let space = self.spaces.write().entry(prefix).or_insert_with(new).clone();
+        let space = self
+            .spaces
+            .write()
+            .entry(prefix)
+            .or_insert_with(new)
+            .clone();
         self.keep_within_capacity();
         space
     }
@@ -149,30 +172,51 @@ impl Pages {
         let mut space = space.write();
         let before = space.memory_size;
         let outcome = change(&mut space);
-        self.memory_size.fetch_add(space.memory_size.wrapping_sub(before), Ordering::Relaxed);
+        self.memory_size
+            .fetch_add(space.memory_size.wrapping_sub(before), Ordering::Relaxed);
         outcome
     }
 
     fn owe_misses(&self, dropped: usize) {
         let owed = self.misses_owed.load(Ordering::Relaxed) + dropped * MISSES_FOR_EACH_DROP;
-        self.misses_owed.store(owed.min(MISSES_OWED_MAX), Ordering::Relaxed);
+        self.misses_owed
+            .store(owed.min(MISSES_OWED_MAX), Ordering::Relaxed);
     }
 
     /// Whether this miss is to load a page.
     fn is_welcoming(&self) -> bool {
-        self.misses_owed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |owed| owed.checked_sub(1)).is_err()
+        self.misses_owed
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |owed| {
+                owed.checked_sub(1)
+            })
+            .is_err()
     }
 
     /// Evicts by a clock, whose hand goes round all the spaces.
     fn keep_within_capacity(&self) {
         let size = || self.memory_size.load(Ordering::Relaxed);
-        if size() <= self.capacity && size().abs_diff(self.reported_size.load(Ordering::Relaxed)) < RESIZE_BYTES {
+        if size() <= self.capacity
+            && size().abs_diff(self.reported_size.load(Ordering::Relaxed)) < RESIZE_BYTES
+        {
             return;
         }
-        let Some(mut keeper) = self.keeper.try_lock() else { return };
-        let (Keeper { hand: (prefix, key), on_resize }, mut rounds) = (&mut *keeper, 0);
+        let Some(mut keeper) = self.keeper.try_lock() else {
+            return;
+        };
+        let (
+            Keeper {
+                hand: (prefix, key),
+                on_resize,
+            },
+            mut rounds,
+        ) = (&mut *keeper, 0);
         while size() > self.capacity && rounds < 3 {
-            let next = self.spaces.read().range(*prefix..).next().map(|(prefix, space)| (*prefix, space.clone()));
+            let next = self
+                .spaces
+                .read()
+                .range(*prefix..)
+                .next()
+                .map(|(prefix, space)| (*prefix, space.clone()));
             let Some((found, space)) = next else {
                 (*prefix, rounds) = (Prefix::default(), rounds + 1);
                 continue;
@@ -185,7 +229,11 @@ impl Pages {
             drop(space);
             self.forget_if_unused(found);
             prefix.copy_from_slice(
-                &(found.iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte)) + 1).to_be_bytes()[3..],
+                &(found
+                    .iter()
+                    .fold(0, |sum, byte| sum << 8 | u64::from(*byte))
+                    + 1)
+                .to_be_bytes()[3..],
             );
             *key = Key::default();
         }
@@ -197,9 +245,13 @@ impl Pages {
 
     fn forget_if_unused(&self, prefix: Prefix) {
         let mut spaces = self.spaces.write();
-        if spaces.get(&prefix).is_some_and(|space| Arc::strong_count(space) == 1 && space.read().is_empty()) {
+        if spaces
+            .get(&prefix)
+            .is_some_and(|space| Arc::strong_count(space) == 1 && space.read().is_empty())
+        {
             spaces.remove(&prefix);
-            self.memory_size.fetch_sub(Space::EMPTY_SIZE, Ordering::Relaxed);
+            self.memory_size
+                .fetch_sub(Space::EMPTY_SIZE, Ordering::Relaxed);
         }
     }
 

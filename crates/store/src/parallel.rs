@@ -17,16 +17,25 @@ pub(crate) fn share_out<J, T: Send>(
         let next = supply.as_mut().ok()?.next()?;
         next.map_err(|error| *supply = Err(error)).ok()
     };
-    let run = || work(&mut std::iter::from_fn(draw)).inspect_err(|error| *supply.lock() = Err(error.clone()));
+    let run = || {
+        work(&mut std::iter::from_fn(draw)).inspect_err(|error| *supply.lock() = Err(error.clone()))
+    };
     let results = std::thread::scope(|scope| {
         // A thread that the system will not start leaves more for the others.
         let start = |_| {
-            std::thread::Builder::new().name("publish".into()).stack_size(STACK_BYTES).spawn_scoped(scope, run).ok()
+            std::thread::Builder::new()
+                .name("publish".into())
+                .stack_size(STACK_BYTES)
+                .spawn_scoped(scope, run)
+                .ok()
         };
         let others: Vec<_> = (1..threads).filter_map(start).collect();
         let own = run();
-        let joined =
-            others.into_iter().map(|other| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        let joined = others.into_iter().map(|other| {
+            other
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
         joined.chain([own]).collect()
     });
     supply.into_inner().and(results)

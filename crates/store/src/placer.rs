@@ -20,7 +20,8 @@ use crate::keys::Sink;
 use crate::location::Sources;
 use crate::rewrite::Rewriter;
 use crate::{
-    Document, Head, Heads, Holdings, Horizon, Need, Origin, Place, Position, Result, ScopeId, Snapshot, WriterId,
+    Document, Head, Heads, Holdings, Horizon, Need, Origin, Place, Position, Result, ScopeId,
+    Snapshot, WriterId,
 };
 
 /// A head is sent with every batch of its lane. Once it names this many places that were copied from, the next merge is
@@ -60,9 +61,16 @@ struct Forwarded {
 impl Forwarded {
     fn together(by_scope: &BTreeMap<ScopeId, Self>) -> Self {
         let mut copied_from = Vec::new();
-        by_scope.values().flat_map(|part| &part.copied_from).for_each(|need| require(&mut copied_from, *need));
+        by_scope
+            .values()
+            .flat_map(|part| &part.copied_from)
+            .for_each(|need| require(&mut copied_from, *need));
         let has_linked = by_scope.values().any(|part| part.has_linked);
-        Self { fragments: by_scope.keys().copied().collect(), copied_from, has_linked }
+        Self {
+            fragments: by_scope.keys().copied().collect(),
+            copied_from,
+            has_linked,
+        }
     }
 }
 
@@ -89,9 +97,15 @@ impl Placer {
         }
         // The item that is being filled, and its size. A row that grew by many writes may need several when it moves.
         let mut item: Option<(ScopeId, Position, usize)> = None;
-        for cell in document.cells_mut().iter_mut().filter(|cell| cell.place == Place::PENDING) {
+        for cell in document
+            .cells_mut()
+            .iter_mut()
+            .filter(|cell| cell.place == Place::PENDING)
+        {
             let (position, bytes) = match item {
-                Some((scope, position, bytes)) if scope == cell.scope && bytes + cell.value.len() <= ROW_BYTES_MAX => {
+                Some((scope, position, bytes))
+                    if scope == cell.scope && bytes + cell.value.len() <= ROW_BYTES_MAX =>
+                {
                     (position, bytes)
                 }
                 _ => (self.take(cell.scope)?, 0),
@@ -108,12 +122,24 @@ impl Placer {
             let forwarded = self.open.forwarded.entry(fragment).or_default();
             forwarded.fragments.extend(fragments());
             for &(scope, place) in sources {
-                let first_own =
-                    self.open.touched.get(&scope).copied().flatten().filter(|_| place.writer == self.writer);
+                let first_own = self
+                    .open
+                    .touched
+                    .get(&scope)
+                    .copied()
+                    .flatten()
+                    .filter(|_| place.writer == self.writer);
                 if place == Place::PENDING {
                     forwarded.has_linked = true;
                 } else if first_own.is_none_or(|first| place.position < first) {
-                    require(&mut forwarded.copied_from, Need { scope, writer: place.writer, position: place.position });
+                    require(
+                        &mut forwarded.copied_from,
+                        Need {
+                            scope,
+                            writer: place.writer,
+                            position: place.position,
+                        },
+                    );
                 }
             }
         }
@@ -123,7 +149,10 @@ impl Placer {
     pub(crate) fn merge(&mut self, heads: Heads) {
         self.open.is_merge = true;
         for (key, head) in heads {
-            self.heads.entry(key).or_insert_with(|| head.clone()).join(&head);
+            self.heads
+                .entry(key)
+                .or_insert_with(|| head.clone())
+                .join(&head);
         }
     }
 
@@ -133,21 +162,41 @@ impl Placer {
     }
 
     /// Ends the open transaction, and says how far it reaches in each of its scopes.
-    pub(crate) fn end_transaction(&mut self, now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
-        let Transaction { is_merge, mut touched, forwarded } = std::mem::take(&mut self.open);
+    pub(crate) fn end_transaction(
+        &mut self,
+        now: &Snapshot,
+        holdings: &Holdings,
+    ) -> Result<Vec<Need>> {
+        let Transaction {
+            is_merge,
+            mut touched,
+            forwarded,
+        } = std::mem::take(&mut self.open);
         let all = Forwarded::together(&forwarded);
         let is_wide = touched.len().max(forwarded.len()) > NARROW_SCOPES_MAX;
-        let stands_alone =
-            is_merge && (all.copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
+        let stands_alone = is_merge
+            && (all.copied_from.is_empty()
+                || self.has_room_for_sources(touched.keys(), holdings)?);
         let has_hub = is_wide && !stands_alone;
-        let fragments = all.fragments.iter().filter(|_| all.has_linked || !stands_alone);
+        let fragments = all
+            .fragments
+            .iter()
+            .filter(|_| all.has_linked || !stands_alone);
         for scope in fragments.chain(has_hub.then_some(&ScopeId::GLOBAL)) {
             touched.entry(*scope).or_default();
         }
         let mut reach = Vec::new();
         for (scope, first) in touched {
-            let position = if first.is_some() { self.own_head(scope)?.position } else { self.advance(scope)? };
-            reach.push(Need { scope, writer: self.writer, position });
+            let position = if first.is_some() {
+                self.own_head(scope)?.position
+            } else {
+                self.advance(scope)?
+            };
+            reach.push(Need {
+                scope,
+                writer: self.writer,
+                position,
+            });
         }
 
         let inherited = self.inherited_needs(&all.copied_from, now, holdings)?;
@@ -165,10 +214,17 @@ impl Placer {
     }
 
     /// Makes our head in `scope` need the rest of a transaction.
-    fn require_transaction(&mut self, scope: ScopeId, reach: &[Need], inherited: &[Need], has_hub: bool) -> Result<()> {
+    fn require_transaction(
+        &mut self,
+        scope: ScopeId,
+        reach: &[Need],
+        inherited: &[Need],
+        has_hub: bool,
+    ) -> Result<()> {
         let head = self.own_head(scope)?;
         // Our own position in a scope stands for all that we had there.
-        head.needs.retain(|need| reach_in(reach, need.scope).is_none());
+        head.needs
+            .retain(|need| reach_in(reach, need.scope).is_none());
         if has_hub && scope != ScopeId::GLOBAL {
             require_elsewhere(&mut head.needs, scope, reach_in(reach, ScopeId::GLOBAL));
         } else {
@@ -187,8 +243,16 @@ impl Placer {
     ) -> Result<()> {
         let head = self.own_head(scope)?;
         let linked = forwarded.fragments.iter().filter(|_| forwarded.has_linked);
-        require_elsewhere(&mut head.proofs, scope, linked.filter_map(|other| reach_in(reach, *other)));
-        require_elsewhere(&mut head.needs, scope, inherited.iter().chain(&forwarded.copied_from));
+        require_elsewhere(
+            &mut head.proofs,
+            scope,
+            linked.filter_map(|other| reach_in(reach, *other)),
+        );
+        require_elsewhere(
+            &mut head.needs,
+            scope,
+            inherited.iter().chain(&forwarded.copied_from),
+        );
         Ok(())
     }
 
@@ -200,7 +264,14 @@ impl Placer {
         let writer = self.writer;
         let is_source = |need: &&Need| need.writer != writer && holdings.contains(need.scope);
         for scope in scopes {
-            if self.own_head(*scope)?.needs.iter().filter(is_source).count() >= SOURCES_MAX {
+            if self
+                .own_head(*scope)?
+                .needs
+                .iter()
+                .filter(is_source)
+                .count()
+                >= SOURCES_MAX
+            {
                 return Ok(false);
             }
         }
@@ -208,7 +279,12 @@ impl Placer {
     }
 
     /// A copied cell may be part of a transaction with more in scopes that this node cannot vouch for.
-    fn inherited_needs(&self, copied_from: &[Need], now: &Snapshot, holdings: &Holdings) -> Result<Vec<Need>> {
+    fn inherited_needs(
+        &self,
+        copied_from: &[Need],
+        now: &Snapshot,
+        holdings: &Holdings,
+    ) -> Result<Vec<Need>> {
         let mut needs = Vec::new();
         for &Need { scope, writer, .. } in copied_from {
             let (stored, arriving) = (now.head(scope, writer)?, self.heads.get(&(scope, writer)));
@@ -224,15 +300,24 @@ impl Placer {
         now: &Snapshot,
         out: &mut Rewriter<'_, impl Sink>,
     ) -> Result<Vec<(ScopeId, WriterId)>> {
-        assert!(self.open.touched.is_empty(), "the last transaction has ended");
+        assert!(
+            self.open.touched.is_empty(),
+            "the last transaction has ended"
+        );
         let mut changed = Vec::new();
-        for lane @ (scope, writer) in BTreeSet::from_iter(self.heads.keys().chain(self.horizons.keys()).copied()) {
+        for lane @ (scope, writer) in
+            BTreeSet::from_iter(self.heads.keys().chain(self.horizons.keys()).copied())
+        {
             let (stored, arriving) = (now.head(scope, writer)?, self.heads.remove(&lane));
-            let Some(mut head) = stored.clone().or_else(|| arriving.clone()) else { continue };
+            let Some(mut head) = stored.clone().or_else(|| arriving.clone()) else {
+                continue;
+            };
             if stored.is_none() || arriving.is_some_and(|arriving| head.join(&arriving)) {
                 changed.push(lane);
             }
-            head.horizon = head.horizon.join(self.horizons.get(&lane).copied().unwrap_or_default());
+            head.horizon = head
+                .horizon
+                .join(self.horizons.get(&lane).copied().unwrap_or_default());
             head.horizon.position = head.horizon.position.min(head.position);
             if stored.as_ref() != Some(&head) {
                 out.head(lane, stored.as_ref(), Some(&head), now.sequence() + 1);
@@ -243,7 +328,11 @@ impl Placer {
 
     fn take(&mut self, scope: ScopeId) -> Result<Position> {
         let position = self.advance(scope)?;
-        self.open.touched.entry(scope).or_default().get_or_insert(position);
+        self.open
+            .touched
+            .entry(scope)
+            .or_default()
+            .get_or_insert(position);
         Ok(position)
     }
 
@@ -258,18 +347,30 @@ impl Placer {
         use std::collections::btree_map::Entry;
         Ok(match self.heads.entry((scope, self.writer)) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(self.snapshot.head(scope, self.writer)?.unwrap_or_else(|| Head::new(self.origin)))
-            }
+            Entry::Vacant(entry) => entry.insert(
+                self.snapshot
+                    .head(scope, self.writer)?
+                    .unwrap_or_else(|| Head::new(self.origin)),
+            ),
         })
     }
 }
 
 fn reach_in(reach: &[Need], scope: ScopeId) -> Option<&Need> {
-    reach.binary_search_by_key(&scope, |own| own.scope).ok().map(|index| &reach[index])
+    reach
+        .binary_search_by_key(&scope, |own| own.scope)
+        .ok()
+        .map(|index| &reach[index])
 }
 
 /// Adds to a list of the head in `scope` those of `needs` that are in other scopes.
-fn require_elsewhere<'a>(list: &mut Vec<Need>, scope: ScopeId, needs: impl IntoIterator<Item = &'a Need>) {
-    needs.into_iter().filter(|need| need.scope != scope).for_each(|need| require(list, *need));
+fn require_elsewhere<'a>(
+    list: &mut Vec<Need>,
+    scope: ScopeId,
+    needs: impl IntoIterator<Item = &'a Need>,
+) {
+    needs
+        .into_iter()
+        .filter(|need| need.scope != scope)
+        .for_each(|need| require(list, *need));
 }

@@ -66,23 +66,42 @@ impl<'a> Publisher<'a> {
         let (basis, _) = take_written(shared, &mut shared.commit_lock.lock());
         let placer = Some(Placer::new(shared.writers.read().publisher, basis.clone()));
         let staged = Staged::new(Plan::keeping(&basis), basis);
-        Self { shared, _turn: turn, staged, placer, to_follow: Follow::default(), started: Instant::now() }
+        Self {
+            shared,
+            _turn: turn,
+            staged,
+            placer,
+            to_follow: Follow::default(),
+            started: Instant::now(),
+        }
     }
 
     /// Merges the rows of `runs` into the basis. Cells without a version are given `version`.
     pub(crate) fn merge(&mut self, runs: &[Run], version: Version) -> Result<()> {
         self.evolve_schema(runs, version)?;
-        let (shared, staged, placer) = (self.shared, &self.staged, Mutex::new(self.placer.as_mut().expect(UNFINISHED)));
-        let threads = shared.options.threads_for(runs.iter().map(|run| run.bytes).sum());
-        let results = share_out(threads, Chunk::cut(Merge::new(runs, &[], None)?), |chunks| {
-            let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Follow::default());
-            for chunk in chunks {
-                let mut changes = chunk.decode()?;
-                changes.iter_mut().for_each(|(_, change)| stamp(change, version));
-                merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
-            }
-            Ok((spooled(out)?, to_follow))
-        })?;
+        let (shared, staged, placer) = (
+            self.shared,
+            &self.staged,
+            Mutex::new(self.placer.as_mut().expect(UNFINISHED)),
+        );
+        let threads = shared
+            .options
+            .threads_for(runs.iter().map(|run| run.bytes).sum());
+        let results = share_out(
+            threads,
+            Chunk::cut(Merge::new(runs, &[], None)?),
+            |chunks| {
+                let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Follow::default());
+                for chunk in chunks {
+                    let mut changes = chunk.decode()?;
+                    changes
+                        .iter_mut()
+                        .for_each(|(_, change)| stamp(change, version));
+                    merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
+                }
+                Ok((spooled(out)?, to_follow))
+            },
+        )?;
         for ((runs, totals), to_follow) in results {
             self.staged.add(runs, totals);
             self.to_follow.absorb(to_follow);
@@ -93,7 +112,10 @@ impl<'a> Publisher<'a> {
     /// If the changes bring a new schema, stages the entries that it gives to the rows that are already here.
     fn evolve_schema(&mut self, runs: &[Run], version: Version) -> Result<()> {
         let (shared, basis) = (self.shared, &self.staged.basis);
-        let (end, mut changed) = (RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes(), ChangeList::new());
+        let (end, mut changed) = (
+            RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes(),
+            ChangeList::new(),
+        );
         for chunk in Chunk::cut(Merge::new(runs, &[], Some(&end))?) {
             for (key, mut change) in chunk?.decode()? {
                 stamp(&mut change, version);
@@ -104,22 +126,38 @@ impl<'a> Publisher<'a> {
             }
         }
         let earlier = &**basis.schema();
-        let Some(schema) = (!changed.is_empty()).then(|| earlier.evolve(&changed)).flatten() else { return Ok(()) };
+        let Some(schema) = (!changed.is_empty())
+            .then(|| earlier.evolve(&changed))
+            .flatten()
+        else {
+            return Ok(());
+        };
         let tables = schema.stale_tables(earlier);
         let rows: u64 = tables.iter().map(|table| basis.row_count(*table)).sum();
-        let prefixes =
-            tables.iter().flat_map(|table| [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table)));
-        let chunks = Chunk::scan(prefixes.map(|prefix| basis.scan_prefix(&prefix, 0)).collect());
-        let results = share_out(shared.options.threads_for(rows as usize * 256), chunks, |chunks| {
-            let mut out = rewriter(shared, basis);
-            for chunk in chunks {
-                for (key, document) in chunk.decode()? {
-                    out.derive(|out| schema.rederive(earlier, key, &document, out));
+        let prefixes = tables.iter().flat_map(|table| {
+            [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table))
+        });
+        let chunks = Chunk::scan(
+            prefixes
+                .map(|prefix| basis.scan_prefix(&prefix, 0))
+                .collect(),
+        );
+        let results = share_out(
+            shared.options.threads_for(rows as usize * 256),
+            chunks,
+            |chunks| {
+                let mut out = rewriter(shared, basis);
+                for chunk in chunks {
+                    for (key, document) in chunk.decode()? {
+                        out.derive(|out| schema.rederive(earlier, key, &document, out));
+                    }
                 }
-            }
-            spooled(out)
-        })?;
-        results.into_iter().for_each(|(runs, totals)| self.staged.add(runs, totals));
+                spooled(out)
+            },
+        )?;
+        results
+            .into_iter()
+            .for_each(|(runs, totals)| self.staged.add(runs, totals));
         (self.staged.plan.schema, self.staged.plan.stale) = (schema, Stale::Tables(tables));
         Ok(())
     }
@@ -144,17 +182,25 @@ impl<'a> Publisher<'a> {
         let (now, written) = take_written(shared, &mut lock);
         self.catch_up(now.clone(), written)?;
 
-        let (mut placer, mut out) = (self.placer.take().expect(UNFINISHED), rewriter(shared, &now));
+        let (mut placer, mut out) = (
+            self.placer.take().expect(UNFINISHED),
+            rewriter(shared, &now),
+        );
         terms.begin(&mut placer);
         let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
         for census in &self.staged.plan.censuses {
-            census.horizons().for_each(|(writer, horizon)| placer.raise_horizon(census.scope(), writer, horizon));
+            census.horizons().for_each(|(writer, horizon)| {
+                placer.raise_horizon(census.scope(), writer, horizon)
+            });
         }
         let heads = placer.write(&now, &mut out)?;
         terms.write_local(shared, &now, &mut out.sink);
         last_word(&now, &mut out)?;
         if self.staged.plan.holdings != *now.holdings() {
-            out.sink.put(keys::HOLDINGS, &postcard::to_stdvec(&self.staged.plan.holdings).expect("scopes serialise"));
+            out.sink.put(
+                keys::HOLDINGS,
+                &postcard::to_stdvec(&self.staged.plan.holdings).expect("scopes serialise"),
+            );
         }
         let (runs, totals) = spooled(out)?;
         self.staged.add(runs, totals);
@@ -169,12 +215,18 @@ impl<'a> Publisher<'a> {
         if !self.staged.plan.censuses.is_empty() {
             facts.last_collection = facts.sequence;
         }
-        (facts.schema, facts.holdings) = (self.staged.plan.schema.clone(), self.staged.plan.holdings.clone().into());
+        (facts.schema, facts.holdings) = (
+            self.staged.plan.schema.clone(),
+            self.staged.plan.holdings.clone().into(),
+        );
         self.staged.totals.apply(&mut facts);
         if !terms.is_clients() {
             facts.note_merged(&self.staged.totals.tables);
         }
-        let receipt = Receipt { reach, sequence: facts.sequence };
+        let receipt = Receipt {
+            reach,
+            sequence: facts.sequence,
+        };
         shared.install(&lock, facts, heads);
         drop(lock);
         tracing::debug!(bytes, ?merged_in, ?prepared_in, locked_for = ?locked_at.elapsed(), "published");
@@ -185,9 +237,14 @@ impl<'a> Publisher<'a> {
     /// Makes `now` the basis, given the rows that were `written` since the last one, and moves children as need be.
     fn catch_up(&mut self, now: Snapshot, mut written: BTreeSet<RowKey>) -> Result<()> {
         while !written.is_empty() || !self.to_follow.is_empty() {
-            let (mut round, placer) = (Round::new(&now, Some(&self.staged)), self.placer.as_mut().expect(UNFINISHED));
+            let (mut round, placer) = (
+                Round::new(&now, Some(&self.staged)),
+                self.placer.as_mut().expect(UNFINISHED),
+            );
             round.to_follow = std::mem::take(&mut self.to_follow);
-            std::mem::take(&mut written).into_iter().try_for_each(|key| round.catch_up(key, placer))?;
+            std::mem::take(&mut written)
+                .into_iter()
+                .try_for_each(|key| round.catch_up(key, placer))?;
             round.follow(placer, FOLLOW_BYTES_MAX)?;
             self.to_follow = std::mem::take(&mut round.to_follow);
             let mut out = rewriter(self.shared, &now);
@@ -216,7 +273,11 @@ enum Output {
 impl Output {
     fn for_size(shared: &Shared, bytes: usize) -> Self {
         let is_small = bytes <= shared.options.small_rows * BYTES_FOR_EACH_ROW;
-        if is_small { Self::Batch(Writes::default()) } else { Self::Files(Vec::new()) }
+        if is_small {
+            Self::Batch(Writes::default())
+        } else {
+            Self::Files(Vec::new())
+        }
     }
 
     /// Does all that can be done without the commit lock.
@@ -229,11 +290,9 @@ impl Output {
         }
         for _ in 0..ROUNDS_MAX {
             let mut lock = shared.commit_lock.lock();
-            if lock
-                .written
-                .as_ref()
-                .is_some_and(|written| written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows))
-            {
+            if lock.written.as_ref().is_some_and(|written| {
+                written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows)
+            }) {
                 break;
             }
             let (now, written) = take_written(shared, &mut lock);
@@ -247,13 +306,13 @@ impl Output {
     /// Takes what has been staged since the last call.
     fn add(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
         let shared = publisher.shared;
-        let with_notes = publisher.changes_schema() || terms.wants_notes(shared.snapshot().facts().last_merge);
+        let with_notes =
+            publisher.changes_schema() || terms.wants_notes(shared.snapshot().facts().last_merge);
         let runs = publisher.staged.take_unwritten(shared, with_notes)?;
         match self {
             Self::Batch(writes) => write_batch(runs, writes),
-            Self::Files(files) => {
-                write_files(runs, &shared.engine, shared.options.threads).map(|more| files.extend(more))
-            }
+            Self::Files(files) => write_files(runs, &shared.engine, shared.options.threads)
+                .map(|more| files.extend(more)),
         }
     }
 
@@ -267,11 +326,18 @@ impl Output {
 
 /// The current snapshot, and the rows that were written between the last call and it.
 fn take_written(shared: &Shared, lock: &mut CommitLock) -> (Snapshot, BTreeSet<RowKey>) {
-    (shared.snapshot(), lock.written.replace(BTreeSet::new()).unwrap_or_default())
+    (
+        shared.snapshot(),
+        lock.written.replace(BTreeSet::new()).unwrap_or_default(),
+    )
 }
 
 fn rewriter<'a>(shared: &'a Shared, snapshot: &Snapshot) -> Rewriter<'a, Spool> {
-    Rewriter::new(Spool::new(shared), snapshot.fleet(), Some(&shared.note_numbers))
+    Rewriter::new(
+        Spool::new(shared),
+        snapshot.fleet(),
+        Some(&shared.note_numbers),
+    )
 }
 
 pub(crate) fn spooled(out: Rewriter<'_, Spool>) -> Result<(Spooled, Totals)> {
@@ -327,12 +393,21 @@ fn place(
     mut write: impl FnMut(RowKey, &Document, &Document) -> Result<()>,
 ) -> Result<()> {
     let mut placer = placer.lock();
-    rows.iter_mut().try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
+    rows.iter_mut()
+        .try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
     drop(placer);
-    rows.iter().try_for_each(|(key, old, new, _)| write(*key, old, new))
+    rows.iter()
+        .try_for_each(|(key, old, new, _)| write(*key, old, new))
 }
 
 fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {
-    let parent = child.location().and_then(|location| location.parent).filter(|_| snapshot.facts().has_wanderers);
-    parent.map_or(Ok(false), |parent| Ok(snapshot.read(&keys::row(keys::WANDERER, parent), |_| ())?.is_some()))
+    let parent = child
+        .location()
+        .and_then(|location| location.parent)
+        .filter(|_| snapshot.facts().has_wanderers);
+    parent.map_or(Ok(false), |parent| {
+        Ok(snapshot
+            .read(&keys::row(keys::WANDERER, parent), |_| ())?
+            .is_some())
+    })
 }

@@ -7,7 +7,8 @@ use crate::bytes::Reader;
 use crate::snapshot::row_key;
 use crate::summary::Set;
 use crate::{
-    Cell, Cursor, Document, Documents, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey, ScopeId, Snapshot,
+    Cell, Cursor, Document, Documents, Error, FleetId, Head, Item, NodeId, Place, Result, RowKey,
+    ScopeId, Snapshot,
 };
 use crate::{Summary, WriterId, keys, tombstone};
 
@@ -20,7 +21,10 @@ impl Snapshot {
         let (mut scopes, mut next) = (Vec::new(), Some(0));
         while let Some(first) = next.take() {
             let last = keys::head(ScopeId(u64::MAX), WriterId::MAX);
-            if let Some((key, _)) = self.scan_between(&keys::head(ScopeId(first), WriterId::MIN), &last).advance()? {
+            if let Some((key, _)) = self
+                .scan_between(&keys::head(ScopeId(first), WriterId::MIN), &last)
+                .advance()?
+            {
                 let (scope, _) = head_key(key)?;
                 scopes.push(scope);
                 next = scope.0.checked_add(1);
@@ -30,7 +34,10 @@ impl Snapshot {
     }
 
     pub fn head(&self, scope: ScopeId, writer: WriterId) -> Result<Option<Head>> {
-        self.read(&keys::head(scope, writer), |bytes| decode_head(bytes).map(|(_, head)| head))?.transpose()
+        self.read(&keys::head(scope, writer), |bytes| {
+            decode_head(bytes).map(|(_, head)| head)
+        })?
+        .transpose()
     }
 
     /// The heads of `writers` in `scope`, in order.
@@ -39,35 +46,61 @@ impl Snapshot {
         scope: ScopeId,
         writers: RangeInclusive<WriterId>,
     ) -> impl Iterator<Item = Result<(WriterId, Head)>> + Send + use<> {
-        let cursor = self.scan_between(&keys::head(scope, *writers.start()), &keys::head(scope, *writers.end()));
+        let cursor = self.scan_between(
+            &keys::head(scope, *writers.start()),
+            &keys::head(scope, *writers.end()),
+        );
         cursor.decoded(|key, value| Ok((head_key(key)?.1, decode_head(value)?.1)))
     }
 
     /// The fingerprint of the heads of `writers`. That of all writers is one read.
-    pub fn head_summary(&self, scope: ScopeId, writers: RangeInclusive<WriterId>) -> Result<Summary> {
-        let (first, last) = (Place::new(*writers.start(), 0), Place::new(*writers.end(), u64::MAX));
+    pub fn head_summary(
+        &self,
+        scope: ScopeId,
+        writers: RangeInclusive<WriterId>,
+    ) -> Result<Summary> {
+        let (first, last) = (
+            Place::new(*writers.start(), 0),
+            Place::new(*writers.end(), u64::MAX),
+        );
         self.add_up(Set::Heads, scope, first..=last, |edge| {
             let heads = self.heads(scope, edge.start().writer..=edge.end().writer);
-            heads.map(|found| found.map(|(writer, head)| Summary::of_head(self.fleet(), scope, writer, &head))).sum()
+            heads
+                .map(|found| {
+                    found.map(|(writer, head)| Summary::of_head(self.fleet(), scope, writer, &head))
+                })
+                .sum()
         })
     }
 
     /// The fingerprint of the items at `places`. That of the whole scope is one read.
     pub fn summary(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Result<Summary> {
         self.add_up(Set::Items, scope, places, |edge| {
-            self.items(scope, edge).without_tombstones().map(|item| item.map(|item| item.summary(self.fleet()))).sum()
+            self.items(scope, edge)
+                .without_tombstones()
+                .map(|item| item.map(|item| item.summary(self.fleet())))
+                .sum()
         })
     }
 
     /// The fingerprint of all that this node holds.
     pub fn fingerprint(&self) -> Result<Summary> {
-        self.scopes()?.into_iter().map(|scope| self.summary(scope, Place::MIN..=Place::MAX)).sum()
+        self.scopes()?
+            .into_iter()
+            .map(|scope| self.summary(scope, Place::MIN..=Place::MAX))
+            .sum()
     }
 
     /// The items at `places`, in order.
     pub fn items(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Items {
         let cursor = self.item_cursor(scope, places);
-        Items { snapshot: self.clone(), scope, cursor: Some(cursor), listed: None, has_tombstones: true }
+        Items {
+            snapshot: self.clone(),
+            scope,
+            cursor: Some(cursor),
+            listed: None,
+            has_tombstones: true,
+        }
     }
 
     /// The places of the same items and their rows' keys, without reading the rows.
@@ -81,8 +114,15 @@ impl Snapshot {
 
     /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
     pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
-        let in_each_scope = |writer| document.fragments().map(move |fragment| (fragment[0].scope, writer));
-        let by_author = cell.version.sources().flat_map(|source| in_each_scope(source.author));
+        let in_each_scope = |writer| {
+            document
+                .fragments()
+                .map(move |fragment| (fragment[0].scope, writer))
+        };
+        let by_author = cell
+            .version
+            .sources()
+            .flat_map(|source| in_each_scope(source.author));
         for (scope, writer) in by_author.chain([(cell.scope, cell.place.writer)]) {
             if let Some(head) = self.head(scope, writer)? {
                 return Ok(Some(head.origin.node));
@@ -92,7 +132,10 @@ impl Snapshot {
     }
 
     fn item_cursor(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Cursor {
-        self.scan_between(&keys::item(scope, *places.start()), &keys::item(scope, *places.end()))
+        self.scan_between(
+            &keys::item(scope, *places.start()),
+            &keys::item(scope, *places.end()),
+        )
     }
 
     fn add_up(
@@ -105,13 +148,17 @@ impl Snapshot {
         let mut total = Summary::EMPTY;
         for (level, points) in set.cover(places.start().to_number()..=places.end().to_number()) {
             let (low, high) = points.into_inner();
-            total += match level.map(|level| (set.key(scope, level, low), set.key(scope, level, high))) {
-                Some((first, last)) if first == last => {
-                    self.read(&first, Summary::decode)?.transpose()?.unwrap_or_default()
-                }
-                Some((first, last)) => {
-                    self.scan_between(&first, &last).decoded(|_, value| Summary::decode(value)).sum::<Result<_>>()?
-                }
+            total += match level
+                .map(|level| (set.key(scope, level, low), set.key(scope, level, high)))
+            {
+                Some((first, last)) if first == last => self
+                    .read(&first, Summary::decode)?
+                    .transpose()?
+                    .unwrap_or_default(),
+                Some((first, last)) => self
+                    .scan_between(&first, &last)
+                    .decoded(|_, value| Summary::decode(value))
+                    .sum::<Result<_>>()?,
                 None => of_edge(Place::from_number(low)..=Place::from_number(high))?,
             };
         }
@@ -122,7 +169,12 @@ impl Snapshot {
 impl Item {
     /// What this item adds to the summary of a range that holds it.
     pub fn summary(&self, fleet: FleetId) -> Summary {
-        Summary::of_item(fleet, (self.key, self.scope, self.place), self.cells.iter(), &mut Vec::new())
+        Summary::of_item(
+            fleet,
+            (self.key, self.scope, self.place),
+            self.cells.iter(),
+            &mut Vec::new(),
+        )
     }
 }
 
@@ -139,7 +191,10 @@ pub struct Items {
 impl Items {
     /// Only the items that summaries count.
     pub fn without_tombstones(self) -> Self {
-        Self { has_tombstones: false, ..self }
+        Self {
+            has_tombstones: false,
+            ..self
+        }
     }
 
     fn list_more(&mut self, mut cursor: Cursor) -> Result<()> {
@@ -149,7 +204,9 @@ impl Items {
         {
             places.push(decode_item_key(key, value)?);
         }
-        let documents = self.snapshot.documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
+        let documents = self
+            .snapshot
+            .documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
         self.cursor = (places.len() == ITEMS_AT_ONCE).then_some(cursor);
         self.listed = Some(places.into_iter().zip(documents));
         Ok(())
@@ -166,10 +223,17 @@ impl Items {
                 cells.retain(|cell| cell.scope == self.scope && cell.place == place);
                 // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
                 if !cells.is_empty() {
-                    return Ok(Some(Item { key, scope: self.scope, place, cells }));
+                    return Ok(Some(Item {
+                        key,
+                        scope: self.scope,
+                        place,
+                        cells,
+                    }));
                 }
             }
-            let Some(cursor) = self.cursor.take() else { return Ok(None) };
+            let Some(cursor) = self.cursor.take() else {
+                return Ok(None);
+            };
             self.list_more(cursor)?;
         }
     }
@@ -179,7 +243,9 @@ impl Iterator for Items {
     type Item = Result<Item>;
 
     fn next(&mut self) -> Option<Result<Item>> {
-        self.read().inspect_err(|_| (self.cursor, self.listed) = (None, None)).transpose()
+        self.read()
+            .inspect_err(|_| (self.cursor, self.listed) = (None, None))
+            .transpose()
     }
 }
 
@@ -194,7 +260,11 @@ pub(crate) fn decode_head(bytes: &[u8]) -> Result<(u64, Head)> {
 
 pub(crate) fn head_key(key: &[u8]) -> Result<(ScopeId, WriterId)> {
     let mut reader = Reader(key.get(1..).unwrap_or_default());
-    reader.u64().map(ScopeId).zip(reader.u64().map(WriterId)).ok_or_else(|| Error::damaged("a head's key"))
+    reader
+        .u64()
+        .map(ScopeId)
+        .zip(reader.u64().map(WriterId))
+        .ok_or_else(|| Error::damaged("a head's key"))
 }
 
 fn decode_item_key(key: &[u8], value: &[u8]) -> Result<(Place, RowKey)> {

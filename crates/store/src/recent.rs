@@ -33,7 +33,11 @@ impl Recent {
     }
 
     pub(crate) fn since(&self, sequence: u64) -> Option<Vec<HeadKey>> {
-        let newer = self.by_sequence.iter().rev().take_while(|(changed, _)| *changed > sequence);
+        let newer = self
+            .by_sequence
+            .iter()
+            .rev()
+            .take_while(|(changed, _)| *changed > sequence);
         (sequence >= self.forgotten).then(|| newer.map(|(_, head)| *head).collect())
     }
 

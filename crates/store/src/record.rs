@@ -16,7 +16,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::bytes::{Reader, put_varint};
-use crate::{Cell, CellValue, ColumnId, Document, Error, NodeId, Place, Result, ScopeId, Seal, Signature};
+use crate::{
+    Cell, CellValue, ColumnId, Document, Error, NodeId, Place, Result, ScopeId, Seal, Signature,
+};
 use crate::{Time, Version, WriterId};
 
 const HAS_ERA: u8 = 1;
@@ -37,14 +39,19 @@ impl Document {
         let mut indexes = SmallVec::<[u64; 32]>::new();
         for cell in self.cells() {
             let stamp = (cell.scope, cell.place, cell.version);
-            let index = stamps.iter().position(|known| *known == stamp).unwrap_or_else(|| {
-                stamps.push(stamp);
-                stamps.len() - 1
-            });
+            let index = stamps
+                .iter()
+                .position(|known| *known == stamp)
+                .unwrap_or_else(|| {
+                    stamps.push(stamp);
+                    stamps.len() - 1
+                });
             indexes.push(index as u64);
         }
         let mut table = SmallVec::<[u8; 128]>::new();
-        stamps.iter().for_each(|stamp| encode_stamp(stamp, &mut table));
+        stamps
+            .iter()
+            .for_each(|stamp| encode_stamp(stamp, &mut table));
         if self.has_fragments() {
             table[0] |= HAS_FRAGMENTS;
         }
@@ -53,7 +60,10 @@ impl Document {
         out.extend_from_slice(&table);
         for (cell, index) in self.cells().iter().zip(indexes) {
             put_varint(out, cell.column.0.into());
-            put_varint(out, index << 2 | if cell.seal.is_some() { SEALED } else { 0 } | u64::from(cell.erased));
+            put_varint(
+                out,
+                index << 2 | if cell.seal.is_some() { SEALED } else { 0 } | u64::from(cell.erased),
+            );
             put_varint(out, cell.value.len() as u64);
             out.extend_from_slice(&cell.value);
             if let Some(seal) = &cell.seal {
@@ -64,7 +74,9 @@ impl Document {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_cells(bytes).map(Self::from_cells).ok_or_else(damaged)
+        decode_cells(bytes)
+            .map(Self::from_cells)
+            .ok_or_else(damaged)
     }
 }
 
@@ -76,7 +88,9 @@ impl<'a> Record<'a> {
     /// Two pieces that together are a shorter record with the same values, but no stamps and no location.
     pub(crate) fn abridged(self) -> [&'a [u8]; 2] {
         const NO_STAMPS: &[u8] = &[0, 1, 0];
-        let Some(mut cells) = self.plain_cells() else { return [&[], self.0] };
+        let Some(mut cells) = self.plain_cells() else {
+            return [&[], self.0];
+        };
         loop {
             let rest = cells.0;
             if RawCell::read(&mut cells).is_none_or(|cell| cell.column >= ColumnId::FIRST_USER) {
@@ -98,7 +112,8 @@ impl<'a> Record<'a> {
     pub fn cells(self) -> Option<impl Iterator<Item = Option<(ColumnId, &'a [u8])>>> {
         let mut cells = self.plain_cells()?;
         Some(std::iter::from_fn(move || {
-            (!cells.is_empty()).then(|| RawCell::read(&mut cells).map(|cell| (cell.column, cell.value)))
+            (!cells.is_empty())
+                .then(|| RawCell::read(&mut cells).map(|cell| (cell.column, cell.value)))
         }))
     }
 
@@ -115,11 +130,19 @@ impl<'a> Record<'a> {
         mut visit: impl FnMut(ColumnId, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let (_, stamps, mut cells) = split(self.0).ok_or_else(damaged)?;
-        if stamps.first().is_some_and(|flags| flags & HAS_FRAGMENTS != 0) {
+        if stamps
+            .first()
+            .is_some_and(|flags| flags & HAS_FRAGMENTS != 0)
+        {
             let document = self.document()?;
-            let mut columns: Vec<_> = document.columns().filter(|cell| cell.column <= last).collect();
+            let mut columns: Vec<_> = document
+                .columns()
+                .filter(|cell| cell.column <= last)
+                .collect();
             columns.sort_unstable_by_key(|cell| cell.column);
-            return columns.into_iter().try_for_each(|cell| visit(cell.column, &cell.value));
+            return columns
+                .into_iter()
+                .try_for_each(|cell| visit(cell.column, &cell.value));
         }
         while !cells.is_empty() {
             let cell = RawCell::read(&mut cells).ok_or_else(damaged)?;
@@ -146,21 +169,40 @@ impl<'a> RawCell<'a> {
     fn read(reader: &mut Reader<'a>) -> Option<Self> {
         // Nearly every cell of a user's column starts with four bytes for that, one for its stamp and one for its length.
         if let Some((
-            &[a @ 0x80..=0xff, b @ 0x80..=0xff, c @ 0x80..=0xff, d @ ..0x80, tag @ ..0x80, length @ ..0x80],
+            &[
+                a @ 0x80..=0xff,
+                b @ 0x80..=0xff,
+                c @ 0x80..=0xff,
+                d @ ..0x80,
+                tag @ ..0x80,
+                length @ ..0x80,
+            ],
             rest,
         )) = reader.0.split_first_chunk()
             && u64::from(tag) & SEALED == 0
         {
             let value;
             (value, reader.0) = rest.split_at_checked(length.into())?;
-            let column = [d, c, b, a].into_iter().fold(0, |sum, byte| sum << 7 | u32::from(byte & 0x7f));
-            return Some(Self { column: ColumnId(column), tag: tag.into(), value, seal: &[] });
+            let column = [d, c, b, a]
+                .into_iter()
+                .fold(0, |sum, byte| sum << 7 | u32::from(byte & 0x7f));
+            return Some(Self {
+                column: ColumnId(column),
+                tag: tag.into(),
+                value,
+                seal: &[],
+            });
         }
         let column = ColumnId(reader.varint()?.try_into().ok()?);
         let tag = reader.varint()?;
         let value = reader.sized()?;
         let seal = reader.take(if tag & SEALED == 0 { 0 } else { SEAL_LEN })?;
-        Some(Self { column, tag, value, seal })
+        Some(Self {
+            column,
+            tag,
+            value,
+            seal,
+        })
     }
 }
 
@@ -178,24 +220,47 @@ fn split(bytes: &[u8]) -> Option<(u64, &[u8], Reader<'_>)> {
 fn decode_cells(bytes: &[u8]) -> Option<Vec<Cell>> {
     let (count, table, mut reader) = split(bytes)?;
     let mut table = Reader(table);
-    let stamps = (0..count).map(|_| decode_stamp(&mut table)).collect::<Option<SmallVec<[Stamp; 4]>>>()?;
+    let stamps = (0..count)
+        .map(|_| decode_stamp(&mut table))
+        .collect::<Option<SmallVec<[Stamp; 4]>>>()?;
     let mut cells = Vec::with_capacity((reader.0.len() / 8).min(24));
     while !reader.is_empty() {
-        let RawCell { column, tag, value, seal } = RawCell::read(&mut reader)?;
+        let RawCell {
+            column,
+            tag,
+            value,
+            seal,
+        } = RawCell::read(&mut reader)?;
         let &(scope, place, version) = stamps.get(usize::try_from(tag >> 2).ok()?)?;
         let (erased, value) = (tag & ERASED != 0, CellValue::from_slice(value));
-        cells.push(Cell { scope, column, version, place, erased, value, seal: decode_seal(seal) });
+        cells.push(Cell {
+            scope,
+            column,
+            version,
+            place,
+            erased,
+            value,
+            seal: decode_seal(seal),
+        });
     }
     Some(cells)
 }
 
 fn decode_seal(bytes: &[u8]) -> Option<Arc<Seal>> {
     let mut reader = Reader(bytes);
-    Some(Arc::new(Seal { signer: NodeId(reader.array()?), signature: Signature::from_bytes(reader.array()?) }))
+    Some(Arc::new(Seal {
+        signer: NodeId(reader.array()?),
+        signature: Signature::from_bytes(reader.array()?),
+    }))
 }
 
 fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut SmallVec<[u8; 128]>) {
-    let flags = if time.era == 0 { 0 } else { HAS_ERA } | if author == place.writer { 0 } else { HAS_AUTHOR };
+    let flags = if time.era == 0 { 0 } else { HAS_ERA }
+        | if author == place.writer {
+            0
+        } else {
+            HAS_AUTHOR
+        };
     out.push(flags);
     out.extend_from_slice(&scope.0.to_be_bytes());
     out.extend_from_slice(&place.writer.0.to_be_bytes());
@@ -214,9 +279,24 @@ fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
     let scope = ScopeId(reader.u64()?);
     let place = Place::new(WriterId(reader.u64()?), reader.varint()?);
     let micros = reader.u64()?;
-    let era = if flags & HAS_ERA == 0 { 0 } else { reader.varint()?.try_into().ok()? };
-    let author = if flags & HAS_AUTHOR == 0 { place.writer } else { WriterId(reader.u64()?) };
-    Some((scope, place, Version { time: Time { era, micros }, author }))
+    let era = if flags & HAS_ERA == 0 {
+        0
+    } else {
+        reader.varint()?.try_into().ok()?
+    };
+    let author = if flags & HAS_AUTHOR == 0 {
+        place.writer
+    } else {
+        WriterId(reader.u64()?)
+    };
+    Some((
+        scope,
+        place,
+        Version {
+            time: Time { era, micros },
+            author,
+        },
+    ))
 }
 
 #[cfg(test)]

@@ -15,7 +15,9 @@ use crate::ranges::encode_head;
 use crate::snapshot::Facts;
 use crate::summary::{Set, span};
 use crate::tombstone::{self, is_tombstone_in};
-use crate::{Derived, Document, FleetId, Head, Place, RowKey, Schema, ScopeId, Summary, TableId, WriterId};
+use crate::{
+    Derived, Document, FleetId, Head, Place, RowKey, Schema, ScopeId, Summary, TableId, WriterId,
+};
 
 const NOTE_PAGE_BYTES: usize = 64 << 10;
 
@@ -34,7 +36,10 @@ pub(crate) struct Totals {
 
 impl Totals {
     fn add(&mut self, set: Set, scope: ScopeId, place: Place, difference: Summary) {
-        *self.buckets.entry((set, scope, place.to_number() & !span(set.levels()[0]))).or_default() += difference;
+        *self
+            .buckets
+            .entry((set, scope, place.to_number() & !span(set.levels()[0])))
+            .or_default() += difference;
     }
 
     /// Adds `difference` to the one stored sum at `key`.
@@ -42,14 +47,23 @@ impl Totals {
         if let Ok(key) = key.try_into() {
             self.corrections.push((key, difference));
         } else if let Ok(table) = key[1..].try_into() {
-            *self.rows.entry(TableId(u32::from_be_bytes(table))).or_default() += difference;
+            *self
+                .rows
+                .entry(TableId(u32::from_be_bytes(table)))
+                .or_default() += difference;
         }
     }
 
     pub(crate) fn absorb(&mut self, other: Self) {
         self.corrections.extend(other.corrections);
-        other.buckets.into_iter().for_each(|(key, summary)| *self.buckets.entry(key).or_default() += summary);
-        other.rows.into_iter().for_each(|(table, count)| *self.rows.entry(table).or_default() += count);
+        other
+            .buckets
+            .into_iter()
+            .for_each(|(key, summary)| *self.buckets.entry(key).or_default() += summary);
+        other
+            .rows
+            .into_iter()
+            .for_each(|(table, count)| *self.rows.entry(table).or_default() += count);
         self.has_wanderers |= other.has_wanderers;
         self.tables.extend(other.tables);
     }
@@ -58,7 +72,9 @@ impl Totals {
     pub(crate) fn write(&self, sink: &mut dyn Sink) {
         let mut sums: HashMap<_, _> = self.corrections.iter().copied().collect();
         for (&(set, scope, point), &difference) in &self.buckets {
-            set.levels().iter().for_each(|level| *sums.entry(set.key(scope, *level, point)).or_default() += difference);
+            set.levels().iter().for_each(|level| {
+                *sums.entry(set.key(scope, *level, point)).or_default() += difference
+            });
         }
         let mut write = |key: &[u8], sum: Summary| {
             if sum != Summary::EMPTY {
@@ -66,12 +82,20 @@ impl Totals {
             }
         };
         sums.into_iter().for_each(|(key, sum)| write(&key, sum));
-        self.rows.iter().for_each(|(table, count)| write(&keys::table(keys::TABLE_SIZE, *table), *count));
+        self.rows
+            .iter()
+            .for_each(|(table, count)| write(&keys::table(keys::TABLE_SIZE, *table), *count));
     }
 
     pub(crate) fn apply(&self, facts: &mut Facts) {
-        for (table, difference) in self.rows.iter().filter(|(_, difference)| difference.count != 0) {
-            let count = Arc::make_mut(&mut facts.row_counts).entry(*table).or_default();
+        for (table, difference) in self
+            .rows
+            .iter()
+            .filter(|(_, difference)| difference.count != 0)
+        {
+            let count = Arc::make_mut(&mut facts.row_counts)
+                .entry(*table)
+                .or_default();
             *count = count.wrapping_add(difference.count);
         }
         facts.has_wanderers |= self.has_wanderers;
@@ -90,7 +114,14 @@ pub(crate) struct Rewriter<'a, S> {
 
 impl<'a, S: Sink> Rewriter<'a, S> {
     pub(crate) fn new(sink: S, fleet: FleetId, note_numbers: Option<&'a AtomicU64>) -> Self {
-        Self { sink, fleet, totals: Totals::default(), note_numbers, notes: Vec::new(), buffer: Vec::new() }
+        Self {
+            sink,
+            fleet,
+            totals: Totals::default(),
+            note_numbers,
+            notes: Vec::new(),
+            buffer: Vec::new(),
+        }
     }
 
     /// Everything that changes when the row goes from `old` to `new`.
@@ -114,17 +145,38 @@ impl<'a, S: Sink> Rewriter<'a, S> {
     }
 
     /// The keys that lead to the row: its items, its parent's list of children, and its index entries.
-    pub(crate) fn pointers(&mut self, schema: &dyn Schema, key: RowKey, old: &Document, new: &Document) {
+    pub(crate) fn pointers(
+        &mut self,
+        schema: &dyn Schema,
+        key: RowKey,
+        old: &Document,
+        new: &Document,
+    ) {
         let (old_places, new_places) = (old.places(), new.places());
-        for &(scope, place) in old_places.iter().filter(|place| !new_places.contains(place)) {
+        for &(scope, place) in old_places
+            .iter()
+            .filter(|place| !new_places.contains(place))
+        {
             self.sink.delete(&keys::item(scope, place));
         }
-        for &(scope, place) in new_places.iter().filter(|place| !old_places.contains(place)) {
-            assert_ne!(place, Place::PENDING, "cells are placed before they are stored");
+        for &(scope, place) in new_places
+            .iter()
+            .filter(|place| !old_places.contains(place))
+        {
+            assert_ne!(
+                place,
+                Place::PENDING,
+                "cells are placed before they are stored"
+            );
             self.sink.put(&keys::item(scope, place), &key.to_bytes());
         }
 
-        let link = |row: &Document| Some(keys::child(row.location()?.parent.filter(|_| row.is_visible())?, key));
+        let link = |row: &Document| {
+            Some(keys::child(
+                row.location()?.parent.filter(|_| row.is_visible())?,
+                key,
+            ))
+        };
         self.mark(link(old), link(new));
         let wanderer = |row: &Document| has_wandered(row).then(|| keys::row(keys::WANDERER, key));
         self.totals.has_wanderers |= wanderer(new).is_some();
@@ -138,12 +190,18 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         for (document, other, is_added) in [(old, new, false), (new, old, true)] {
             let signed = |summary: Summary| if is_added { summary } else { -summary };
             if let Some(scope) = tombstone::awaiting(key, document) {
-                self.totals.add(Set::Tombstones, scope, Place::MIN, signed(Summary::ONE_ROW));
+                self.totals
+                    .add(Set::Tombstones, scope, Place::MIN, signed(Summary::ONE_ROW));
             }
             for (scope, place) in document.places() {
-                let (cells, is_left_out) = (document.cells_at(scope, place), |row| is_tombstone_in(key, row, scope));
-                if !is_left_out(document) && (is_left_out(other) || !cells.clone().eq(other.cells_at(scope, place))) {
-                    let summary = Summary::of_item(self.fleet, (key, scope, place), cells, &mut self.buffer);
+                let (cells, is_left_out) = (document.cells_at(scope, place), |row| {
+                    is_tombstone_in(key, row, scope)
+                });
+                if !is_left_out(document)
+                    && (is_left_out(other) || !cells.clone().eq(other.cells_at(scope, place)))
+                {
+                    let summary =
+                        Summary::of_item(self.fleet, (key, scope, place), cells, &mut self.buffer);
                     self.totals.add(Set::Items, scope, place, signed(summary));
                 }
             }
@@ -153,26 +211,50 @@ impl<'a, S: Sink> Rewriter<'a, S> {
             self.totals.tables.insert(key.table);
         }
         if was_visible != is_visible {
-            let difference = if is_visible { Summary::ONE_ROW } else { -Summary::ONE_ROW };
+            let difference = if is_visible {
+                Summary::ONE_ROW
+            } else {
+                -Summary::ONE_ROW
+            };
             *self.totals.rows.entry(key.table).or_default() += difference;
         }
     }
 
     /// Everything that changes when a head does, in the snapshot numbered `sequence`.
-    pub(crate) fn head(&mut self, at: (ScopeId, WriterId), old: Option<&Head>, new: Option<&Head>, sequence: u64) {
+    pub(crate) fn head(
+        &mut self,
+        at: (ScopeId, WriterId),
+        old: Option<&Head>,
+        new: Option<&Head>,
+        sequence: u64,
+    ) {
         let (scope, writer) = at;
         match new {
-            Some(head) => self.sink.put(&keys::head(scope, writer), &encode_head(sequence, head)),
+            Some(head) => self
+                .sink
+                .put(&keys::head(scope, writer), &encode_head(sequence, head)),
             None => self.sink.delete(&keys::head(scope, writer)),
         }
-        let summary =
-            |head: Option<&Head>| head.map_or(Summary::EMPTY, |head| Summary::of_head(self.fleet, scope, writer, head));
-        self.totals.add(Set::Heads, scope, Place::new(writer, 0), summary(new) - summary(old));
+        let summary = |head: Option<&Head>| {
+            head.map_or(Summary::EMPTY, |head| {
+                Summary::of_head(self.fleet, scope, writer, head)
+            })
+        };
+        self.totals.add(
+            Set::Heads,
+            scope,
+            Place::new(writer, 0),
+            summary(new) - summary(old),
+        );
     }
 
     pub(crate) fn derive(&mut self, derive: impl FnOnce(&mut Derived<'_>)) {
         let notes = self.note_numbers.map(|_| &mut self.notes);
-        derive(&mut Derived { sink: &mut self.sink, key: &mut self.buffer, notes });
+        derive(&mut Derived {
+            sink: &mut self.sink,
+            key: &mut self.buffer,
+            notes,
+        });
         if self.notes.len() >= NOTE_PAGE_BYTES {
             self.write_notes();
         }
@@ -193,7 +275,10 @@ impl<'a, S: Sink> Rewriter<'a, S> {
 
     fn write_notes(&mut self) {
         if let Some(numbers) = self.note_numbers.filter(|_| !self.notes.is_empty()) {
-            self.sink.put(&keys::note(numbers.fetch_add(1, Ordering::Relaxed)), &self.notes);
+            self.sink.put(
+                &keys::note(numbers.fetch_add(1, Ordering::Relaxed)),
+                &self.notes,
+            );
             self.notes.clear();
         }
     }

@@ -7,7 +7,9 @@
 //! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
 //! back for good, since a row that has moved is not collected.
 
-use crate::{Cell, CellValue, ColumnId, Document, Location, Place, ScopeId, Time, Version, WriterId};
+use crate::{
+    Cell, CellValue, ColumnId, Document, Location, Place, ScopeId, Time, Version, WriterId,
+};
 
 /// Each beats those before it.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,28 +23,57 @@ enum Word {
 
 /// `scope` is that of the insert.
 fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
-    let version = Version { time: Time { era: 0, micros: word as u64 }, author: WriterId::MIN };
+    let version = Version {
+        time: Time {
+            era: 0,
+            micros: word as u64,
+        },
+        author: WriterId::MIN,
+    };
     let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
-    Cell { scope, column, version, place: Place::PENDING, erased, value: digests, seal: None }
+    Cell {
+        scope,
+        column,
+        version,
+        place: Place::PENDING,
+        erased,
+        value: digests,
+        seal: None,
+    }
 }
 
 /// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
 pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]) -> Document {
     let has_late_writes = late.has_fragments() || late.columns().any(|cell| !cell.erased);
-    let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else { return Document::default() };
-    let key = gone.columns().filter(|cell| key_columns.contains(&cell.column));
-    let key = key.map(|cell| Cell { place: Place::PENDING, ..cell.clone() });
-    Document::from_cells(key.chain([mark(root.scope, Word::Known, gone.digests())]).collect())
+    let Some(root) = gone.cell(ColumnId::LOCATION).filter(|_| has_late_writes) else {
+        return Document::default();
+    };
+    let key = gone
+        .columns()
+        .filter(|cell| key_columns.contains(&cell.column));
+    let key = key.map(|cell| Cell {
+        place: Place::PENDING,
+        ..cell.clone()
+    });
+    Document::from_cells(
+        key.chain([mark(root.scope, Word::Known, gone.digests())])
+            .collect(),
+    )
 }
 
 /// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
 /// with any census that would take the root away.
 pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {
     let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
-    match (document.cell_in(birthplace, ColumnId::LOCATION), document.cell_in(birthplace, ColumnId::ROOTLESS)) {
-        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => {
-            Some(mark(birthplace, Word::Inferred, mere_copies(document).digests()))
-        }
+    match (
+        document.cell_in(birthplace, ColumnId::LOCATION),
+        document.cell_in(birthplace, ColumnId::ROOTLESS),
+    ) {
+        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(mark(
+            birthplace,
+            Word::Inferred,
+            mere_copies(document).digests(),
+        )),
         (Some(_), Some(word)) if !word.erased && !document.is_deleted() => {
             Some(mark(birthplace, Word::TakenBack, CellValue::new()))
         }
@@ -54,14 +85,32 @@ pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {
 /// that this node lacks, an original could be there, and only the insert is certain.
 fn mere_copies(document: &Document) -> Document {
     let cells = document.cells();
-    let has_scope = |link: &Cell| cells.iter().any(|cell| ColumnId::link(cell.scope) == link.column);
-    let sees_all = cells.iter().filter(|cell| cell.column.is_link()).all(has_scope);
+    let has_scope = |link: &Cell| {
+        cells
+            .iter()
+            .any(|cell| ColumnId::link(cell.scope) == link.column)
+    };
+    let sees_all = cells
+        .iter()
+        .filter(|cell| cell.column.is_link())
+        .all(has_scope);
     let is_copy = |cell: &Cell| {
         let root = document.cell_in(cell.scope, ColumnId::LOCATION);
-        let is_beside = |root: &Cell| sees_all && root.place == cell.place && cell.version.author != cell.place.writer;
+        let is_beside = |root: &Cell| {
+            sees_all && root.place == cell.place && cell.version.author != cell.place.writer
+        };
         root.is_some_and(|root| root.version == cell.version || is_beside(root))
     };
-    let has_original =
-        |copy: &Cell| cells.iter().any(|it| it.column.is_user() && it.version == copy.version && !is_copy(it));
-    Document::from_cells(document.columns().filter(|cell| !has_original(cell)).cloned().collect())
+    let has_original = |copy: &Cell| {
+        cells
+            .iter()
+            .any(|it| it.column.is_user() && it.version == copy.version && !is_copy(it))
+    };
+    Document::from_cells(
+        document
+            .columns()
+            .filter(|cell| !has_original(cell))
+            .cloned()
+            .collect(),
+    )
 }

@@ -73,7 +73,16 @@ impl<'a> Round<'a> {
     pub(crate) fn new(now: &'a Snapshot, staged: Option<&'a Staged>) -> Self {
         let has_wanderers = now.facts().has_wanderers || staged.is_some_and(Staged::has_wanderers);
         let (rows, wave, new_children, to_follow) = Default::default();
-        Self { now, staged, rows, bytes: 0, wave, new_children, has_wanderers, to_follow }
+        Self {
+            now,
+            staged,
+            rows,
+            bytes: 0,
+            wave,
+            new_children,
+            has_wanderers,
+            to_follow,
+        }
     }
 
     /// Merges a change whose moves in the scopes `doubted` need proof.
@@ -95,11 +104,17 @@ impl<'a> Round<'a> {
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
         let holdings = self.holdings();
         let document = &mut self.load(key)?.new;
-        let location = document.location_cell().map(|cell| (cell.version, cell.value.clone()));
+        let location = document
+            .location_cell()
+            .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         let sources = forward(document, holdings);
         placer.place(document, &sources)?;
-        if location != document.location_cell().map(|cell| (cell.version, cell.value.clone())) {
+        if location
+            != document
+                .location_cell()
+                .map(|cell| (cell.version, cell.value.clone()))
+        {
             self.look_into(key);
         }
         Ok(())
@@ -123,14 +138,21 @@ impl<'a> Round<'a> {
             while !self.to_follow.parents.is_empty() {
                 self.list_children()?;
             }
-            let Some(table) = self.to_follow.children.first().map(|first| first.table) else { break };
+            let Some(table) = self.to_follow.children.first().map(|first| first.table) else {
+                break;
+            };
             if last_table.replace(table) != Some(table) {
                 len = *WAVE_ROWS.start();
             }
-            let wave = self.to_follow.children.extract_if(..=RowKey::new(table, RowId(u128::MAX)), |_| true).take(len);
+            let wave = self
+                .to_follow
+                .children
+                .extract_if(..=RowKey::new(table, RowId(u128::MAX)), |_| true)
+                .take(len);
             let wave = Vec::from_iter(wave);
             let bytes = self.drag_wave(&wave, placer)?;
-            len = (if bytes < WAVE_BYTES { 2 * len } else { len / 2 }).clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
+            len = (if bytes < WAVE_BYTES { 2 * len } else { len / 2 })
+                .clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
         }
         Ok(())
     }
@@ -138,11 +160,14 @@ impl<'a> Round<'a> {
     /// Moves those of `children` that are not with their parents, and says how many bytes it read.
     fn drag_wave(&mut self, children: &[RowKey], placer: &mut Placer) -> Result<usize> {
         let mut bytes = self.read(children.iter().copied())?;
-        bytes += self.read(Vec::from_iter(children.iter().filter_map(|key| parent_of(self.peek(*key)))))?;
+        bytes += self.read(Vec::from_iter(
+            children.iter().filter_map(|key| parent_of(self.peek(*key))),
+        ))?;
         for &key in children {
             let child = self.peek(key);
-            let dragged =
-                parent_of(child).filter(|_| child.is_visible()).and_then(|parent| drag(child, self.peek(parent)));
+            let dragged = parent_of(child)
+                .filter(|_| child.is_visible())
+                .and_then(|parent| drag(child, self.peek(parent)));
             if let Some(cell) = dragged {
                 self.merge(key, Document::from_cells(vec![cell]), placer)?;
                 // It is with its parent now, which looks for it again if it moves on.
@@ -156,9 +181,19 @@ impl<'a> Round<'a> {
     /// Writes out all that the round changed, and lists the rows.
     pub(crate) fn write(self, out: &mut Rewriter<'_, impl Sink>) -> Vec<RowKey> {
         let stored_schema = &**self.now.schema();
-        let schema = self.staged.map_or(stored_schema, |staged| &*staged.plan.schema);
+        let schema = self
+            .staged
+            .map_or(stored_schema, |staged| &*staged.plan.schema);
         let mut written = Vec::new();
-        for (key, Row { stored, prepared, new }) in self.rows {
+        for (
+            key,
+            Row {
+                stored,
+                prepared,
+                new,
+            },
+        ) in self.rows
+        {
             match prepared {
                 None if new == stored => continue,
                 None => out.row(schema, key, &stored, &new),
@@ -182,13 +217,15 @@ impl<'a> Round<'a> {
     }
 
     fn holdings(&self) -> &'a Holdings {
-        self.staged.map_or(self.now.holdings(), |staged| &staged.plan.holdings)
+        self.staged
+            .map_or(self.now.holdings(), |staged| &staged.plan.holdings)
     }
 
     fn look_into(&mut self, key: RowKey) {
         let document = &self.rows[&key].new;
         self.has_wanderers |= has_wandered(document);
-        self.to_follow.add_move(key, document, parent_of(document).is_some());
+        self.to_follow
+            .add_move(key, document, parent_of(document).is_some());
         if let Some(parent) = parent_of(document) {
             self.new_children.entry(parent).or_default().push(key);
         }
@@ -219,23 +256,39 @@ impl<'a> Round<'a> {
             [key] => vec![self.now.document(key)?],
             _ => self.now.documents(&keys)?.collect::<Result<_>>()?,
         };
-        let prepared = self.staged.map(|staged| staged.prepared(&keys, self.now, &stored)).transpose()?;
+        let prepared = self
+            .staged
+            .map(|staged| staged.prepared(&keys, self.now, &stored))
+            .transpose()?;
         let (mut prepared, mut bytes) = (prepared.into_iter().flatten(), 0);
         for (key, stored) in keys.into_iter().zip(stored) {
             let (mut new, prepared) = (stored.clone(), prepared.next().flatten());
             if let Some(staged) = self.staged {
-                new.join(prepared.as_ref().map_or_else(Document::default, |prepared| prepared.document.clone()));
+                new.join(
+                    prepared
+                        .as_ref()
+                        .map_or_else(Document::default, |prepared| prepared.document.clone()),
+                );
                 staged.plan.strip(key, &mut new);
             }
             bytes += value_bytes(&new);
-            self.wave.insert(key, Row { stored, prepared, new });
+            self.wave.insert(
+                key,
+                Row {
+                    stored,
+                    prepared,
+                    new,
+                },
+            );
         }
         Ok(bytes)
     }
 
     /// Turns some of the parents to follow into every row that may be a child of one. Its own document says whether it still is.
     fn list_children(&mut self) -> Result<()> {
-        let parents = Vec::from_iter(std::iter::from_fn(|| self.to_follow.parents.pop_first()).take(PARENTS_AT_ONCE));
+        let parents = Vec::from_iter(
+            std::iter::from_fn(|| self.to_follow.parents.pop_first()).take(PARENTS_AT_ONCE),
+        );
         let children = &mut self.to_follow.children;
         for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
             children.extend(stored_children(self.now, of_one_table)?);
@@ -243,7 +296,12 @@ impl<'a> Round<'a> {
         if let Some(staged) = self.staged {
             children.extend(staged.children(&parents)?);
         }
-        children.extend(parents.iter().filter_map(|parent| self.new_children.get(parent)).flatten());
+        children.extend(
+            parents
+                .iter()
+                .filter_map(|parent| self.new_children.get(parent))
+                .flatten(),
+        );
         Ok(())
     }
 }
@@ -254,8 +312,15 @@ fn parent_of(document: &Document) -> Option<RowKey> {
 
 /// The children of the ascending `parents`, of which there is at least one.
 fn stored_children(snapshot: &Snapshot, mut parents: &[RowKey]) -> Result<Vec<RowKey>> {
-    let last = [&keys::row(keys::CHILD, parents[parents.len() - 1])[..], &[u8::MAX; RowKey::LEN]].concat();
-    let (mut cursor, mut children) = (snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last), Vec::new());
+    let last = [
+        &keys::row(keys::CHILD, parents[parents.len() - 1])[..],
+        &[u8::MAX; RowKey::LEN],
+    ]
+    .concat();
+    let (mut cursor, mut children) = (
+        snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last),
+        Vec::new(),
+    );
     while let Some((key, _)) = cursor.advance()? {
         let parent = row_key(&key[..key.len().saturating_sub(RowKey::LEN)])?;
         parents = &parents[parents.partition_point(|wanted| *wanted < parent)..];

@@ -23,13 +23,22 @@ struct Series {
 impl RowIds {
     /// `secret` must be new at every start.
     pub(crate) fn new(epoch: u32, secret: [u8; 16]) -> Self {
-        Self { epoch, secret, scopes: HashMap::new() }
+        Self {
+            epoch,
+            secret,
+            scopes: HashMap::new(),
+        }
     }
 
     pub(crate) fn next(&mut self, table: TableId, scope: ScopeId) -> RowId {
         let series = self.scopes.entry(scope).or_insert_with(|| {
-            let middle = u64::from_be_bytes(digest("series", &[&self.secret, &scope.0.to_be_bytes()]));
-            Series { middle: WriterId(middle), taken: 0, next: HashMap::new() }
+            let middle =
+                u64::from_be_bytes(digest("series", &[&self.secret, &scope.0.to_be_bytes()]));
+            Series {
+                middle: WriterId(middle),
+                taken: 0,
+                next: HashMap::new(),
+            }
         });
         let next = series.next.entry(table).or_default();
         if next.is_multiple_of(BLOCK) {
@@ -38,6 +47,10 @@ impl RowIds {
         }
         let number = std::mem::replace(next, *next + 1);
         // A counter that overflows carries into the epoch.
-        RowId::new(self.epoch.wrapping_add((number >> 32) as u32), series.middle, number as u32)
+        RowId::new(
+            self.epoch.wrapping_add((number >> 32) as u32),
+            series.middle,
+            number as u32,
+        )
     }
 }

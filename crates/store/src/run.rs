@@ -57,7 +57,12 @@ pub(crate) struct RunFile {
 
 enum Content {
     Memory(Vec<u8>),
-    Disk { file: Arc<File>, offset: u64, len: usize, checksum: u32 },
+    Disk {
+        file: Arc<File>,
+        offset: u64,
+        len: usize,
+        checksum: u32,
+    },
 }
 
 struct Block {
@@ -75,8 +80,14 @@ pub(crate) struct Run {
 
 impl Run {
     /// Makes a run of sorted `entries`, in `file` if there is one.
-    pub(crate) fn write<'a>(entries: impl Iterator<Item = Entry<'a>>, mut file: Option<&mut RunFile>) -> Result<Self> {
-        let mut run = Self { blocks: Vec::new(), bytes: 0 };
+    pub(crate) fn write<'a>(
+        entries: impl Iterator<Item = Entry<'a>>,
+        mut file: Option<&mut RunFile>,
+    ) -> Result<Self> {
+        let mut run = Self {
+            blocks: Vec::new(),
+            bytes: 0,
+        };
         let (mut block, mut last_key) = (Vec::new(), &[][..]);
         for entry in entries {
             if block.len() + entry.1.map_or(0, <[u8]>::len) >= BLOCK_BYTES && entry.0 != last_key {
@@ -91,18 +102,29 @@ impl Run {
     }
 
     fn push(&mut self, block: &[u8], last_key: &[u8], file: Option<&mut RunFile>) -> Result<()> {
-        let Some((first_key, _)) = read_entry(&mut Reader(block)) else { return Ok(()) };
+        let Some((first_key, _)) = read_entry(&mut Reader(block)) else {
+            return Ok(());
+        };
         let content = match file {
             None => Content::Memory(block.to_vec()),
             Some(RunFile { file, len }) => {
                 let (packed, offset) = (lz4_flex::compress_prepend_size(block), *len);
                 file.write_all_at(&packed, offset)?;
                 *len += packed.len() as u64;
-                Content::Disk { file: file.clone(), offset, len: packed.len(), checksum: crc32fast::hash(&packed) }
+                Content::Disk {
+                    file: file.clone(),
+                    offset,
+                    len: packed.len(),
+                    checksum: crc32fast::hash(&packed),
+                }
             }
         };
         self.bytes += block.len();
-        self.blocks.push(Block { first_key: first_key.into(), last_key: last_key.into(), content });
+        self.blocks.push(Block {
+            first_key: first_key.into(),
+            last_key: last_key.into(),
+            content,
+        });
         Ok(())
     }
 
@@ -117,7 +139,8 @@ impl Run {
         while let Some(wanted) = prefixes.get(next) {
             blocks = &blocks[blocks.partition_point(|block| block.last_key[..] < wanted[..])..];
             let Some(block) = blocks.first() else { break };
-            let passed = prefixes[next..].partition_point(|prefix| prefix[..] < block.first_key[..N]);
+            let passed =
+                prefixes[next..].partition_point(|prefix| prefix[..] < block.first_key[..N]);
             next += passed;
             if passed > 0 {
                 continue;
@@ -125,7 +148,10 @@ impl Run {
             let bytes = block.read()?;
             let mut reader = Reader(&bytes);
             while let Some(entry) = read_entry(&mut reader) {
-                next += prefixes[next..].iter().take_while(|prefix| prefix[..] < entry.0[..N]).count();
+                next += prefixes[next..]
+                    .iter()
+                    .take_while(|prefix| prefix[..] < entry.0[..N])
+                    .count();
                 match prefixes.get(next) {
                     Some(prefix) if entry.0.starts_with(prefix) => found(next, entry),
                     Some(_) => {}
@@ -139,7 +165,9 @@ impl Run {
 
     /// The blocks that can have keys from `start` up to but not including `end`.
     fn blocks_between(&self, start: &[u8], end: Option<&[u8]>) -> &[Block] {
-        let blocks = &self.blocks[self.blocks.partition_point(|block| &block.last_key[..] < start)..];
+        let blocks = &self.blocks[self
+            .blocks
+            .partition_point(|block| &block.last_key[..] < start)..];
         &blocks[..blocks.partition_point(|block| end.is_none_or(|end| &block.first_key[..] < end))]
     }
 }
@@ -148,12 +176,19 @@ impl Block {
     fn read(&self) -> Result<Vec<u8>> {
         match &self.content {
             Content::Memory(block) => Ok(block.clone()),
-            Content::Disk { file, offset, len, checksum } => {
+            Content::Disk {
+                file,
+                offset,
+                len,
+                checksum,
+            } => {
                 let mut packed = vec![0; *len];
                 file.read_exact_at(&mut packed, *offset)?;
-                let block =
-                    (crc32fast::hash(&packed) == *checksum).then(|| lz4_flex::decompress_size_prepended(&packed));
-                block.and_then(Result::ok).ok_or_else(|| Error::damaged("a scratch file"))
+                let block = (crc32fast::hash(&packed) == *checksum)
+                    .then(|| lz4_flex::decompress_size_prepended(&packed));
+                block
+                    .and_then(Result::ok)
+                    .ok_or_else(|| Error::damaged("a scratch file"))
             }
         }
     }
@@ -161,11 +196,21 @@ impl Block {
 
 /// Keys that cut `runs` into about `parts` ranges of equal size. The first is empty.
 pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
-    let mut samples: Vec<_> = runs.iter().flat_map(|run| &run.blocks).map(|block| &block.first_key).collect();
+    let mut samples: Vec<_> = runs
+        .iter()
+        .flat_map(|run| &run.blocks)
+        .map(|block| &block.first_key)
+        .collect();
     samples.sort_unstable();
     let step = samples.len().div_ceil(parts).max(1);
     let mut keys = vec![Vec::new()];
-    keys.extend(samples.into_iter().step_by(step).skip(1).map(|key| key.to_vec()));
+    keys.extend(
+        samples
+            .into_iter()
+            .step_by(step)
+            .skip(1)
+            .map(|key| key.to_vec()),
+    );
     keys.dedup();
     keys
 }
@@ -197,8 +242,14 @@ impl Source<'_> {
             return true;
         }
         self.waiting = self.unread.split_off_first();
-        let Some(Block { first_key, .. }) = self.waiting else { return false };
-        (self.block, self.abbreviation, self.key) = (first_key.to_vec(), abbreviate(first_key), 0..first_key.len());
+        let Some(Block { first_key, .. }) = self.waiting else {
+            return false;
+        };
+        (self.block, self.abbreviation, self.key) = (
+            first_key.to_vec(),
+            abbreviate(first_key),
+            0..first_key.len(),
+        );
         true
     }
 
@@ -227,7 +278,10 @@ impl Ord for Source<'_> {
     /// Reversed, since the heap gives its greatest first.
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let by_key = other.abbreviation.cmp(&self.abbreviation).then_with(|| other.key().cmp(self.key()));
+        let by_key = other
+            .abbreviation
+            .cmp(&self.abbreviation)
+            .then_with(|| other.key().cmp(self.key()));
         by_key.then(other.rank.cmp(&self.rank))
     }
 }
@@ -256,7 +310,11 @@ pub(crate) struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// From `start` up to but not including `end`.
-    pub(crate) fn new(runs: impl IntoIterator<Item = &'a Run>, start: &[u8], end: Option<&'a [u8]>) -> Result<Self> {
+    pub(crate) fn new(
+        runs: impl IntoIterator<Item = &'a Run>,
+        start: &[u8],
+        end: Option<&'a [u8]>,
+    ) -> Result<Self> {
         let mut sources = BinaryHeap::new();
         for (rank, run) in runs.into_iter().enumerate() {
             let unread = run.blocks_between(start, end);
@@ -278,19 +336,32 @@ impl<'a> Merge<'a> {
                 source.wake()?;
             }
         }
-        let mut merge = Self { sources, end, latest: Default::default() };
+        let mut merge = Self {
+            sources,
+            end,
+            latest: Default::default(),
+        };
         merge.wake_least().map(|()| merge)
     }
 
     #[inline]
     fn wake_least(&mut self) -> Result<()> {
-        self.sources.peek_mut().filter(|source| source.waiting.is_some()).map_or(Ok(()), |mut source| source.wake())
+        self.sources
+            .peek_mut()
+            .filter(|source| source.waiting.is_some())
+            .map_or(Ok(()), |mut source| source.wake())
     }
 
     #[inline]
     pub(crate) fn peek(&self) -> Option<Entry<'_>> {
-        let source = self.sources.peek().filter(|source| self.end.is_none_or(|end| source.key() < end))?;
-        Some((source.key(), source.value.clone().map(|range| &source.block[range])))
+        let source = self
+            .sources
+            .peek()
+            .filter(|source| self.end.is_none_or(|end| source.key() < end))?;
+        Some((
+            source.key(),
+            source.value.clone().map(|range| &source.block[range]),
+        ))
     }
 
     #[inline]
@@ -332,13 +403,26 @@ mod tests {
     fn looking_keys_up_does_not_read_a_huge_neighbour() {
         let huge = vec![0; 4 * BLOCK_BYTES];
         let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
-        let mut file = RunFile { file: Arc::new(tempfile::tempfile().unwrap()), len: 0 };
-        let mut run =
-            Run::write(entries.into_iter().map(|(key, value)| (&key[..], Some(value))), Some(&mut file)).unwrap();
-        let Content::Disk { checksum, .. } = &mut run.blocks[1].content else { panic!("the run is in a file") };
+        let mut file = RunFile {
+            file: Arc::new(tempfile::tempfile().unwrap()),
+            len: 0,
+        };
+        let mut run = Run::write(
+            entries
+                .into_iter()
+                .map(|(key, value)| (&key[..], Some(value))),
+            Some(&mut file),
+        )
+        .unwrap();
+        let Content::Disk { checksum, .. } = &mut run.blocks[1].content else {
+            panic!("the run is in a file")
+        };
         *checksum ^= 1;
         let mut found = Vec::new();
-        run.find(&b"abdef".map(|key| [key]), |number, (_, value)| found.push((number, value.unwrap()[0]))).unwrap();
+        run.find(&b"abdef".map(|key| [key]), |number, (_, value)| {
+            found.push((number, value.unwrap()[0]))
+        })
+        .unwrap();
         assert_eq!(found, [(0, 1), (3, 2)]);
         assert!(run.find(&[*b"c"], |_, _| ()).is_err());
     }
@@ -346,13 +430,28 @@ mod tests {
     /// Large rows make runs of a block or two, so a block of each would be half of all the data.
     #[test]
     fn a_merge_holds_no_block_before_its_turn() {
-        let (keys, huge) = (Vec::from_iter((0..100).map(|key| [key])), vec![0; 4 * BLOCK_BYTES]);
-        let run = |keys: &[[u8; 1]]| Run::write(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap();
+        let (keys, huge) = (
+            Vec::from_iter((0..100).map(|key| [key])),
+            vec![0; 4 * BLOCK_BYTES],
+        );
+        let run = |keys: &[[u8; 1]]| {
+            Run::write(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap()
+        };
         let runs = Vec::from_iter(keys.chunks(2).map(run));
         let mut merge = Merge::new(&runs, &[], None).unwrap();
         for key in &keys {
-            assert!(merge.sources.iter().map(|source| source.block.len()).sum::<usize>() < 2 * huge.len());
-            assert_eq!(merge.next_latest().unwrap(), Some((&key[..], Some(&huge[..]))));
+            assert!(
+                merge
+                    .sources
+                    .iter()
+                    .map(|source| source.block.len())
+                    .sum::<usize>()
+                    < 2 * huge.len()
+            );
+            assert_eq!(
+                merge.next_latest().unwrap(),
+                Some((&key[..], Some(&huge[..])))
+            );
         }
     }
 
@@ -361,7 +460,10 @@ mod tests {
         let (keys, value) = (Vec::from_iter((0..4000u16).map(u16::to_be_bytes)), [0; 100]);
         let run = Run::write(keys.iter().map(|key| (&key[..], Some(&value[..]))), None).unwrap();
         let mut counts = [0; 5];
-        run.find(&[[0], [1], [7], [15], [16]], |number, _| counts[number] += 1).unwrap();
+        run.find(&[[0], [1], [7], [15], [16]], |number, _| {
+            counts[number] += 1
+        })
+        .unwrap();
         assert_eq!(counts, [256, 256, 256, 160, 0]);
     }
 }

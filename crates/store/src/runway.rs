@@ -41,10 +41,13 @@ impl Runway {
 
 /// Returns how many zeros it added. The steps grow with the log, so that a node which seldom writes stays small.
 fn lengthen(rows: &Path) -> io::Result<u64> {
-    let mut log = File::options().append(true).open(logs(rows).pop().ok_or(io::ErrorKind::NotFound)?)?;
+    let mut log = File::options()
+        .append(true)
+        .open(logs(rows).pop().ok_or(io::ErrorKind::NotFound)?)?;
     let length = log.metadata()?.len();
     // A few bytes in a last block would be taken for a record that was cut short.
-    let step = (length + length.clamp(1, STEP_BYTES_MAX)).next_multiple_of(BLOCK_BYTES as u64) - length;
+    let step =
+        (length + length.clamp(1, STEP_BYTES_MAX)).next_multiple_of(BLOCK_BYTES as u64) - length;
     log.write_all(&vec![0; step as usize])?;
     Ok(step)
 }

@@ -40,7 +40,9 @@ impl Rush {
         state.merges += 1;
         if !state.is_on {
             let (shared, own_engine) = (self.state.clone(), engine.clone());
-            let watcher = std::thread::Builder::new().name("rush".into()).spawn(move || watch(&shared, &own_engine));
+            let watcher = std::thread::Builder::new()
+                .name("rush".into())
+                .spawn(move || watch(&shared, &own_engine));
             // Without a thread to end it, there is no rush.
             if let Ok(watcher) = watcher {
                 engine.set_pace(Pace::Rush { files });
@@ -79,6 +81,10 @@ impl Drop for Rush {
     fn drop(&mut self) {
         self.state.0.lock().is_closing = true;
         self.state.1.notify_all();
-        self.watcher.get_mut().take().into_iter().for_each(|watcher| _ = watcher.join());
+        self.watcher
+            .get_mut()
+            .take()
+            .into_iter()
+            .for_each(|watcher| _ = watcher.join());
     }
 }

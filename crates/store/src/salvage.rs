@@ -26,7 +26,8 @@ use crate::rootless::epitaph;
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
 use crate::{
-    Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place, Position, Publication,
+    Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place,
+    Position, Publication,
 };
 use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
@@ -51,12 +52,19 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
         if folder.has(KEY_FILE) && !folder.rows().join("CURRENT").exists() {
             return Err(Error::damaged("the list of files"));
         }
-        return Ok(Engine::new(Engine::open_database(&folder, options)?, folder));
+        return Ok(Engine::new(
+            Engine::open_database(&folder, options)?,
+            folder,
+        ));
     }
     // The marker stays until the new database has its settings, so a crash on the way only starts this again. If there is
     // a wreck already then rows/ never became more than a copy of a peer's.
     if folder.rows().exists() {
-        if damaged.exists() { fs::remove_dir_all(folder.rows()) } else { fs::rename(folder.rows(), &damaged) }?;
+        if damaged.exists() {
+            fs::remove_dir_all(folder.rows())
+        } else {
+            fs::rename(folder.rows(), &damaged)
+        }?;
     }
     fs::create_dir_all(&damaged)?;
     if folder.has(LIMPING) {
@@ -70,7 +78,10 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
             Ok(())
         })?;
     }
-    writes.put(keys::REPLACEMENT, &rand::random_range(1..=u64::MAX).to_be_bytes());
+    writes.put(
+        keys::REPLACEMENT,
+        &rand::random_range(1..=u64::MAX).to_be_bytes(),
+    );
     engine.write(writes)?;
     fs::remove_file(marker)?;
     engine.folder.sync()?;
@@ -81,7 +92,11 @@ impl Snapshot {
     /// Changes whenever a damaged database is replaced, and is 0 until then. A local key that was written under another
     /// number may have gone back to an earlier value, since the latest may not have been readable.
     pub fn replacement(&self) -> Result<u64> {
-        Ok(self.read(keys::REPLACEMENT, |bytes| bytes.try_into().map_or(1, u64::from_be_bytes))?.unwrap_or(0))
+        Ok(self
+            .read(keys::REPLACEMENT, |bytes| {
+                bytes.try_into().map_or(1, u64::from_be_bytes)
+            })?
+            .unwrap_or(0))
     }
 }
 
@@ -112,26 +127,48 @@ impl Store {
         if !self.needs_salvage() {
             return Ok(Salvaged::default());
         }
-        let (wreck, snapshot) = (Wreck::open(&damaged, &self.shared.engine.scratch())?, self.snapshot());
+        let (wreck, snapshot) = (
+            Wreck::open(&damaged, &self.shared.engine.scratch())?,
+            self.snapshot(),
+        );
         let (batch, draft) = (self.batch(), self.draft(&snapshot));
-        let mut rescue = Rescue { snapshot: &snapshot, covered: HashMap::new(), heads: Heads::new(), batch, draft };
-        wreck.scan(keys::HEAD, |key, value| match (head_key(key), decode_head(value)) {
-            (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
-            _ => Ok(()),
+        let mut rescue = Rescue {
+            snapshot: &snapshot,
+            covered: HashMap::new(),
+            heads: Heads::new(),
+            batch,
+            draft,
+        };
+        wreck.scan(keys::HEAD, |key, value| {
+            match (head_key(key), decode_head(value)) {
+                (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
+                _ => Ok(()),
+            }
         })?;
         rescue.leave_out_collected_heads()?;
         let outcome = rescue.add_rows(&wreck)?;
         rescue.forgive_lost_needs(self.node())?;
 
-        let Rescue { heads, batch, mut draft, .. } = rescue;
-        let has_own_writes = !draft.scopes.is_empty() || heads.values().any(|head| head.origin.node == self.node());
+        let Rescue {
+            heads,
+            batch,
+            mut draft,
+            ..
+        } = rescue;
+        let has_own_writes =
+            !draft.scopes.is_empty() || heads.values().any(|head| head.origin.node == self.node());
         self.publish(Publication::new(vec![batch], heads))?;
         draft.skip_gate();
         self.commit(draft)?;
-        self.shared.tally.lock().note_salvage(&self.snapshot(), has_own_writes.then(|| (self.options().clock)()));
+        self.shared.tally.lock().note_salvage(
+            &self.snapshot(),
+            has_own_writes.then(|| (self.options().clock)()),
+        );
         self.save_tally()?;
         drop(wreck);
-        let kept = (1..).map(|number| self.folder().join(format!("salvaged-{number}"))).find(|path| !path.exists());
+        let kept = (1..)
+            .map(|number| self.folder().join(format!("salvaged-{number}")))
+            .find(|path| !path.exists());
         fs::rename(damaged, kept.expect("some number is free"))?;
         self.shared.engine.folder.sync()?;
         tracing::warn!(
@@ -159,7 +196,10 @@ struct Rescue<'a> {
 impl Rescue<'_> {
     fn add_head(&mut self, (scope, writer): (ScopeId, WriterId), head: Head) -> Result<()> {
         if self.is_news(scope, Place::new(writer, head.position))? {
-            self.heads.entry((scope, writer)).or_insert_with(|| head.clone()).join(&head);
+            self.heads
+                .entry((scope, writer))
+                .or_insert_with(|| head.clone())
+                .join(&head);
         }
         Ok(())
     }
@@ -169,7 +209,9 @@ impl Rescue<'_> {
     fn leave_out_collected_heads(&mut self) -> Result<()> {
         let copied = self.snapshot.scopes()?;
         for ((scope, writer), head) in self.heads.clone() {
-            if copied.contains(&scope) && self.is_news(scope, Place::new(writer, head.horizon.position))? {
+            if copied.contains(&scope)
+                && self.is_news(scope, Place::new(writer, head.horizon.position))?
+            {
                 self.heads.retain(|(other, _), _| *other != scope);
             }
         }
@@ -182,7 +224,10 @@ impl Rescue<'_> {
         for head in heads.values_mut().filter(|head| head.origin.node == node) {
             for needs in [&mut head.needs, &mut head.proofs] {
                 for need in std::mem::take(needs) {
-                    let salvaged = self.heads.get(&(need.scope, need.writer)).map_or(0, |head| head.position);
+                    let salvaged = self
+                        .heads
+                        .get(&(need.scope, need.writer))
+                        .map_or(0, |head| head.position);
                     match salvaged < need.position
                         && self.is_news(need.scope, Place::new(need.writer, need.position))?
                     {
@@ -208,10 +253,13 @@ impl Rescue<'_> {
             })?;
         }
         wreck.scan(keys::ITEM, |key, value| {
-            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else { return Ok(()) };
+            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else {
+                return Ok(());
+            };
             if self.is_news(scope, place)? {
-                let stored =
-                    [keys::DOCUMENT, keys::GRAVE].into_iter().find_map(|space| wreck.get(&keys::row(space, key)));
+                let stored = [keys::DOCUMENT, keys::GRAVE]
+                    .into_iter()
+                    .find_map(|space| wreck.get(&keys::row(space, key)));
                 match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
                     Some(document) => _ = self.add_row(key, &document)?,
                     None => outcome.unreadable += 1,
@@ -232,7 +280,12 @@ impl Rescue<'_> {
             has_news = true;
             let cells = Vec::from_iter(document.cells_at(scope, place).cloned());
             match self.heads.get(&(scope, place.writer)) {
-                Some(head) if place.position <= head.position => self.batch.add(Item { key, scope, place, cells })?,
+                Some(head) if place.position <= head.position => self.batch.add(Item {
+                    key,
+                    scope,
+                    place,
+                    cells,
+                })?,
                 _ => self.draft.adopt(key, Document::from_cells(cells))?,
             }
         }
@@ -246,18 +299,32 @@ impl Rescue<'_> {
     fn add_epitaph(&mut self, key: RowKey, document: &Document) -> Result<()> {
         let (stored, mut gone, mut late) = (self.snapshot.document(key)?, Vec::new(), Vec::new());
         let is_rooted = |cell: &Cell| stored.cell_in(cell.scope, ColumnId::LOCATION).is_some();
-        for cell in document.cells().iter().filter(|cell| self.snapshot.holdings().contains(cell.scope)) {
+        for cell in document
+            .cells()
+            .iter()
+            .filter(|cell| self.snapshot.holdings().contains(cell.scope))
+        {
             let is_gone = !is_rooted(cell) && !self.is_news(cell.scope, cell.place)?;
             if is_gone { &mut gone } else { &mut late }.push(cell.clone());
         }
         let key_columns = self.snapshot.schema().key_columns(key.table);
-        self.draft.adopt(key, epitaph(&Document::from_cells(gone), &Document::from_cells(late), &key_columns))
+        self.draft.adopt(
+            key,
+            epitaph(
+                &Document::from_cells(gone),
+                &Document::from_cells(late),
+                &key_columns,
+            ),
+        )
     }
 
     fn is_news(&mut self, scope: ScopeId, place: Place) -> Result<bool> {
         let covered = match self.covered.get(&(scope, place.writer)) {
             Some(covered) => *covered,
-            None => self.snapshot.head(scope, place.writer)?.map_or(0, |head| head.position),
+            None => self
+                .snapshot
+                .head(scope, place.writer)?
+                .map_or(0, |head| head.position),
         };
         self.covered.insert((scope, place.writer), covered);
         Ok(place.position > covered && self.snapshot.holdings().contains(scope))

@@ -34,7 +34,13 @@ pub trait Schema: Any + Send + Sync {
     }
 
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
-    fn rederive(&self, earlier: &dyn Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
+    fn rederive(
+        &self,
+        earlier: &dyn Schema,
+        key: RowKey,
+        document: &Document,
+        out: &mut Derived<'_>,
+    ) {
         earlier.derive(key, document, Document::EMPTY, out);
         self.derive(key, Document::EMPTY, document, out);
     }

@@ -14,7 +14,9 @@ pub struct Signature([[u8; 32]; 2]);
 
 impl Signature {
     pub fn from_bytes(bytes: [u8; 64]) -> Self {
-        Self(std::array::from_fn(|half| std::array::from_fn(|index| bytes[half * 32 + index])))
+        Self(std::array::from_fn(|half| {
+            std::array::from_fn(|index| bytes[half * 32 + index])
+        }))
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -22,7 +24,9 @@ impl Signature {
     }
 
     pub fn is_by(&self, signer: NodeId, message: &[u8]) -> bool {
-        UnparsedPublicKey::new(&ED25519, signer.0).verify(message, self.as_bytes()).is_ok()
+        UnparsedPublicKey::new(&ED25519, signer.0)
+            .verify(message, self.as_bytes())
+            .is_ok()
     }
 }
 
@@ -35,8 +39,14 @@ pub struct NodeKey {
 
 impl NodeKey {
     pub fn from_seed(seed: [u8; 32]) -> Result<Self> {
-        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).map_err(|_| Error::damaged("the node's key"))?;
-        let id = NodeId(pair.public_key().as_ref().try_into().expect("an Ed25519 public key has 32 bytes"));
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed)
+            .map_err(|_| Error::damaged("the node's key"))?;
+        let id = NodeId(
+            pair.public_key()
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 public key has 32 bytes"),
+        );
         Ok(Self { seed, pair, id })
     }
 
@@ -50,7 +60,13 @@ impl NodeKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature::from_bytes(self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature::from_bytes(
+            self.pair
+                .sign(message)
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 signature has 64 bytes"),
+        )
     }
 
     /// The key as PKCS #8 (RFC 8410), which is how TLS libraries take it.
@@ -69,7 +85,9 @@ pub struct Origin {
 
 impl Origin {
     pub fn writer(self) -> WriterId {
-        WriterId(u64::from_be_bytes(digest("writer", &[&self.node.0, &self.nonce.to_be_bytes()])).max(1))
+        WriterId(
+            u64::from_be_bytes(digest("writer", &[&self.node.0, &self.nonce.to_be_bytes()])).max(1),
+        )
     }
 }
 
@@ -84,17 +102,26 @@ impl Cell {
     /// The node that signed this cell of the row `key`, if it has a signature and that is good.
     pub fn verified_signer(&self, fleet: FleetId, key: RowKey) -> Option<NodeId> {
         let seal = self.seal.as_ref()?;
-        seal.signature.is_by(seal.signer, &self.signed_message(fleet, key)).then_some(seal.signer)
+        seal.signature
+            .is_by(seal.signer, &self.signed_message(fleet, key))
+            .then_some(seal.signer)
     }
 
     pub(crate) fn sign(&mut self, fleet: FleetId, key: RowKey, node: &NodeKey) {
         let signature = node.sign(&self.signed_message(fleet, key));
-        self.seal = Some(Arc::new(Seal { signer: node.id(), signature }));
+        self.seal = Some(Arc::new(Seal {
+            signer: node.id(),
+            signature,
+        }));
     }
 
     /// The version is signed too, or a relay could make an old value win again.
     fn signed_message(&self, fleet: FleetId, key: RowKey) -> [u8; 32] {
-        let header = postcard::to_stdvec(&(key, self.scope, self.column, self.version, self.erased));
-        digest("cell", &[&fleet.0, &header.expect("ids serialise"), &self.value])
+        let header =
+            postcard::to_stdvec(&(key, self.scope, self.column, self.version, self.erased));
+        digest(
+            "cell",
+            &[&fleet.0, &header.expect("ids serialise"), &self.value],
+        )
     }
 }

@@ -12,7 +12,9 @@ use self_cell::self_cell;
 
 use crate::bytes::Reader;
 use crate::engine::Engine;
-use crate::{Document, Error, FleetId, Holdings, Record, Result, RowId, RowKey, Schema, TableId, keys};
+use crate::{
+    Document, Error, FleetId, Holdings, Record, Result, RowId, RowKey, Schema, TableId, keys,
+};
 use crate::{pages, prefix_end};
 
 /// What a snapshot knows without reading.
@@ -35,7 +37,9 @@ pub(crate) struct Facts {
 
 impl Facts {
     pub(crate) fn note_merged<'a>(&mut self, tables: impl IntoIterator<Item = &'a TableId>) {
-        tables.into_iter().for_each(|table| _ = Arc::make_mut(&mut self.merged).insert(*table, self.sequence));
+        tables
+            .into_iter()
+            .for_each(|table| _ = Arc::make_mut(&mut self.merged).insert(*table, self.sequence));
     }
 }
 
@@ -61,7 +65,11 @@ pub enum Direction {
 
 impl Snapshot {
     pub(crate) fn new(engine: &Arc<Engine>, facts: Facts) -> Self {
-        Self(Arc::new((Pinned::new(engine.clone(), |engine| engine.db.snapshot()), facts, engine.pages.version())))
+        Self(Arc::new((
+            Pinned::new(engine.clone(), |engine| engine.db.snapshot()),
+            facts,
+            engine.pages.version(),
+        )))
     }
 
     pub(crate) fn facts(&self) -> &Facts {
@@ -84,7 +92,11 @@ impl Snapshot {
 
     /// The tables whose rows were changed after the snapshot numbered `sequence`, other than by this node's clients.
     pub fn merged_since(&self, sequence: u64) -> impl Iterator<Item = TableId> {
-        self.facts().merged.iter().filter(move |(_, merged)| **merged > sequence).map(|(table, _)| *table)
+        self.facts()
+            .merged
+            .iter()
+            .filter(move |(_, merged)| **merged > sequence)
+            .map(|(table, _)| *table)
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -105,7 +117,11 @@ impl Snapshot {
     }
 
     /// Calls `read` with the row's record if the row is visible. This is the quick way to a row's values.
-    pub fn with_row<T>(&self, key: RowKey, read: impl FnOnce(Record<'_>) -> T) -> Result<Option<T>> {
+    pub fn with_row<T>(
+        &self,
+        key: RowKey,
+        read: impl FnOnce(Record<'_>) -> T,
+    ) -> Result<Option<T>> {
         self.read(&keys::row(keys::DOCUMENT, key), |bytes| read(Record(bytes)))
     }
 
@@ -131,12 +147,19 @@ impl Snapshot {
 
     /// Every document that is stored, visible or not.
     pub fn all_documents(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + Send + use<> {
-        [keys::DOCUMENT, keys::GRAVE].map(|space| Rows(self.scan_prefix(&[space], 0)).documents()).into_iter().flatten()
+        [keys::DOCUMENT, keys::GRAVE]
+            .map(|space| Rows(self.scan_prefix(&[space], 0)).documents())
+            .into_iter()
+            .flatten()
     }
 
     /// The exact number of visible rows in all of the users' tables.
     pub fn user_rows(&self) -> u64 {
-        self.facts().row_counts.range(TableId::FIRST_USER..).map(|(_, count)| count).sum()
+        self.facts()
+            .row_counts
+            .range(TableId::FIRST_USER..)
+            .map(|(_, count)| count)
+            .sum()
     }
 
     /// The value of one derived entry.
@@ -146,8 +169,16 @@ impl Snapshot {
 
     /// The derived entries from `start` up to but not including `end`; with no `end`, to the last.
     pub fn entries(&self, start: &[u8], end: Option<&[u8]>, direction: Direction) -> Cursor {
-        let end = end.map_or_else(|| vec![keys::ENTRY + 1], |end| keys::prefixed(keys::ENTRY, end));
-        self.scan(keys::prefixed(keys::ENTRY, start), Bound::Excluded(end), direction, 1)
+        let end = end.map_or_else(
+            || vec![keys::ENTRY + 1],
+            |end| keys::prefixed(keys::ENTRY, end),
+        );
+        self.scan(
+            keys::prefixed(keys::ENTRY, start),
+            Bound::Excluded(end),
+            direction,
+            1,
+        )
     }
 
     /// The entries that are `key` followed by a row's id, in order. No longer key may start with `key`. This is much quicker
@@ -160,7 +191,9 @@ impl Snapshot {
             self.cursor(options, Direction::Forward, Progress::Placed, 1)
         });
         let first = [&[keys::ENTRY], key, &[0; keys::ROW_ID_LEN]].concat();
-        cursor.position.with_dependent_mut(|_, iterator| iterator.seek(first));
+        cursor
+            .position
+            .with_dependent_mut(|_, iterator| iterator.seek(first));
         cursor.progress = Progress::Placed;
         cursor
     }
@@ -179,13 +212,18 @@ impl Snapshot {
     pub fn notes(&self) -> impl Iterator<Item = Result<NotePage>> + Send + use<> {
         self.scan_prefix(&[keys::NOTE], 1).decoded(|key, value| {
             let number = Reader(key).u64().ok_or_else(|| Error::damaged("a note"))?;
-            Ok(NotePage { number, bytes: value.to_vec() })
+            Ok(NotePage {
+                number,
+                bytes: value.to_vec(),
+            })
         })
     }
 
     pub(crate) fn read<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         let found = self.engine().db.get_pinned_opt(key, &self.read_options());
-        Ok(found.map_err(|error| self.engine().failure(error))?.map(|bytes| read(&bytes)))
+        Ok(found
+            .map_err(|error| self.engine().failure(error))?
+            .map(|bytes| read(&bytes)))
     }
 
     /// Calls `read` with the number and the value of each of the ascending `keys` that is there.
@@ -195,11 +233,17 @@ impl Snapshot {
         mut read: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let db = &self.engine().db;
-        let family = db.cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME).expect("the engine opens the default family");
-        for (number, found) in
-            db.batched_multi_get_cf_opt(&family, keys, true, &self.read_options()).into_iter().enumerate()
+        let family = db
+            .cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME)
+            .expect("the engine opens the default family");
+        for (number, found) in db
+            .batched_multi_get_cf_opt(&family, keys, true, &self.read_options())
+            .into_iter()
+            .enumerate()
         {
-            found.map_err(|error| self.engine().failure(error))?.map_or(Ok(()), |bytes| read(number, &bytes))?;
+            found
+                .map_err(|error| self.engine().failure(error))?
+                .map_or(Ok(()), |bytes| read(number, &bytes))?;
         }
         Ok(())
     }
@@ -210,11 +254,22 @@ impl Snapshot {
     }
 
     pub(crate) fn scan_between(&self, first: &[u8], last: &[u8]) -> Cursor {
-        self.scan(first.to_vec(), Bound::Included(last.to_vec()), Direction::Forward, 0)
+        self.scan(
+            first.to_vec(),
+            Bound::Included(last.to_vec()),
+            Direction::Forward,
+            0,
+        )
     }
 
     /// The cursor leaves out the first `hidden` bytes of each key.
-    pub(crate) fn scan(&self, start: Vec<u8>, end: Bound<Vec<u8>>, direction: Direction, hidden: usize) -> Cursor {
+    pub(crate) fn scan(
+        &self,
+        start: Vec<u8>,
+        end: Bound<Vec<u8>>,
+        direction: Direction,
+        hidden: usize,
+    ) -> Cursor {
         self.scan_impatiently(start, end, direction, hidden, 0)
     }
 
@@ -232,7 +287,11 @@ impl Snapshot {
             Bound::Excluded(end) => end,
             Bound::Unbounded => vec![u8::MAX],
         };
-        let progress = if start < end { Progress::Unstarted } else { Progress::Finished };
+        let progress = if start < end {
+            Progress::Unstarted
+        } else {
+            Progress::Finished
+        };
         let mut options = self.read_options();
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
@@ -241,9 +300,22 @@ impl Snapshot {
         self.cursor(options, direction, progress, hidden)
     }
 
-    fn cursor(&self, options: ReadOptions, direction: Direction, progress: Progress, hidden: usize) -> Cursor {
-        let position = Position::new(self.clone(), |this| this.engine().db.raw_iterator_opt(options));
-        Cursor { position, direction, progress, hidden }
+    fn cursor(
+        &self,
+        options: ReadOptions,
+        direction: Direction,
+        progress: Progress,
+        hidden: usize,
+    ) -> Cursor {
+        let position = Position::new(self.clone(), |this| {
+            this.engine().db.raw_iterator_opt(options)
+        });
+        Cursor {
+            position,
+            direction,
+            progress,
+            hidden,
+        }
     }
 
     pub(crate) fn engine(&self) -> &Engine {
@@ -287,13 +359,14 @@ impl Cursor {
     #[inline]
     pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         let (progress, direction) = (self.progress, self.direction);
-        self.position.with_dependent_mut(|_, iterator| match (progress, direction) {
-            (Progress::Unstarted, Direction::Forward) => iterator.seek_to_first(),
-            (Progress::Unstarted, Direction::Backward) => iterator.seek_to_last(),
-            (Progress::Started, Direction::Forward) => iterator.next(),
-            (Progress::Started, Direction::Backward) => iterator.prev(),
-            (Progress::Placed | Progress::Finished, _) => {}
-        });
+        self.position
+            .with_dependent_mut(|_, iterator| match (progress, direction) {
+                (Progress::Unstarted, Direction::Forward) => iterator.seek_to_first(),
+                (Progress::Unstarted, Direction::Backward) => iterator.seek_to_last(),
+                (Progress::Started, Direction::Forward) => iterator.next(),
+                (Progress::Started, Direction::Backward) => iterator.prev(),
+                (Progress::Placed | Progress::Finished, _) => {}
+            });
         let iterator = self.position.borrow_dependent();
         let Some((key, value)) = iterator.item() else {
             self.progress = Progress::Finished;
@@ -308,12 +381,16 @@ impl Cursor {
 
     /// Has a forward scan go on from `key`, which is whole and lies ahead.
     pub(crate) fn skip_to(&mut self, key: &[u8]) {
-        self.position.with_dependent_mut(|_, iterator| iterator.seek(key));
+        self.position
+            .with_dependent_mut(|_, iterator| iterator.seek(key));
         self.progress = Progress::Placed;
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.
-    pub fn decoded<T>(self, mut decode: impl FnMut(&[u8], &[u8]) -> Result<T>) -> impl Iterator<Item = Result<T>> {
+    pub fn decoded<T>(
+        self,
+        mut decode: impl FnMut(&[u8], &[u8]) -> Result<T>,
+    ) -> impl Iterator<Item = Result<T>> {
         let mut cursor = Some(self);
         std::iter::from_fn(move || match cursor.as_mut()?.advance() {
             Ok(found) => found.map(|(key, value)| decode(key, value)),
@@ -331,13 +408,16 @@ pub struct Rows(Cursor);
 impl Rows {
     #[inline]
     pub fn advance(&mut self) -> Result<Option<(RowId, Record<'_>)>> {
-        let Some((key, value)) = self.0.advance()? else { return Ok(None) };
+        let Some((key, value)) = self.0.advance()? else {
+            return Ok(None);
+        };
         Ok(Some((row_key(key)?.row, Record(value))))
     }
 
     /// The same rows, decoded.
     pub fn documents(self) -> impl Iterator<Item = Result<(RowKey, Document)>> + Send {
-        self.0.decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
+        self.0
+            .decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
     }
 }
 
@@ -345,7 +425,9 @@ impl Rows {
 #[inline]
 pub(crate) fn row_key(key: &[u8]) -> Result<RowKey> {
     let bytes = key.last_chunk::<{ RowKey::LEN }>();
-    bytes.and_then(|bytes| RowKey::from_bytes(bytes)).ok_or_else(|| Error::damaged("a row's key"))
+    bytes
+        .and_then(|bytes| RowKey::from_bytes(bytes))
+        .ok_or_else(|| Error::damaged("a row's key"))
 }
 
 /// Notes that were stored together, and are [cleared](crate::Draft::clear_notes) together.
@@ -364,8 +446,16 @@ impl NotePage {
 /// Does some work, and says how many keys in memtables and files its cursors stepped over: live, overwritten or deleted.
 pub fn count_stored_keys<T>(work: impl FnOnce() -> T) -> (T, u64) {
     rocksdb::perf::set_perf_stats(PerfStatsLevel::EnableCount);
-    let counters = [PerfMetric::InternalKeySkippedCount, PerfMetric::InternalDeleteSkippedCount];
-    let count = || counters.iter().map(|counter| PerfContext::default().metric(*counter)).sum::<u64>();
+    let counters = [
+        PerfMetric::InternalKeySkippedCount,
+        PerfMetric::InternalDeleteSkippedCount,
+    ];
+    let count = || {
+        counters
+            .iter()
+            .map(|counter| PerfContext::default().metric(*counter))
+            .sum::<u64>()
+    };
     let before = count();
     (work(), count() - before)
 }

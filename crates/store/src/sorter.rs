@@ -23,7 +23,15 @@ pub(crate) struct Sorter {
 impl Sorter {
     /// A sorter that holds about `budget` bytes in memory, and the rest in a file in `scratch`.
     pub(crate) fn new(scratch: PathBuf, budget: usize) -> Self {
-        Self { scratch, budget, entries: Vec::new(), slots: Vec::new(), file: None, runs: Vec::new(), failure: None }
+        Self {
+            scratch,
+            budget,
+            entries: Vec::new(),
+            slots: Vec::new(),
+            file: None,
+            runs: Vec::new(),
+            failure: None,
+        }
     }
 
     #[inline]
@@ -53,17 +61,29 @@ impl Sorter {
 
     fn spill(&mut self) -> Result<()> {
         if self.file.is_none() {
-            self.file = Some(RunFile { file: Arc::new(tempfile::tempfile_in(&self.scratch)?), len: 0 });
+            self.file = Some(RunFile {
+                file: Arc::new(tempfile::tempfile_in(&self.scratch)?),
+                len: 0,
+            });
         }
         self.write_run()
     }
 
     fn write_run(&mut self) -> Result<()> {
-        let entry = |at: usize| read_entry(&mut Reader(&self.entries[at..])).expect("a slot is an entry's start");
+        let entry = |at: usize| {
+            read_entry(&mut Reader(&self.entries[at..])).expect("a slot is an entry's start")
+        };
         let key = |at: usize| Reader(&self.entries[at..]).sized();
         // Stable, which keeps equal keys in order and is quick on the sorted stretches that most input has.
-        self.slots.sort_by(|left, right| left.0.cmp(&right.0).then_with(|| key(left.1).cmp(&key(right.1))));
-        self.runs.push(Run::write(self.slots.iter().map(|slot| entry(slot.1)), self.file.as_mut())?);
+        self.slots.sort_by(|left, right| {
+            left.0
+                .cmp(&right.0)
+                .then_with(|| key(left.1).cmp(&key(right.1)))
+        });
+        self.runs.push(Run::write(
+            self.slots.iter().map(|slot| entry(slot.1)),
+            self.file.as_mut(),
+        )?);
         Ok(())
     }
 }

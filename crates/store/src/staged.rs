@@ -48,18 +48,34 @@ impl Plan {
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
         let (lost, homebound, doubted, censuses, mends) = Default::default();
-        Self { schema, stale: Stale::Tables(Vec::new()), holdings, lost, homebound, doubted, censuses, mends }
+        Self {
+            schema,
+            stale: Stale::Tables(Vec::new()),
+            holdings,
+            lost,
+            homebound,
+            doubted,
+            censuses,
+            mends,
+        }
     }
 
     /// Takes from `document` what the node is not to keep, and tells whether there was any.
     pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
         let (len, is_lost) = (document.cells().len(), self.lost.contains(&key));
         document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
-        if let Some(home) = self.homebound.contains(&key.table).then(|| document.location()).flatten() {
+        if let Some(home) = self
+            .homebound
+            .contains(&key.table)
+            .then(|| document.location())
+            .flatten()
+        {
             document.retain(|cell| cell.scope == home.scope && !cell.column.is_link());
         }
         let has_shrunk = document.cells().len() < len;
-        self.censuses.iter().fold(has_shrunk, |changed, census| census.apply(key, document, &*self.schema) | changed)
+        self.censuses.iter().fold(has_shrunk, |changed, census| {
+            census.apply(key, document, &*self.schema) | changed
+        })
     }
 }
 
@@ -108,7 +124,10 @@ impl RowFilter {
 
     fn absorb(&mut self, other: Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
+        self.0
+            .iter_mut()
+            .zip(other.0)
+            .for_each(|(word, more)| *word |= more);
     }
 }
 
@@ -117,7 +136,8 @@ pub(crate) struct Spool([Sorter; GROUPS], RowFilter);
 
 impl Spool {
     pub(crate) fn new(shared: &Shared) -> Self {
-        let sorter = |share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share);
+        let sorter =
+            |share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share);
         Self([4, 8, 16, 2].map(sorter), RowFilter::default())
     }
 
@@ -169,11 +189,22 @@ pub(crate) struct Staged {
 impl Staged {
     pub(crate) fn new(plan: Plan, basis: Snapshot) -> Self {
         let (runs, written, unwritten, totals) = Default::default();
-        Self { plan, basis, runs, written, unwritten, totals }
+        Self {
+            plan,
+            basis,
+            runs,
+            written,
+            unwritten,
+            totals,
+        }
     }
 
     pub(crate) fn add(&mut self, spooled: Spooled, totals: Totals) {
-        self.runs.0.iter_mut().zip(spooled.0).for_each(|(runs, more)| runs.extend(more));
+        self.runs
+            .0
+            .iter_mut()
+            .zip(spooled.0)
+            .for_each(|(runs, more)| runs.extend(more));
         self.runs.1.absorb(spooled.1);
         self.unwritten.absorb(totals);
     }
@@ -192,7 +223,9 @@ impl Staged {
         let mut staged = vec![None; rows.len()];
         for space in [keys::DOCUMENT, keys::GRAVE] {
             let mut latest = vec![None; rows.len()];
-            self.find(Group::Documents, space, rows, |row, (_, value)| latest[row] = Some(value.map(<[u8]>::to_vec)))?;
+            self.find(Group::Documents, space, rows, |row, (_, value)| {
+                latest[row] = Some(value.map(<[u8]>::to_vec))
+            })?;
             for (staged, latest) in staged.iter_mut().zip(latest) {
                 match latest {
                     Some(Some(bytes)) => *staged = Some(Document::decode(&bytes)?),
@@ -210,23 +243,43 @@ impl Staged {
         } else {
             &self.basis.documents(rows)?.collect::<Result<Vec<_>>>()?
         };
-        let prepared = rows.iter().zip(staged).zip(bases).map(|((key, staged), base)| {
-            let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
-            Some(Prepared { document, base: base.clone() })
-        });
+        let prepared = rows
+            .iter()
+            .zip(staged)
+            .zip(bases)
+            .map(|((key, staged), base)| {
+                let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
+                Some(Prepared {
+                    document,
+                    base: base.clone(),
+                })
+            });
         Ok(prepared.collect())
     }
 
     /// Every row that the runs mention as a child of one of the ascending `parents`.
     pub(crate) fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
         let mut children = Vec::new();
-        self.find(Group::Children, keys::CHILD, parents, |_, (key, _)| children.push(row_key(key)))?;
+        self.find(Group::Children, keys::CHILD, parents, |_, (key, _)| {
+            children.push(row_key(key))
+        })?;
         children.into_iter().collect()
     }
 
-    fn find(&self, group: Group, space: u8, rows: &[RowKey], mut found: impl FnMut(usize, Entry<'_>)) -> Result<()> {
-        let may_have = |prefix: &[u8]| !matches!(group, Group::Documents) || self.runs.1.may_have(prefix);
-        let prefixes = rows.iter().map(|row| keys::row(space, *row)).enumerate().filter(|(_, prefix)| may_have(prefix));
+    fn find(
+        &self,
+        group: Group,
+        space: u8,
+        rows: &[RowKey],
+        mut found: impl FnMut(usize, Entry<'_>),
+    ) -> Result<()> {
+        let may_have =
+            |prefix: &[u8]| !matches!(group, Group::Documents) || self.runs.1.may_have(prefix);
+        let prefixes = rows
+            .iter()
+            .map(|row| keys::row(space, *row))
+            .enumerate()
+            .filter(|(_, prefix)| may_have(prefix));
         let (numbers, prefixes): (Vec<_>, Vec<_>) = prefixes.unzip();
         let mut runs = self.runs.0[group as usize].iter();
         runs.try_for_each(|run| run.find(&prefixes, |number, entry| found(numbers[number], entry)))
@@ -238,7 +291,11 @@ impl Staged {
 
     /// The runs that have not been written out, with the sums so far, which are additive and must be written just once.
     /// Notes are left for a call that asks for them.
-    pub(crate) fn take_unwritten(&mut self, shared: &Shared, with_notes: bool) -> Result<Vec<&Run>> {
+    pub(crate) fn take_unwritten(
+        &mut self,
+        shared: &Shared,
+        with_notes: bool,
+    ) -> Result<Vec<&Run>> {
         let mut sums = Spool::new(shared);
         self.unwritten.write(&mut sums);
         self.totals.absorb(std::mem::take(&mut self.unwritten));
@@ -266,23 +323,37 @@ pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
 }
 
 /// Turns `runs` into files that do not overlap, on up to `threads` threads.
-pub(crate) fn write_files(runs: Vec<&Run>, engine: &Engine, threads: usize) -> Result<Vec<WrittenFile>> {
+pub(crate) fn write_files(
+    runs: Vec<&Run>,
+    engine: &Engine,
+    threads: usize,
+) -> Result<Vec<WrittenFile>> {
     let bytes: usize = runs.iter().map(|run| run.bytes).sum();
-    let parts = (bytes / FILE_BYTES_MIN).clamp(1, threads).max(bytes.div_ceil(FILE_BYTES_MAX));
+    let parts = (bytes / FILE_BYTES_MIN)
+        .clamp(1, threads)
+        .max(bytes.div_ceil(FILE_BYTES_MAX));
     let starts = split_keys(&runs, parts);
-    let files = share_out(threads.min(starts.len()), (0..starts.len()).map(Ok), |parts| {
-        let mut files = Vec::new();
-        for part in parts {
-            let mut merge = Merge::new(runs.iter().copied(), &starts[part], starts.get(part + 1).map(Vec::as_slice))?;
-            if merge.peek().is_some() {
-                let mut file = engine.sorted_file()?;
-                while let Some((key, value)) = merge.next_latest()? {
-                    file.add(key, value)?;
+    let files = share_out(
+        threads.min(starts.len()),
+        (0..starts.len()).map(Ok),
+        |parts| {
+            let mut files = Vec::new();
+            for part in parts {
+                let mut merge = Merge::new(
+                    runs.iter().copied(),
+                    &starts[part],
+                    starts.get(part + 1).map(Vec::as_slice),
+                )?;
+                if merge.peek().is_some() {
+                    let mut file = engine.sorted_file()?;
+                    while let Some((key, value)) = merge.next_latest()? {
+                        file.add(key, value)?;
+                    }
+                    files.push(file.finish()?);
                 }
-                files.push(file.finish()?);
             }
-        }
-        Ok(files)
-    })?;
+            Ok(files)
+        },
+    )?;
     Ok(files.into_iter().flatten().collect())
 }

@@ -13,7 +13,9 @@ use crate::WriterId;
 ///
 /// A value from a clock that is slightly ahead is beaten by counting on from it. One from a clock that is years ahead
 /// is beaten by opening a new `era` instead, so `micros` stays the real time of the write and no clock is dragged along.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Time {
     pub era: u32,
     /// Since 1970. A whole number of milliseconds unless it counts on from another time, which makes it cheap to send.
@@ -29,7 +31,10 @@ pub struct Version {
 
 impl Version {
     /// Marks a cell of a transaction that has no version yet.
-    pub(crate) const PENDING: Self = Self { time: Time { era: 0, micros: 0 }, author: WriterId::MIN };
+    pub(crate) const PENDING: Self = Self {
+        time: Time { era: 0, micros: 0 },
+        author: WriterId::MIN,
+    };
 
     /// How often a value can be converted and still be traced to its write.
     const CONVERSIONS_MAX: u64 = 8;
@@ -37,17 +42,28 @@ impl Version {
     /// The version of a value that was made from this write without being a write itself. It beats this one and no
     /// other, and no real write has it, since writers' ids are hashes.
     pub fn converted(self) -> Self {
-        Self { author: WriterId(self.author.0.saturating_add(1)), ..self }
+        Self {
+            author: WriterId(self.author.0.saturating_add(1)),
+            ..self
+        }
     }
 
     /// The version of an erasure that is to beat this write's conversions too, whoever makes them.
     pub fn beyond_conversions(self) -> Self {
-        Self { author: WriterId(self.author.0.saturating_add(Self::CONVERSIONS_MAX)), ..self }
+        Self {
+            author: WriterId(self.author.0.saturating_add(Self::CONVERSIONS_MAX)),
+            ..self
+        }
     }
 
     /// This version, and then each that it may have been [`converted`](Self::converted) from.
     pub(crate) fn sources(self) -> impl Iterator<Item = Self> {
-        let source = move |steps| Some(Self { author: WriterId(self.author.0.checked_sub(steps)?), ..self });
+        let source = move |steps| {
+            Some(Self {
+                author: WriterId(self.author.0.checked_sub(steps)?),
+                ..self
+            })
+        };
         (0..=Self::CONVERSIONS_MAX).filter_map(source)
     }
 
@@ -68,8 +84,14 @@ pub struct Place {
 }
 
 impl Place {
-    pub const MIN: Self = Self { writer: WriterId::MIN, position: 0 };
-    pub const MAX: Self = Self { writer: WriterId::MAX, position: Position::MAX };
+    pub const MIN: Self = Self {
+        writer: WriterId::MIN,
+        position: 0,
+    };
+    pub const MAX: Self = Self {
+        writer: WriterId::MAX,
+        position: Position::MAX,
+    };
     /// Marks a cell that has no place yet. It sorts first, so it yields to the same write where that has one.
     pub(crate) const PENDING: Self = Self::MIN;
 
@@ -89,7 +111,9 @@ impl Place {
 
 /// Microseconds since 1970 by this machine's clock.
 pub fn system_clock() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_micros() as u64)
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
 /// Hands out the times of one node's transactions.
@@ -106,7 +130,10 @@ impl Clock {
     pub(crate) fn after(&mut self, wall: u64, seen: Time) -> Time {
         let wall = (wall - wall % 1000).max(1000);
         let is_near = |micros: u64| micros < wall.saturating_add(Self::DRIFT_MICROS);
-        let mut time = Time { era: seen.era, micros: wall };
+        let mut time = Time {
+            era: seen.era,
+            micros: wall,
+        };
         // A `last` that is far ahead means that the wall clock was put right, and is best forgotten.
         if is_near(self.last) {
             time.micros = time.micros.max(self.last + 1);
@@ -139,8 +166,26 @@ mod tests {
     #[test]
     fn a_value_from_the_future_does_not_drag_the_clock() {
         let mut clock = Clock::default();
-        assert_eq!(clock.after(NOW, Time { era: 0, micros: NOW + YEAR }), Time { era: 1, micros: NOW });
-        assert_eq!(clock.after(NOW + 1000, Time::default()), Time { era: 0, micros: NOW + 1000 });
+        assert_eq!(
+            clock.after(
+                NOW,
+                Time {
+                    era: 0,
+                    micros: NOW + YEAR
+                }
+            ),
+            Time {
+                era: 1,
+                micros: NOW
+            }
+        );
+        assert_eq!(
+            clock.after(NOW + 1000, Time::default()),
+            Time {
+                era: 0,
+                micros: NOW + 1000
+            }
+        );
     }
 
     #[test]

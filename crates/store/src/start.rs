@@ -13,7 +13,10 @@ use crate::keys::{self, Sink};
 use crate::ranges::{decode_head, head_key};
 use crate::recent::Recent;
 use crate::snapshot::Facts;
-use crate::{Direction, Error, FleetId, Holdings, NodeKey, Options, Result, Schema, Snapshot, Summary, TableId};
+use crate::{
+    Direction, Error, FleetId, Holdings, NodeKey, Options, Result, Schema, Snapshot, Summary,
+    TableId,
+};
 
 pub(crate) struct Loaded {
     pub(crate) key: NodeKey,
@@ -31,7 +34,10 @@ pub(crate) fn load(
     random: &mut StdRng,
     options: &Options,
 ) -> Result<Loaded> {
-    let (fresh_seed, fleet) = (options.key.unwrap_or(random.random()), FleetId(random.random()));
+    let (fresh_seed, fleet) = (
+        options.key.unwrap_or(random.random()),
+        FleetId(random.random()),
+    );
     let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
     let mut facts = Facts {
         fleet,
@@ -48,15 +54,30 @@ pub(crate) fn load(
 
     facts.fleet = setting(&stored, keys::FLEET)?.unwrap_or(fleet);
     facts.holdings = setting(&stored, keys::HOLDINGS)?.map_or(facts.holdings, Arc::new);
-    facts.has_wanderers = stored.scan_prefix(&[keys::WANDERER], 0).advance()?.is_some();
-    let counts = stored.scan_prefix(&[keys::TABLE_SIZE], 1).decoded(|key, value| {
-        let table = Reader(key).array().ok_or_else(|| Error::damaged("a table's count of rows"))?;
-        Ok((TableId(u32::from_be_bytes(table)), Summary::decode(value)?.count))
-    });
+    facts.has_wanderers = stored
+        .scan_prefix(&[keys::WANDERER], 0)
+        .advance()?
+        .is_some();
+    let counts = stored
+        .scan_prefix(&[keys::TABLE_SIZE], 1)
+        .decoded(|key, value| {
+            let table = Reader(key)
+                .array()
+                .ok_or_else(|| Error::damaged("a table's count of rows"))?;
+            Ok((
+                TableId(u32::from_be_bytes(table)),
+                Summary::decode(value)?.count,
+            ))
+        });
     facts.row_counts = Arc::new(counts.collect::<Result<_>>()?);
 
     let tables = (0..TableId::FIRST_MEMBERSHIP.0).map(TableId);
-    let documents = tables.flat_map(|table| stored.rows(table).documents().chain(stored.graves(table).documents()));
+    let documents = tables.flat_map(|table| {
+        stored
+            .rows(table)
+            .documents()
+            .chain(stored.graves(table).documents())
+    });
     let documents = documents.collect::<Result<Vec<_>>>()?;
     facts.schema = facts.schema.evolve(&documents).unwrap_or(facts.schema);
 
@@ -67,31 +88,65 @@ pub(crate) fn load(
         facts.sequence = facts.sequence.max(sequence);
     }
 
-    let mut notes = stored.scan(vec![keys::NOTE], Bound::Excluded(vec![keys::NOTE + 1]), Direction::Backward, 1);
-    let next_note = notes.advance()?.and_then(|(key, _)| Reader(key).u64()).map_or(0, |last| last + 1);
+    let mut notes = stored.scan(
+        vec![keys::NOTE],
+        Bound::Excluded(vec![keys::NOTE + 1]),
+        Direction::Backward,
+        1,
+    );
+    let next_note = notes
+        .advance()?
+        .and_then(|(key, _)| Reader(key).u64())
+        .map_or(0, |last| last + 1);
 
     // Later than the last run's even if the clock is not, so that new rows sort after old ones.
     let last_epoch: u32 = setting(&stored, keys::EPOCH)?.unwrap_or(0);
-    let epoch = u32::try_from((options.clock)() / 1_000_000).unwrap_or(u32::MAX).max(last_epoch.saturating_add(1));
+    let epoch = u32::try_from((options.clock)() / 1_000_000)
+        .unwrap_or(u32::MAX)
+        .max(last_epoch.saturating_add(1));
     let mut writes = Writes::default();
-    writes.put(keys::EPOCH, &postcard::to_stdvec(&epoch).expect("numbers serialise"));
+    writes.put(
+        keys::EPOCH,
+        &postcard::to_stdvec(&epoch).expect("numbers serialise"),
+    );
     writes.put(keys::FLEET, &facts.fleet.0);
     let seed = key_seed(engine, &stored, fresh_seed)?;
     writes.put(keys::KEY, &seed);
     // Reads need none of this, so a store that has been opened before does without it on a bad disk.
-    let saved = engine.write(writes).and_then(|()| engine.folder.keep(KEY_FILE, &seed));
-    saved.or_else(|error| if error.is_bad_disk() && last_epoch > 0 { Ok(()) } else { Err(error) })?;
-    Ok(Loaded { key: NodeKey::from_seed(seed)?, facts, recent, epoch, next_note })
+    let saved = engine
+        .write(writes)
+        .and_then(|()| engine.folder.keep(KEY_FILE, &seed));
+    saved.or_else(|error| {
+        if error.is_bad_disk() && last_epoch > 0 {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })?;
+    Ok(Loaded {
+        key: NodeKey::from_seed(seed)?,
+        facts,
+        recent,
+        epoch,
+        next_note,
+    })
 }
 
 /// The database's copy comes first, since it has a checksum.
 fn key_seed(engine: &Engine, stored: &Snapshot, fresh: [u8; 32]) -> Result<[u8; 32]> {
-    let Some(seed) = stored.read(keys::KEY, <[u8]>::to_vec)?.or(engine.folder.read(KEY_FILE)?) else {
+    let Some(seed) = stored
+        .read(keys::KEY, <[u8]>::to_vec)?
+        .or(engine.folder.read(KEY_FILE)?)
+    else {
         return Ok(fresh);
     };
     seed.try_into().map_err(|_| Error::KeyLost)
 }
 
 fn setting<T: serde::de::DeserializeOwned>(snapshot: &Snapshot, key: &[u8]) -> Result<Option<T>> {
-    snapshot.read(key, |bytes| postcard::from_bytes(bytes).map_err(|_| Error::damaged("a setting")))?.transpose()
+    snapshot
+        .read(key, |bytes| {
+            postcard::from_bytes(bytes).map_err(|_| Error::damaged("a setting"))
+        })?
+        .transpose()
 }

@@ -32,8 +32,13 @@ use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
 use crate::tally::Tally;
-use crate::{Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin, Proposal};
-use crate::{Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId};
+use crate::{
+    Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin,
+    Proposal,
+};
+use crate::{
+    Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId,
+};
 
 /// A merge of this many rows puts compaction off.
 const RUSH_ROWS: usize = 20_000;
@@ -61,13 +66,20 @@ pub(crate) struct Terms {
 }
 
 enum Source {
-    Local { checked_at: Option<u64>, is_clients: bool },
-    Peer { heads: Heads },
+    Local {
+        checked_at: Option<u64>,
+        is_clients: bool,
+    },
+    Peer {
+        heads: Heads,
+    },
 }
 
 impl Default for Source {
     fn default() -> Self {
-        Self::Peer { heads: Heads::new() }
+        Self::Peer {
+            heads: Heads::new(),
+        }
     }
 }
 
@@ -78,14 +90,23 @@ impl Terms {
 
     /// Whether this is the transaction of one of this node's clients, and not a merge or the node's own housekeeping.
     pub(crate) fn is_clients(&self) -> bool {
-        matches!(self.source, Source::Local { is_clients: true, .. })
+        matches!(
+            self.source,
+            Source::Local {
+                is_clients: true,
+                ..
+            }
+        )
     }
 
     /// Writes what stays on this node. `now` is the snapshot before the change.
     pub(crate) fn write_local(&self, shared: &Shared, now: &Snapshot, sink: &mut impl Sink) {
         self.local.write(sink);
         if self.is_clients() && !self.scopes.is_empty() {
-            shared.tally.lock().count(&self.scopes, now, (shared.options.clock)(), sink);
+            shared
+                .tally
+                .lock()
+                .count(&self.scopes, now, (shared.options.clock)(), sink);
         }
     }
 
@@ -95,8 +116,12 @@ impl Terms {
     }
 
     pub(crate) fn check(&self, lock: &CommitLock, holdings: &Holdings) -> Result<()> {
-        let is_allowed = |scope| holdings.contains(scope) && (self.is_merge() || lock.writable.contains(scope));
-        self.scopes.iter().find(|scope| !is_allowed(**scope)).map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
+        let is_allowed =
+            |scope| holdings.contains(scope) && (self.is_merge() || lock.writable.contains(scope));
+        self.scopes
+            .iter()
+            .find(|scope| !is_allowed(**scope))
+            .map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
     }
 
     pub(crate) fn begin(&mut self, placer: &mut Placer) {
@@ -118,7 +143,11 @@ pub(crate) struct Writers {
 impl Writers {
     fn new(node: NodeId, nonces: [u64; 2]) -> Self {
         let [group, publisher] = nonces.map(|nonce| Origin { node, nonce });
-        Self { group, publisher, ids: [group.writer(), publisher.writer()] }
+        Self {
+            group,
+            publisher,
+            ids: [group.writer(), publisher.writer()],
+        }
     }
 
     /// Replaces both writers with ones that have never written.
@@ -151,7 +180,9 @@ impl Shared {
     pub(crate) fn install(&self, _: &CommitLock, facts: Facts, heads: Vec<(ScopeId, WriterId)>) {
         // First, so that whoever has the snapshot also finds its heads among the recent ones.
         let mut recent = self.recent.lock();
-        heads.into_iter().for_each(|head| recent.record(facts.sequence, head));
+        heads
+            .into_iter()
+            .for_each(|head| recent.record(facts.sequence, head));
         drop(recent);
         let snapshot = Snapshot::new(&self.engine, facts);
         let _released_outside_the_lock = std::mem::replace(&mut *self.current.write(), snapshot);
@@ -159,7 +190,10 @@ impl Shared {
 
     pub(crate) fn announce(&self) {
         let snapshot = self.snapshot();
-        self.listeners.read_recursive().iter().for_each(|listener| listener(&snapshot));
+        self.listeners
+            .read_recursive()
+            .iter()
+            .for_each(|listener| listener(&snapshot));
     }
 }
 
@@ -192,9 +226,17 @@ impl Store {
     }
 
     fn open_as_it_is(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
-        let mut random = options.seed.map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
+        let mut random = options
+            .seed
+            .map_or_else(StdRng::from_os_rng, StdRng::seed_from_u64);
         let engine = Arc::new(salvage::open_or_replace(Folder::open(folder)?, &options)?);
-        let Loaded { key, facts, recent, epoch, next_note } = start::load(&engine, schema, &mut random, &options)?;
+        let Loaded {
+            key,
+            facts,
+            recent,
+            epoch,
+            next_note,
+        } = start::load(&engine, schema, &mut random, &options)?;
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
@@ -204,7 +246,10 @@ impl Store {
             engine,
             options,
             writers: RwLock::new(writers),
-            commit_lock: Mutex::new(CommitLock { written: None, writable: Holdings::Everything }),
+            commit_lock: Mutex::new(CommitLock {
+                written: None,
+                writable: Holdings::Everything,
+            }),
             publish_turn: Mutex::default(),
             note_numbers: AtomicU64::new(next_note),
             recent: Mutex::new(recent),
@@ -225,16 +270,31 @@ impl Store {
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
     pub fn enrol(&self, fleet: FleetId, holdings: Holdings) -> Result<()> {
-        let (_turn, lock) = (self.shared.publish_turn.lock(), self.shared.commit_lock.lock());
+        let (_turn, lock) = (
+            self.shared.publish_turn.lock(),
+            self.shared.commit_lock.lock(),
+        );
         let now = self.snapshot();
         if !now.scopes()?.is_empty() {
-            return if now.fleet() == fleet { Ok(()) } else { Err(Error::OtherFleet) };
+            return if now.fleet() == fleet {
+                Ok(())
+            } else {
+                Err(Error::OtherFleet)
+            };
         }
         let mut writes = Writes::default();
         writes.put(keys::FLEET, &fleet.0);
-        writes.put(keys::HOLDINGS, &postcard::to_stdvec(&holdings).expect("scopes serialise"));
+        writes.put(
+            keys::HOLDINGS,
+            &postcard::to_stdvec(&holdings).expect("scopes serialise"),
+        );
         self.shared.engine.write(writes)?;
-        let facts = Facts { fleet, holdings: holdings.into(), sequence: now.sequence() + 1, ..now.facts().clone() };
+        let facts = Facts {
+            fleet,
+            holdings: holdings.into(),
+            sequence: now.sequence() + 1,
+            ..now.facts().clone()
+        };
         self.shared.install(&lock, facts, Vec::new());
         Ok(())
     }
@@ -266,7 +326,10 @@ impl Store {
 
     /// Goes on with new writers, as a restart would.
     pub fn renew_writers(&self) {
-        let (_turn, _lock) = (self.shared.publish_turn.lock(), self.shared.commit_lock.lock());
+        let (_turn, _lock) = (
+            self.shared.publish_turn.lock(),
+            self.shared.commit_lock.lock(),
+        );
         self.shared.writers.write().renew();
     }
 
@@ -284,7 +347,10 @@ impl Store {
     /// Has [`Store::publish`] call `sequel` before it returns, with no lock held and with the time at which it began and
     /// the lowest number that its notes can have. What that commits is therefore in place before the merge is acknowledged.
     pub fn follow_merges(&self, sequel: impl Fn(Instant, u64) + Send + Sync + 'static) {
-        assert!(self.sequel.set(Box::new(sequel)).is_ok(), "merges have one sequel");
+        assert!(
+            self.sequel.set(Box::new(sequel)).is_ok(),
+            "merges have one sequel"
+        );
     }
 
     /// Every [`NotePage`](crate::NotePage) so far has a lower number than this.
@@ -309,7 +375,13 @@ impl Store {
 
     /// Up to `count` heads in `scopes`, those that changed last coming first. This does survive a restart.
     pub fn recent_heads(&self, scopes: &Holdings, count: usize) -> Vec<(ScopeId, WriterId)> {
-        self.shared.recent.lock().newest_first().filter(|(scope, _)| scopes.contains(*scope)).take(count).collect()
+        self.shared
+            .recent
+            .lock()
+            .newest_first()
+            .filter(|(scope, _)| scopes.contains(*scope))
+            .take(count)
+            .collect()
     }
 
     /// Readies a stored head to be offered, by signing it if it is this node's own.
@@ -333,9 +405,16 @@ impl Store {
     /// Returns once the writes are on disk and visible, all at once.
     pub fn commit(&self, draft: Draft) -> Result<Receipt> {
         if draft.scopes.is_empty() && draft.local.is_empty() {
-            return Ok(Receipt { reach: Vec::new(), sequence: self.snapshot().sequence() });
+            return Ok(Receipt {
+                reach: Vec::new(),
+                sequence: self.snapshot().sequence(),
+            });
         }
-        let gate = self.gate.read().clone().filter(|_| draft.is_gated && !draft.scopes.is_empty());
+        let gate = self
+            .gate
+            .read()
+            .clone()
+            .filter(|_| draft.is_gated && !draft.scopes.is_empty());
         let proposal = self.propose(draft)?;
         let admission = gate.map(|gate| gate.admit(&proposal)).transpose()?;
         let receipt = self.decide(proposal)?;
@@ -345,19 +424,38 @@ impl Store {
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
     pub fn propose(&self, draft: Draft) -> Result<Proposal> {
-        let Draft { mut changes, local, unsigned, scopes, replaces, followers, checked_at, is_gated, waited, .. } =
-            draft;
+        let Draft {
+            mut changes,
+            local,
+            unsigned,
+            scopes,
+            replaces,
+            followers,
+            checked_at,
+            is_gated,
+            waited,
+            ..
+        } = draft;
         let rows = changes.count + unsigned.len() + followers;
         // A wide transaction's needs would travel with all later commits of its writer in the global scope.
         let is_small = changes.are_small()
             && scopes.len() <= NARROW_SCOPES_MAX
             && rows <= self.shared.options.small_rows
             && unsigned.iter().all(|(key, _)| !key.table.is_schema());
-        let time = self.clock.lock().after((self.shared.options.clock)(), replaces);
-        let version = Version { time, author: self.writers()[usize::from(!is_small)] };
+        let time = self
+            .clock
+            .lock()
+            .after((self.shared.options.clock)(), replaces);
+        let version = Version {
+            time,
+            author: self.writers()[usize::from(!is_small)],
+        };
         for (key, mut change) in unsigned {
             stamp(&mut change, version);
-            let unsealed = change.cells_mut().iter_mut().filter(|cell| cell.seal.is_none());
+            let unsealed = change
+                .cells_mut()
+                .iter_mut()
+                .filter(|cell| cell.seal.is_none());
             unsealed.for_each(|cell| cell.sign(self.fleet(), key, &self.key));
             changes.add(key, change)?;
         }
@@ -367,13 +465,38 @@ impl Store {
         } else {
             (Vec::new(), changes.into_runs()?)
         };
-        listed.iter_mut().for_each(|(_, change)| stamp(change, version));
-        let source = Source::Local { checked_at, is_clients: is_gated };
-        Ok(Proposal { version, waited, terms: Terms { source, scopes, local, ..Terms::default() }, listed, runs })
+        listed
+            .iter_mut()
+            .for_each(|(_, change)| stamp(change, version));
+        let source = Source::Local {
+            checked_at,
+            is_clients: is_gated,
+        };
+        Ok(Proposal {
+            version,
+            waited,
+            terms: Terms {
+                source,
+                scopes,
+                local,
+                ..Terms::default()
+            },
+            listed,
+            runs,
+        })
     }
 
     /// The second half.
-    pub fn decide(&self, Proposal { version, terms, listed, runs, .. }: Proposal) -> Result<Receipt> {
+    pub fn decide(
+        &self,
+        Proposal {
+            version,
+            terms,
+            listed,
+            runs,
+            ..
+        }: Proposal,
+    ) -> Result<Receipt> {
         if runs.is_empty() {
             return self.queue.submit(&self.shared, listed, terms);
         }
@@ -384,7 +507,11 @@ impl Store {
     }
 
     pub fn batch(&self) -> Batch {
-        Batch { changes: Changes::new(&self.shared), scopes: BTreeSet::new(), is_doubted: false }
+        Batch {
+            changes: Changes::new(&self.shared),
+            scopes: BTreeSet::new(),
+            is_doubted: false,
+        }
     }
 
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
@@ -392,34 +519,65 @@ impl Store {
     pub fn publish(&self, publication: Publication) -> Result<()> {
         let (began, first_note) = (Instant::now(), self.next_note_number());
         self.merge(publication)?;
-        self.sequel.get().into_iter().for_each(|sequel| sequel(began, first_note));
+        self.sequel
+            .get()
+            .into_iter()
+            .for_each(|sequel| sequel(began, first_note));
         Ok(())
     }
 
     fn merge(&self, publication: Publication) -> Result<()> {
-        let Publication { batches, mut heads, gained, censuses, mends, local } = publication;
+        let Publication {
+            batches,
+            mut heads,
+            gained,
+            censuses,
+            mends,
+            local,
+        } = publication;
         let own = self.writers();
         heads.retain(|(_, writer), _| !own.contains(writer));
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
         scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
         let size = heads.len().max(batches.iter().map(Batch::len).sum());
-        let doubted =
-            batches.iter().filter(|batch| batch.is_doubted).flat_map(|batch| &batch.scopes).copied().collect();
-        let terms = Terms { source: Source::Peer { heads }, scopes, doubted, mends, local };
+        let doubted = batches
+            .iter()
+            .filter(|batch| batch.is_doubted)
+            .flat_map(|batch| &batch.scopes)
+            .copied()
+            .collect();
+        let terms = Terms {
+            source: Source::Peer { heads },
+            scopes,
+            doubted,
+            mends,
+            local,
+        };
 
-        let changes = batches.into_iter().map(|batch| batch.changes).collect::<Vec<_>>();
+        let changes = batches
+            .into_iter()
+            .map(|batch| batch.changes)
+            .collect::<Vec<_>>();
         let is_plain = gained.is_none() && censuses.is_empty();
-        if is_plain && size <= self.shared.options.small_rows && changes.iter().all(Changes::are_small) {
+        if is_plain
+            && size <= self.shared.options.small_rows
+            && changes.iter().all(Changes::are_small)
+        {
             let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
             return self.queue.submit(&self.shared, listed, terms).map(drop);
         }
-        let threads = changes.len().clamp(1, self.shared.options.threads_for(size * 128));
+        let threads = changes
+            .len()
+            .clamp(1, self.shared.options.threads_for(size * 128));
         let sorted = share_out(threads, changes.into_iter().map(Ok), |changes| {
             changes.map(Changes::into_runs).collect::<Result<Vec<_>>>()
         })?;
         let mut runs = Vec::from_iter(sorted.into_iter().flatten().flatten());
-        let _rushing = (size >= RUSH_ROWS)
-            .then(|| self.shared.rush.join(&self.shared.engine, self.shared.options.threads.min(8) + 2));
+        let _rushing = (size >= RUSH_ROWS).then(|| {
+            self.shared
+                .rush
+                .join(&self.shared.engine, self.shared.options.threads.min(8) + 2)
+        });
         let mut publisher = Publisher::begin(&self.shared);
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);

@@ -44,7 +44,10 @@ impl Summary {
         let mut version = None;
         for cell in cells {
             let is_new = version.replace(cell.version) != Some(cell.version);
-            put_varint(buffer, u64::from(cell.column.0) << 2 | u64::from(is_new) << 1 | u64::from(cell.erased));
+            put_varint(
+                buffer,
+                u64::from(cell.column.0) << 2 | u64::from(is_new) << 1 | u64::from(cell.erased),
+            );
             if is_new {
                 put_varint(buffer, cell.version.time.era.into());
                 buffer.extend_from_slice(&cell.version.time.micros.to_be_bytes());
@@ -58,12 +61,18 @@ impl Summary {
     /// The summary of one head. The position determines the needs, and the signature may not be there yet.
     pub fn of_head(fleet: FleetId, scope: ScopeId, writer: WriterId, head: &Head) -> Self {
         let parts = [scope.0, writer.0, head.position].map(u64::to_be_bytes);
-        Self::of_bytes(fleet, &keys::join::<25>(keys::HEAD, &[parts.as_flattened()]))
+        Self::of_bytes(
+            fleet,
+            &keys::join::<25>(keys::HEAD, &[parts.as_flattened()]),
+        )
     }
 
     fn of_bytes(fleet: FleetId, bytes: &[u8]) -> Self {
         let hash = blake3::keyed_hash(&fleet.0, bytes);
-        Self { count: 1, sum: u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) }
+        Self {
+            count: 1,
+            sum: u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+        }
     }
 
     /// `| count: 8 | sum: 16 |`
@@ -76,8 +85,10 @@ impl Summary {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut reader = Reader(bytes);
-        let summary =
-            reader.u64().zip(reader.array()).map(|(count, sum)| Self { count, sum: u128::from_be_bytes(sum) });
+        let summary = reader.u64().zip(reader.array()).map(|(count, sum)| Self {
+            count,
+            sum: u128::from_be_bytes(sum),
+        });
         summary.ok_or_else(|| Error::damaged("a range summary"))
     }
 }
@@ -86,7 +97,10 @@ impl Add for Summary {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { count: self.count.wrapping_add(other.count), sum: self.sum.wrapping_add(other.sum) }
+        Self {
+            count: self.count.wrapping_add(other.count),
+            sum: self.sum.wrapping_add(other.sum),
+        }
     }
 }
 
@@ -94,7 +108,10 @@ impl Neg for Summary {
     type Output = Self;
 
     fn neg(self) -> Self {
-        Self { count: self.count.wrapping_neg(), sum: self.sum.wrapping_neg() }
+        Self {
+            count: self.count.wrapping_neg(),
+            sum: self.sum.wrapping_neg(),
+        }
     }
 }
 
@@ -145,11 +162,22 @@ impl Set {
     /// The key of the bucket at `level` that holds `point`.
     pub(crate) fn key(self, scope: ScopeId, level: u8, point: u128) -> [u8; 27] {
         let start = point & !span(level);
-        keys::join(keys::SUMMARY, &[&[self as u8], &scope.0.to_be_bytes(), &[level], &start.to_be_bytes()])
+        keys::join(
+            keys::SUMMARY,
+            &[
+                &[self as u8],
+                &scope.0.to_be_bytes(),
+                &[level],
+                &start.to_be_bytes(),
+            ],
+        )
     }
 
     /// Cuts `range` into runs of whole buckets, each with its level, and runs of single members, which have none.
-    pub(crate) fn cover(self, range: RangeInclusive<u128>) -> Vec<(Option<u8>, RangeInclusive<u128>)> {
+    pub(crate) fn cover(
+        self,
+        range: RangeInclusive<u128>,
+    ) -> Vec<(Option<u8>, RangeInclusive<u128>)> {
         let mut pieces = Vec::new();
         cover(self.levels(), range, &mut pieces);
         pieces
@@ -161,14 +189,28 @@ pub(crate) fn span(level: u8) -> u128 {
     u128::MAX >> (128 - level)
 }
 
-fn cover(levels: &[u8], range: RangeInclusive<u128>, pieces: &mut Vec<(Option<u8>, RangeInclusive<u128>)>) {
+fn cover(
+    levels: &[u8],
+    range: RangeInclusive<u128>,
+    pieces: &mut Vec<(Option<u8>, RangeInclusive<u128>)>,
+) {
     if range.is_empty() {
         return;
     }
-    let Some((&level, finer)) = levels.split_last() else { return pieces.push((None, range)) };
+    let Some((&level, finer)) = levels.split_last() else {
+        return pieces.push((None, range));
+    };
     let (low, high, span) = (*range.start(), *range.end(), span(level));
-    let first = if low & span == 0 { Some(low) } else { (low | span).checked_add(1) };
-    let last = if high & span == span { Some(high) } else { (high & !span).checked_sub(1) };
+    let first = if low & span == 0 {
+        Some(low)
+    } else {
+        (low | span).checked_add(1)
+    };
+    let last = if high & span == span {
+        Some(high)
+    } else {
+        (high & !span).checked_sub(1)
+    };
     let Some((first, last)) = first.zip(last).filter(|(first, last)| first <= last) else {
         return cover(finer, range, pieces);
     };

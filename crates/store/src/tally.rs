@@ -47,8 +47,15 @@ pub struct Unsynced {
 
 impl Unsynced {
     fn and(self, other: Self) -> Self {
-        let older = if self.oldest_number <= other.oldest_number { self } else { other };
-        Self { commits: self.commits.saturating_add(other.commits), ..older }
+        let older = if self.oldest_number <= other.oldest_number {
+            self
+        } else {
+            other
+        };
+        Self {
+            commits: self.commits.saturating_add(other.commits),
+            ..older
+        }
     }
 }
 
@@ -63,7 +70,11 @@ impl Backlog {
     fn push(&mut self, sequence: u64, new: Unsynced) {
         self.commits = self.commits.saturating_add(new.commits);
         let is_full = self.stretches.len() >= STRETCHES_MAX;
-        match self.stretches.back_mut().filter(|(end, _)| is_full || *end == sequence) {
+        match self
+            .stretches
+            .back_mut()
+            .filter(|(end, _)| is_full || *end == sequence)
+        {
             Some(last) => *last = (sequence, last.1.and(new)),
             None => self.stretches.push_back((sequence, new)),
         }
@@ -78,7 +89,10 @@ impl Backlog {
     }
 
     fn total(&self) -> Option<Unsynced> {
-        self.stretches.front().map(|(_, oldest)| Unsynced { commits: self.commits, ..*oldest })
+        self.stretches.front().map(|(_, oldest)| Unsynced {
+            commits: self.commits,
+            ..*oldest
+        })
     }
 }
 
@@ -93,15 +107,23 @@ pub(crate) struct Tally {
 impl Tally {
     /// If the commits `await_salvage`, no snapshot shows them yet.
     pub(crate) fn load(snapshot: &Snapshot, await_salvage: bool) -> Result<Self> {
-        let sequence = if await_salvage { u64::MAX } else { snapshot.sequence() };
+        let sequence = if await_salvage {
+            u64::MAX
+        } else {
+            snapshot.sequence()
+        };
         let (mut tally, mut records) = (Self::default(), snapshot.locals(PREFIX));
         while let Some((key, value)) = records.advance()? {
-            let decoded = postcard::from_bytes(&key[PREFIX.len()..]).ok().zip(postcard::from_bytes(value).ok());
+            let decoded = postcard::from_bytes(&key[PREFIX.len()..])
+                .ok()
+                .zip(postcard::from_bytes(value).ok());
             let (scopes, (number, totals)): (_, (u64, [Option<Unsynced>; 2])) =
                 decoded.ok_or_else(|| Error::damaged("the count of unsynced commits"))?;
             tally.last_number = tally.last_number.max(number);
             for (backlog, total) in tally.sets.entry(scopes).or_default().iter_mut().zip(totals) {
-                total.into_iter().for_each(|total| backlog.push(sequence, total));
+                total
+                    .into_iter()
+                    .for_each(|total| backlog.push(sequence, total));
             }
         }
         Ok(tally)
@@ -111,26 +133,48 @@ impl Tally {
     /// count as a commit at least, since the counts may have been lost with the damage.
     pub(crate) fn note_salvage(&mut self, now: &Snapshot, time: Option<u64>) {
         let backlogs = self.sets.values_mut().flatten();
-        backlogs.flat_map(|backlog| &mut backlog.stretches).for_each(|(end, _)| *end = now.sequence());
+        backlogs
+            .flat_map(|backlog| &mut backlog.stretches)
+            .for_each(|(end, _)| *end = now.sequence());
         let Some(oldest_time) = time else { return };
         let is_depot = *now.holdings() == Holdings::Everything;
         for reached in 0..=usize::from(!is_depot) {
-            if self.sets.values().all(|backlogs| backlogs[reached].commits == 0) {
+            if self
+                .sets
+                .values()
+                .all(|backlogs| backlogs[reached].commits == 0)
+            {
                 (self.last_number, self.is_unsaved) = (self.last_number.max(1), true);
-                let commit = Unsynced { commits: 1, oldest_number: 1, oldest_time };
+                let commit = Unsynced {
+                    commits: 1,
+                    oldest_number: 1,
+                    oldest_time,
+                };
                 self.sets.entry(ANY_SCOPES).or_default()[reached].push(now.sequence(), commit);
             }
         }
     }
 
     /// Counts a commit that will follow the snapshot `now`. The commit lock keeps these writes in order.
-    pub(crate) fn count(&mut self, scopes: &BTreeSet<ScopeId>, now: &Snapshot, time: u64, sink: &mut impl Sink) {
+    pub(crate) fn count(
+        &mut self,
+        scopes: &BTreeSet<ScopeId>,
+        now: &Snapshot,
+        time: u64,
+        sink: &mut impl Sink,
+    ) {
         let mut set = Vec::from_iter(scopes.iter().copied());
-        if set.len() > SET_SCOPES_MAX || (self.sets.len() >= SETS_MAX && !self.sets.contains_key(&set)) {
+        if set.len() > SET_SCOPES_MAX
+            || (self.sets.len() >= SETS_MAX && !self.sets.contains_key(&set))
+        {
             set = ANY_SCOPES;
         }
         self.last_number += 1;
-        let commit = Unsynced { commits: 1, oldest_number: self.last_number, oldest_time: time };
+        let commit = Unsynced {
+            commits: 1,
+            oldest_number: self.last_number,
+            oldest_time: time,
+        };
         let (key, backlogs) = (key(&set), self.sets.entry(set).or_default());
         backlogs[Reached::Peer as usize].push(now.sequence() + 1, commit);
         if *now.holdings() != Holdings::Everything {
@@ -145,7 +189,8 @@ fn key(scopes: &[ScopeId]) -> Vec<u8> {
 }
 
 fn record(last_number: u64, backlogs: &[Backlog; 2]) -> Vec<u8> {
-    postcard::to_stdvec(&(last_number, backlogs.each_ref().map(Backlog::total))).expect("numbers serialise")
+    postcard::to_stdvec(&(last_number, backlogs.each_ref().map(Backlog::total)))
+        .expect("numbers serialise")
 }
 
 impl Store {
@@ -157,7 +202,11 @@ impl Store {
     /// The clients' commits that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         let tally = self.shared.tally.lock();
-        tally.sets.values().filter_map(|backlogs| backlogs[reached as usize].total()).reduce(Unsynced::and)
+        tally
+            .sets
+            .values()
+            .filter_map(|backlogs| backlogs[reached as usize].total())
+            .reduce(Unsynced::and)
     }
 
     /// Takes note that a peer shows all that the snapshot `sequence` has in `scopes`.
@@ -166,7 +215,11 @@ impl Store {
         let has_all = scopes.intersection(&held) == held;
         let tally = &mut *self.shared.tally.lock();
         for (set, backlogs) in &mut tally.sets {
-            if if *set == ANY_SCOPES { has_all } else { set.iter().all(|scope| scopes.contains(*scope)) } {
+            if if *set == ANY_SCOPES {
+                has_all
+            } else {
+                set.iter().all(|scope| scopes.contains(*scope))
+            } {
                 for backlog in &mut backlogs[..=reached as usize] {
                     tally.is_unsaved |= backlog.clear_through(sequence);
                 }

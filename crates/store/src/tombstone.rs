@@ -17,7 +17,10 @@ use crate::placer::Placer;
 use crate::rewrite::Rewriter;
 use crate::snapshot::row_key;
 use crate::summary::Set;
-use crate::{Cell, ColumnId, Document, Horizon, Place, Position, Result, RowKey, ScopeId, Snapshot, Store, Summary};
+use crate::{
+    Cell, ColumnId, Document, Horizon, Place, Position, Result, RowKey, ScopeId, Snapshot, Store,
+    Summary,
+};
 use crate::{TableId, WriterId, keys};
 
 /// How many tombstones are collected in one turn at the commit lock.
@@ -63,13 +66,18 @@ pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) 
     key.table >= TableId::FIRST_USER
         && (document.cell_in(scope, ColumnId::DELETED).is_some()
             || document.cell_in(scope, ColumnId::LOCATION).is_none())
-        && !document.cells().iter().any(|cell| cell.scope == scope && must_stay(cell))
+        && !document
+            .cells()
+            .iter()
+            .any(|cell| cell.scope == scope && must_stay(cell))
 }
 
 impl Snapshot {
     /// The exact number of tombstones in `scope`.
     pub fn tombstone_count(&self, scope: ScopeId) -> Result<u64> {
-        let stored = self.read(&Set::Tombstones.key(scope, 128, 0), Summary::decode)?.transpose()?;
+        let stored = self
+            .read(&Set::Tombstones.key(scope, 128, 0), Summary::decode)?
+            .transpose()?;
         Ok(stored.unwrap_or_default().count)
     }
 
@@ -80,30 +88,47 @@ impl Snapshot {
             let (key, document) = grave?;
             if let Some(scope) = awaiting(key, &document) {
                 let cutoff = cutoffs.entry(scope).or_default();
-                document.cells().iter().for_each(|cell| cutoff.extend(cell.place));
+                document
+                    .cells()
+                    .iter()
+                    .for_each(|cell| cutoff.extend(cell.place));
             }
         }
         Ok(cutoffs)
     }
 
     fn all_graves(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + use<> {
-        self.scan_prefix(&[keys::GRAVE], 0).decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
+        self.scan_prefix(&[keys::GRAVE], 0)
+            .decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
     }
 }
 
 fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document) -> bool {
     let cutoff = awaiting(key, document).and_then(|scope| cutoffs.get(&scope));
-    cutoff.is_some_and(|cutoff| document.cells().iter().all(|cell| cutoff.includes(cell.place)))
+    cutoff.is_some_and(|cutoff| {
+        document
+            .cells()
+            .iter()
+            .all(|cell| cutoff.includes(cell.place))
+    })
 }
 
 impl Store {
     /// Removes the tombstones that `cutoffs` mark off, while commits go on, and says how many they were.
     pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
         let graves = self.snapshot().all_graves();
-        let mut due = graves.filter(|grave| grave.as_ref().map_or(true, |(key, row)| is_due(cutoffs, *key, row)));
+        let mut due = graves.filter(|grave| {
+            grave
+                .as_ref()
+                .map_or(true, |(key, row)| is_due(cutoffs, *key, row))
+        });
         let mut count = 0;
         loop {
-            let rows = due.by_ref().take(AT_ONCE).map(|grave| Ok(grave?.0)).collect::<Result<Vec<_>>>()?;
+            let rows = due
+                .by_ref()
+                .take(AT_ONCE)
+                .map(|grave| Ok(grave?.0))
+                .collect::<Result<Vec<_>>>()?;
             if rows.is_empty() {
                 return Ok(count);
             }
@@ -124,9 +149,27 @@ impl Store {
             let document = document?;
             if is_due(cutoffs, *key, &document) {
                 out.row(&**now.schema(), *key, &document, Document::EMPTY);
-                for Cell { scope, column, version, place, .. } in document.cells() {
-                    let inserted = if *column == ColumnId::LOCATION { version.time.micros } else { 0 };
-                    placer.raise_horizon(*scope, place.writer, Horizon { position: place.position, inserted });
+                for Cell {
+                    scope,
+                    column,
+                    version,
+                    place,
+                    ..
+                } in document.cells()
+                {
+                    let inserted = if *column == ColumnId::LOCATION {
+                        version.time.micros
+                    } else {
+                        0
+                    };
+                    placer.raise_horizon(
+                        *scope,
+                        place.writer,
+                        Horizon {
+                            position: place.position,
+                            inserted,
+                        },
+                    );
                 }
                 count += 1;
             }

@@ -1,7 +1,8 @@
 //! How RocksDB is set up, and why. `journal/storage-engine.md` has the measurements.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompactionStyle, DBCompressionType,
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompactionStyle,
+    DBCompressionType,
 };
 use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform};
 
@@ -23,7 +24,11 @@ pub(crate) enum Pace {
 
 impl Pace {
     pub(crate) fn files_put_off(&self) -> u64 {
-        if let Self::Rush { files } = self { *files as u64 * RUSH_PUBLISHES } else { 0 }
+        if let Self::Rush { files } = self {
+            *files as u64 * RUSH_PUBLISHES
+        } else {
+            0
+        }
     }
 
     /// Every publish scatters index entries over the whole key space, so levelled compaction would rewrite a whole level for
@@ -31,10 +36,19 @@ impl Pace {
     pub(crate) fn options(&self) -> [(&'static str, String); 2] {
         // A tier is merged with the newer ones unless it is `ratio` per cent larger than they are together, and everything is
         // merged once the newer tiers come to `excess` per cent of the oldest.
-        let (ratio, excess) = if let Self::Usual = self { (20, 100) } else { (1, 400) };
+        let (ratio, excess) = if let Self::Usual = self {
+            (20, 100)
+        } else {
+            (1, 400)
+        };
         let (least, most) = (5 + self.files_put_off(), 8 + 2 * self.files_put_off());
-        let tiers = format!("{{size_ratio={ratio};max_size_amplification_percent={excess};max_read_amp={most}}}");
-        [("level0_file_num_compaction_trigger", least.to_string()), ("compaction_options_universal", tiers)]
+        let tiers = format!(
+            "{{size_ratio={ratio};max_size_amplification_percent={excess};max_read_amp={most}}}"
+        );
+        [
+            ("level0_file_num_compaction_trigger", least.to_string()),
+            ("compaction_options_universal", tiers),
+        ]
     }
 }
 
@@ -47,7 +61,9 @@ pub(crate) fn caches(bytes: usize) -> (Cache, Pages) {
     let mut resized = blocks.clone();
     (
         blocks,
-        Pages::new(both - blocks_min, move |pages| resized.set_capacity(both.saturating_sub(pages).max(blocks_min))),
+        Pages::new(both - blocks_min, move |pages| {
+            resized.set_capacity(both.saturating_sub(pages).max(blocks_min))
+        }),
     )
 }
 
@@ -65,9 +81,13 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
 
     // Preallocation would cost each empty node 76 MB of disk. The limit on merges below, unless it is strict, is given up
     // whenever the sum is not cached, and every commit then walks all the additions before it.
-    let compaction = Pace::Usual.options().map(|(name, value)| format!("{name}={value};")).concat();
-    let mut options = rocksdb::Options::default()
-        .get_options_from_string(compaction + "allow_fallocate=false;strict_max_successive_merges=true")?;
+    let compaction = Pace::Usual
+        .options()
+        .map(|(name, value)| format!("{name}={value};"))
+        .concat();
+    let mut options = rocksdb::Options::default().get_options_from_string(
+        compaction + "allow_fallocate=false;strict_max_successive_merges=true",
+    )?;
     options.create_if_missing(true);
     options.set_block_based_table_factory(&blocks);
     options.set_compression_type(DBCompressionType::Lz4);
@@ -117,10 +137,18 @@ pub(crate) fn reading_options() -> rocksdb::Options {
 /// A bucket whose items have all been overwritten or deleted would otherwise leave its key behind for ever.
 fn drop_void_summaries(_level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
     let is_void = keys::is_additive(key) && value == Summary::EMPTY.encode();
-    if is_void { CompactionDecision::Remove } else { CompactionDecision::Keep }
+    if is_void {
+        CompactionDecision::Remove
+    } else {
+        CompactionDecision::Keep
+    }
 }
 
 fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
-    let total: Result<Summary> = stored.into_iter().chain(operands).map(Summary::decode).sum();
+    let total: Result<Summary> = stored
+        .into_iter()
+        .chain(operands)
+        .map(Summary::decode)
+        .sum();
     total.ok().map(|total| total.encode().to_vec())
 }

@@ -35,18 +35,26 @@ impl Level {
     /// Whether the list of files is shorter than it has been.
     pub(crate) fn is_list_cut_short(self, rows: &Path) -> bool {
         let length = |list: PathBuf| fs::metadata(list).map_or(0, |metadata| metadata.len());
-        current_list(rows).is_ok_and(|(number, list)| number == self.list_number && length(list) < self.list_length)
+        current_list(rows).is_ok_and(|(number, list)| {
+            number == self.list_number && length(list) < self.list_length
+        })
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (numbers, checksum) = bytes.split_last_chunk()?;
         let mut reader = Reader(numbers);
-        let level = Self { sequence: reader.u64()?, list_number: reader.u64()?, list_length: reader.u64()? };
+        let level = Self {
+            sequence: reader.u64()?,
+            list_number: reader.u64()?,
+            list_length: reader.u64()?,
+        };
         (crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum)).then_some(level)
     }
 
     fn encode(self) -> Vec<u8> {
-        let mut bytes = [self.sequence, self.list_number, self.list_length].map(u64::to_be_bytes).concat();
+        let mut bytes = [self.sequence, self.list_number, self.list_length]
+            .map(u64::to_be_bytes)
+            .concat();
         bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
         bytes
     }
@@ -61,7 +69,11 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     pub(crate) fn new(rows: PathBuf) -> Self {
-        Self { rows, level: Level::default(), files: None }
+        Self {
+            rows,
+            level: Level::default(),
+            files: None,
+        }
     }
 
     /// All writes up to `sequence` are on disk. A failure here costs only a later check, so it fails no write.
@@ -85,8 +97,16 @@ impl Watermark {
 
     fn open(&mut self) -> io::Result<(File, File)> {
         let (list_number, list) = current_list(&self.rows)?;
-        self.level = Level { list_number, list_length: 0, ..self.level };
-        let own = File::options().write(true).create(true).truncate(false).open(self.rows.join(WATERMARK))?;
+        self.level = Level {
+            list_number,
+            list_length: 0,
+            ..self.level
+        };
+        let own = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.rows.join(WATERMARK))?;
         Ok((own, File::open(list)?))
     }
 }
@@ -94,6 +114,12 @@ impl Watermark {
 /// The number and the path of the list of files that is in use.
 pub(crate) fn current_list(rows: &Path) -> io::Result<(u64, PathBuf)> {
     let name = fs::read_to_string(rows.join("CURRENT"))?;
-    let number = name.trim_end().strip_prefix(LIST_PREFIX).and_then(|number| number.parse().ok());
-    Ok((number.ok_or(io::ErrorKind::InvalidData)?, rows.join(name.trim_end())))
+    let number = name
+        .trim_end()
+        .strip_prefix(LIST_PREFIX)
+        .and_then(|number| number.parse().ok());
+    Ok((
+        number.ok_or(io::ErrorKind::InvalidData)?,
+        rows.join(name.trim_end()),
+    ))
 }

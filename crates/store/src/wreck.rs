@@ -41,11 +41,22 @@ impl Wreck {
         // Names are numbers that rise, and a log is newer than any table.
         files.sort_by_key(|file| (is_log(file), file.as_os_str().len(), file.clone()));
 
-        let whole =
-            (!is_list_damaged(&copy)).then(|| DB::open_for_read_only(&reading_options(), &copy, false).ok()).flatten();
+        let whole = (!is_list_damaged(&copy))
+            .then(|| DB::open_for_read_only(&reading_options(), &copy, false).ok())
+            .flatten();
         let is_repaired = whole.is_none();
-        let whole = if is_repaired { repair(&files, &workshop.path().join("whole"))? } else { whole };
-        Ok(Self { whole, is_repaired, parts: OnceCell::new(), files, workshop })
+        let whole = if is_repaired {
+            repair(&files, &workshop.path().join("whole"))?
+        } else {
+            whole
+        };
+        Ok(Self {
+            whole,
+            is_repaired,
+            parts: OnceCell::new(),
+            files,
+            workshop,
+        })
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -54,20 +65,33 @@ impl Wreck {
 
     /// Calls `visit` with each readable key in `space` and its value, not always in order. Where damage hides which value
     /// of a key is the latest, it gets all that can be read, oldest first.
-    pub(crate) fn scan(&self, space: u8, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        let gaps = self.whole.as_ref().map_or(Ok(Vec::new()), |whole| scan(whole, space, &mut visit))?;
+    pub(crate) fn scan(
+        &self,
+        space: u8,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let gaps = self
+            .whole
+            .as_ref()
+            .map_or(Ok(Vec::new()), |whole| scan(whole, space, &mut visit))?;
         if gaps.is_empty() && !self.is_repaired {
             return Ok(());
         }
-        let is_hidden =
-            |key: &[u8]| self.is_repaired || gaps.iter().any(|gap| &gap.start[..] <= key && key < &gap.end[..]);
+        let is_hidden = |key: &[u8]| {
+            self.is_repaired
+                || gaps
+                    .iter()
+                    .any(|gap| &gap.start[..] <= key && key < &gap.end[..])
+        };
         for part in self.parts()? {
             scan(part, space, &mut |key, value| {
                 if !is_hidden(key) {
                     return Ok(());
                 }
                 match self.whole.as_ref().map(|whole| whole.get(key)) {
-                    Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => Ok(()),
+                    Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => {
+                        Ok(())
+                    }
                     // An old form of a row loses when it is merged, but a login that was dropped must not come back.
                     Some(Ok(None)) if space == keys::LOCAL => Ok(()),
                     _ => visit(key, value),
@@ -85,8 +109,16 @@ impl Wreck {
         for (number, file) in self.files.iter().enumerate() {
             let folder = |kind| self.workshop.path().join(format!("{kind}-{number}"));
             // A repair takes only the files that RocksDB wrote by itself, and ingestion only the others.
-            let ingested = if is_log(file) { None } else { ingest(file, &folder("ingested"))? };
-            parts.extend(if ingested.is_some() { ingested } else { repair([file], &folder("repaired"))? });
+            let ingested = if is_log(file) {
+                None
+            } else {
+                ingest(file, &folder("ingested"))?
+            };
+            parts.extend(if ingested.is_some() {
+                ingested
+            } else {
+                repair([file], &folder("repaired"))?
+            });
         }
         Ok(self.parts.get_or_init(|| parts))
     }
@@ -120,7 +152,8 @@ fn repair<'a>(files: impl IntoIterator<Item = &'a PathBuf>, folder: &Path) -> Re
         link(file, &folder.join(file.file_name().unwrap_or_default()))?;
     }
     unless_damaged(
-        DB::repair(&reading_options(), folder).and_then(|()| DB::open_for_read_only(&reading_options(), folder, false)),
+        DB::repair(&reading_options(), folder)
+            .and_then(|()| DB::open_for_read_only(&reading_options(), folder, false)),
     )
 }
 
@@ -136,7 +169,10 @@ fn ingest(file: &Path, folder: &Path) -> Result<Option<DB>> {
 /// A full disk must not be taken for damage, since the salvage would then go ahead without the file.
 fn unless_damaged(opened: Result<DB, rocksdb::Error>) -> Result<Option<DB>> {
     match opened {
-        Err(error) if error.kind() == rocksdb::ErrorKind::IOError && Error::at_opening(error.clone()).is_bad_disk() => {
+        Err(error)
+            if error.kind() == rocksdb::ErrorKind::IOError
+                && Error::at_opening(error.clone()).is_bad_disk() =>
+        {
             Err(error.into())
         }
         opened => Ok(opened.ok()),
@@ -144,7 +180,11 @@ fn unless_damaged(opened: Result<DB, rocksdb::Error>) -> Result<Option<DB>> {
 }
 
 /// Visits the keys in `space` that a scan can reach. Returns the gaps, by the keys on either side of each.
-fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<Vec<Range<Vec<u8>>>> {
+fn scan(
+    db: &DB,
+    space: u8,
+    visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>,
+) -> Result<Vec<Range<Vec<u8>>>> {
     let (mut last, mut forward, mut gaps) = (vec![space], seek(db, &[space]), Vec::new());
     loop {
         while let Some((key, value)) = forward.item().filter(|(key, _)| key[0] == space) {
@@ -156,7 +196,9 @@ fn scan(db: &DB, space: u8, visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>) 
             return Ok(gaps);
         }
         // Leap ever further until a key can be read, then walk back to the far edge of the damage.
-        let landing = leaps(&last).into_iter().find(|start| seek(db, start).status().is_ok());
+        let landing = leaps(&last)
+            .into_iter()
+            .find(|start| seek(db, start).status().is_ok());
         let landing = landing.unwrap_or_else(|| vec![space + 1]);
         let (mut backward, mut edge) = (db.raw_iterator(), landing.clone());
         backward.seek_for_prev(&landing);
@@ -185,8 +227,12 @@ fn seek<'a>(db: &'a DB, start: &[u8]) -> DBRawIterator<'a> {
 fn leaps(key: &[u8]) -> Vec<Vec<u8>> {
     let mut padded = key.to_vec();
     padded.resize(STEPPED_BYTES, 0);
-    let steps = (1..STEPPED_BYTES).rev().flat_map(|byte| (0..8).map(move |bit| (byte, 1u8 << bit)));
+    let steps = (1..STEPPED_BYTES)
+        .rev()
+        .flat_map(|byte| (0..8).map(move |bit| (byte, 1u8 << bit)));
     // Setting a clear bit and clearing all below it rounds up to the next such boundary.
     let clear = steps.filter(|(byte, bit)| padded[*byte] & bit == 0);
-    clear.map(|(byte, bit)| [&padded[..byte], &[(padded[byte] | bit) & !(bit - 1)]].concat()).collect()
+    clear
+        .map(|(byte, bit)| [&padded[..byte], &[(padded[byte] | bit) & !(bit - 1)]].concat())
+        .collect()
 }

@@ -47,17 +47,30 @@ impl Audit {
     }
 
     /// `scopes`, here and below, are those that both nodes read.
-    pub fn start(&mut self, snapshot: Snapshot, scopes: Holdings, now: Instant) -> Result<Option<Body>> {
+    pub fn start(
+        &mut self,
+        snapshot: Snapshot,
+        scopes: Holdings,
+        now: Instant,
+    ) -> Result<Option<Body>> {
         self.postpone(now);
         if self.is_repairing() {
             return Ok(None);
         }
         self.sent += 1;
         let shown = Shown::new(snapshot, &scopes)?;
-        let listed = shown.scopes.iter().filter(|_| self.sent.is_multiple_of(THOROUGH_EVERY));
-        let each =
-            listed.map(|scope| Ok((*scope, fingerprints(&shown.snapshot, &[*scope])?))).collect::<Result<_>>()?;
-        Ok(Some(Body::Audit { scopes, whole: fingerprints(&shown.snapshot, &shown.scopes)?, each }))
+        let listed = shown
+            .scopes
+            .iter()
+            .filter(|_| self.sent.is_multiple_of(THOROUGH_EVERY));
+        let each = listed
+            .map(|scope| Ok((*scope, fingerprints(&shown.snapshot, &[*scope])?)))
+            .collect::<Result<_>>()?;
+        Ok(Some(Body::Audit {
+            scopes,
+            whole: fingerprints(&shown.snapshot, &shown.scopes)?,
+            each,
+        }))
     }
 
     /// Compares the peer's fingerprints with ours, and starts a repair if they call for one.
@@ -71,7 +84,8 @@ impl Audit {
             return Ok(None);
         }
         let mut shown = Shown::new(snapshot, &audited)?;
-        let is_damaged = |ours: Fingerprints, theirs: Fingerprints| ours.heads == theirs.heads && ours != theirs;
+        let is_damaged =
+            |ours: Fingerprints, theirs: Fingerprints| ours.heads == theirs.heads && ours != theirs;
         if !is_damaged(fingerprints(&shown.snapshot, &shown.scopes)?, whole) {
             let mut damaged = Vec::new();
             for scope in shown.scopes {
@@ -93,7 +107,10 @@ impl Audit {
         let Fingerprints { heads, .. } = fingerprints(&shown.snapshot, &shown.scopes)?;
         let subject = Some((shown.scopes.clone(), heads));
         let turn = self.descend(shown, heads).open(Vec::new())?;
-        Ok(Some(Body::Repair { subject, turn: turn.encode() }))
+        Ok(Some(Body::Repair {
+            subject,
+            turn: turn.encode(),
+        }))
     }
 
     /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing, and a later one
@@ -105,10 +122,14 @@ impl Audit {
         (damaged, heads): (Vec<ScopeId>, u64),
     ) -> Result<bool> {
         if self.descent.is_some() {
-            return Err(Error::Malformed("a repair begins before the last has ended"));
+            return Err(Error::Malformed(
+                "a repair begins before the last has ended",
+            ));
         }
         let mut shown = Shown::new(snapshot, scopes)?;
-        shown.scopes.retain(|scope| damaged.binary_search(scope).is_ok());
+        shown
+            .scopes
+            .retain(|scope| damaged.binary_search(scope).is_ok());
         let is_still = fingerprints(&shown.snapshot, &shown.scopes)?.heads == heads;
         self.descend(shown, heads);
         Ok(is_still)
@@ -116,9 +137,16 @@ impl Audit {
 
     /// Takes a turn of the descent, and hands its result to `outflow` if that was the last.
     pub fn take_turn(&mut self, turn: Turn, outflow: &mut Outflow) -> Result<Option<Turn>> {
-        let descent = self.descent.as_mut().ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        let descent = self
+            .descent
+            .as_mut()
+            .ok_or(Error::Malformed("it answers nothing that was sent"))?;
         let reply = descent.receive(turn, Vec::new)?;
-        if let Some((set, owed)) = self.descent.take_if(|descent| descent.is_finished()).map(Descent::into_result) {
+        if let Some((set, owed)) = self
+            .descent
+            .take_if(|descent| descent.is_finished())
+            .map(Descent::into_result)
+        {
             outflow.send_repair(set.shown.snapshot, owed.into_keys())?;
             self.repairs += 1;
         }
@@ -127,7 +155,8 @@ impl Audit {
 
     fn descend(&mut self, shown: Shown, salt: u64) -> &mut Descent<ItemSet> {
         self.compared = shown.snapshot.sequence();
-        self.descent.insert(Descent::new(ItemSet { shown, salt }, salt))
+        self.descent
+            .insert(Descent::new(ItemSet { shown, salt }, salt))
     }
 }
 
@@ -137,5 +166,8 @@ fn fingerprints(snapshot: &Snapshot, scopes: &[ScopeId]) -> Result<Fingerprints>
         heads += snapshot.head_summary(*scope, ALL_WRITERS)?;
         items += snapshot.summary(*scope, Place::MIN..=Place::MAX)?;
     }
-    Ok(Fingerprints { heads: shorten(heads, 0), items: shorten(items, 0) })
+    Ok(Fingerprints {
+        heads: shorten(heads, 0),
+        items: shorten(items, 0),
+    })
 }

@@ -20,7 +20,8 @@ pub trait Authority: Send + Sync {
 
     /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's word is worth nothing.
     fn may_take_over(&self, peer: &NodeId) -> bool {
-        self.rights(peer).is_some_and(|rights| rights.read == Holdings::Everything)
+        self.rights(peer)
+            .is_some_and(|rights| rights.read == Holdings::Everything)
     }
 
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this one may change.
@@ -67,5 +68,7 @@ pub trait Review: Send + Sync {
 
 /// Whether the peer's word alone moves a row between scopes. That takes a node that may write everywhere.
 pub(crate) fn is_believed(authority: &dyn Authority, peer: &NodeId) -> bool {
-    authority.rights(peer).is_some_and(|rights| rights.write == Holdings::Everything)
+    authority
+        .rights(peer)
+        .is_some_and(|rights| rights.write == Holdings::Everything)
 }

@@ -19,11 +19,13 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// About `rows` rows' worth of `entries`, and all small ones. Both lists are in the order of arrival.
     pub fn portion<'a>(&mut self, entries: &[&'a Entry], rows: u64) -> Vec<&'a Entry> {
-        let (large, mut portion): (Vec<&Entry>, Vec<&Entry>) = entries.iter().partition(|it| it.piece.is_on_disk);
+        let (large, mut portion): (Vec<&Entry>, Vec<&Entry>) =
+            entries.iter().partition(|it| it.piece.is_on_disk);
         let mut waiting = Vec::from_iter(large.into_iter().map(|entry| (main_scope(entry), entry)));
         let mut taken = 0u64;
         while taken < rows
-            && let Some(index) = (0..waiting.len()).min_by_key(|index| self.served.get(&waiting[*index].0))
+            && let Some(index) =
+                (0..waiting.len()).min_by_key(|index| self.served.get(&waiting[*index].0))
         {
             let (scope, entry) = waiting.remove(index);
             let served = self.served.entry(scope).or_default();
@@ -40,5 +42,11 @@ impl Backlog {
 }
 
 fn main_scope(entry: &Entry) -> ScopeId {
-    entry.piece.manifest.spans.iter().max_by_key(|span| span.len()).map_or(ScopeId::GLOBAL, |span| span.lane.0)
+    entry
+        .piece
+        .manifest
+        .spans
+        .iter()
+        .max_by_key(|span| span.len())
+        .map_or(ScopeId::GLOBAL, |span| span.lane.0)
 }

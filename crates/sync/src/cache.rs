@@ -44,29 +44,52 @@ const SLOT_BYTES: usize = 256;
 
 impl ChunkCache {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, contents: Mutex::default() }
+        Self {
+            capacity,
+            contents: Mutex::default(),
+        }
     }
 
     /// The chunk of `span` for the snapshot numbered `sequence`.
-    pub fn get(&self, span: Span, sequence: u64, encode: impl FnOnce() -> Result<Encoded>) -> Result<Encoded> {
+    pub fn get(
+        &self,
+        span: Span,
+        sequence: u64,
+        encode: impl FnOnce() -> Result<Encoded>,
+    ) -> Result<Encoded> {
         let mut contents = self.contents.lock();
-        let (slot, usable) = (contents.slots.entry(span).or_default().clone(), contents.oldest_sequence..=sequence);
+        let (slot, usable) = (
+            contents.slots.entry(span).or_default().clone(),
+            contents.oldest_sequence..=sequence,
+        );
         drop(contents);
         let mut slot = slot.lock();
-        if let Some((_, encoded)) = slot.as_ref().filter(|(made_at, _)| usable.contains(made_at)) {
+        if let Some((_, encoded)) = slot
+            .as_ref()
+            .filter(|(made_at, _)| usable.contains(made_at))
+        {
             return Ok(encoded.clone());
         }
         let encoded = encode();
-        *slot =
-            encoded.clone().ok().filter(|encoded| encoded.cut_short_at.is_none()).map(|encoded| (sequence, encoded));
-        self.account(span, SLOT_BYTES + slot.as_ref().map_or(0, |(_, encoded)| encoded.chunk.len()));
+        *slot = encoded
+            .clone()
+            .ok()
+            .filter(|encoded| encoded.cut_short_at.is_none())
+            .map(|encoded| (sequence, encoded));
+        self.account(
+            span,
+            SLOT_BYTES + slot.as_ref().map_or(0, |(_, encoded)| encoded.chunk.len()),
+        );
         encoded
     }
 
     /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes
     /// dropped.
     pub fn clear(&self, sequence: u64) {
-        *self.contents.lock() = Contents { oldest_sequence: sequence, ..Contents::default() };
+        *self.contents.lock() = Contents {
+            oldest_sequence: sequence,
+            ..Contents::default()
+        };
     }
 
     fn account(&self, span: Span, bytes: usize) {
@@ -92,10 +115,25 @@ mod tests {
     fn a_chunk_serves_later_snapshots_until_it_is_cleared_or_crowded_out() {
         let cache = ChunkCache::new(4 * SLOT_BYTES);
         let made_at = |from, sequence| {
-            let span = Span { lane: (ScopeId::GLOBAL, WriterId(1)), from, to: from + 1 };
-            cache.get(span, sequence, || Ok(Encoded { items: sequence as usize, ..Encoded::default() })).unwrap().items
+            let span = Span {
+                lane: (ScopeId::GLOBAL, WriterId(1)),
+                from,
+                to: from + 1,
+            };
+            cache
+                .get(span, sequence, || {
+                    Ok(Encoded {
+                        items: sequence as usize,
+                        ..Encoded::default()
+                    })
+                })
+                .unwrap()
+                .items
         };
-        assert_eq!([5, 6, 4, 6].map(|sequence| made_at(0, sequence)), [5, 5, 4, 4]);
+        assert_eq!(
+            [5, 6, 4, 6].map(|sequence| made_at(0, sequence)),
+            [5, 5, 4, 4]
+        );
         cache.clear(7);
         assert_eq!([6, 7, 8].map(|sequence| made_at(0, sequence)), [6, 7, 7]);
         (1..5).for_each(|from| _ = made_at(from, 8));

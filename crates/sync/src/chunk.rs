@@ -81,9 +81,16 @@ impl Form {
     /// `None` for no cell.
     fn from_number(number: i64) -> Option<Self> {
         use Layout::*;
-        let layout = *[Empty, Tag, Integer, String, Home, Child].get((number as usize & 7).checked_sub(1)?)?;
+        let layout = *[Empty, Tag, Integer, String, Home, Child]
+            .get((number as usize & 7).checked_sub(1)?)?;
         let age = *[Age::Newest, Age::Older, Age::AsBefore].get(number as usize >> 3 & 3)?;
-        Some(Self { layout, age, erased: number & 1 << 5 != 0, sealed: number & 1 << 6 != 0, tag: (number >> 7) as u8 })
+        Some(Self {
+            layout,
+            age,
+            erased: number & 1 << 5 != 0,
+            sealed: number & 1 << 6 != 0,
+            tag: (number >> 7) as u8,
+        })
     }
 }
 

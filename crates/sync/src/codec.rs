@@ -29,13 +29,18 @@ pub(crate) fn unseal(frame: &[u8]) -> Result<&[u8]> {
     if frame.len() > MAX_FRAME_BYTES {
         return Err(Error::Malformed("it is too large"));
     }
-    let (sealed, checksum) = frame.split_last_chunk::<CHECKSUM_BYTES>().ok_or(TRUNCATED)?;
+    let (sealed, checksum) = frame
+        .split_last_chunk::<CHECKSUM_BYTES>()
+        .ok_or(TRUNCATED)?;
     if blake3::hash(sealed).as_bytes()[..CHECKSUM_BYTES] != *checksum {
         return Err(Error::Malformed("its checksum is wrong"));
     }
     match sealed.split_last().ok_or(TRUNCATED)? {
         (&PROTOCOL_VERSION, body) => Ok(body),
-        (&theirs, _) => Err(Error::Version { ours: PROTOCOL_VERSION, theirs }),
+        (&theirs, _) => Err(Error::Version {
+            ours: PROTOCOL_VERSION,
+            theirs,
+        }),
     }
 }
 
@@ -152,6 +157,10 @@ impl<'a> Reader<'a> {
     }
 
     pub fn finish(&self) -> Result<()> {
-        if self.is_empty() { Ok(()) } else { Err(Error::Malformed("it has bytes left over")) }
+        if self.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::Malformed("it has bytes left over"))
+        }
     }
 }

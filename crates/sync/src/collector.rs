@@ -47,10 +47,23 @@ impl Collector {
     pub fn load(snapshot: &Snapshot) -> Result<Self> {
         let (mut scopes, mut records) = (BTreeMap::<_, RollCall>::new(), snapshot.locals(PREFIX));
         while let Some((key, value)) = records.advance()? {
-            scopes.extend(postcard::from_bytes(&key[PREFIX.len()..]).ok().zip(postcard::from_bytes(value).ok()));
+            scopes.extend(
+                postcard::from_bytes(&key[PREFIX.len()..])
+                    .ok()
+                    .zip(postcard::from_bytes(value).ok()),
+            );
         }
-        let edition = scopes.values().map(|call| call.changed_in).max().unwrap_or(0);
-        Ok(Self { scopes, edition, saved: edition, ..Self::default() })
+        let edition = scopes
+            .values()
+            .map(|call| call.changed_in)
+            .max()
+            .unwrap_or(0);
+        Ok(Self {
+            scopes,
+            edition,
+            saved: edition,
+            ..Self::default()
+        })
     }
 
     /// Runs `change` with the next edition, which counts only if it changes anything.
@@ -69,7 +82,11 @@ impl Replica {
         let edition = self.collector.lock().edition;
         self.start_calls(interval);
         let due = self.take_due();
-        let count = if due.is_empty() { 0 } else { self.store.collect(&due)? };
+        let count = if due.is_empty() {
+            0
+        } else {
+            self.store.collect(&due)?
+        };
         if count > 0 {
             self.chunks.clear(self.store.snapshot().sequence());
         }
@@ -84,11 +101,18 @@ impl Replica {
     /// The scopes that have tombstones here, or whose roll call others wait for.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());
-        let members = if self.is_depot(&self.store.node()) { self.authority.members() } else { Vec::new() };
+        let members = if self.is_depot(&self.store.node()) {
+            self.authority.members()
+        } else {
+            Vec::new()
+        };
         for scope in snapshot.scopes()? {
             let (tombstones, collector) = (snapshot.tombstone_count(scope)?, self.collector.lock());
             let call = collector.scopes.get(&scope).filter(|call| call.is_wanted());
-            let waiting_for = Vec::from_iter(call.into_iter().flat_map(|call| self.silent(scope, call, &members)));
+            let waiting_for = Vec::from_iter(
+                call.into_iter()
+                    .flat_map(|call| self.silent(scope, call, &members)),
+            );
             if tombstones > 0 || !waiting_for.is_empty() {
                 collections.push(Collection {
                     scope,
@@ -102,7 +126,9 @@ impl Replica {
     }
 
     fn is_depot(&self, node: &NodeId) -> bool {
-        self.authority.rights(node).is_some_and(|rights| rights.read == Holdings::Everything)
+        self.authority
+            .rights(node)
+            .is_some_and(|rights| rights.read == Holdings::Everything)
     }
 
     fn clock(&self) -> u64 {
@@ -110,15 +136,28 @@ impl Replica {
     }
 
     /// The other members that hold `scope` and have not answered.
-    fn silent(&self, scope: ScopeId, call: &RollCall, members: &[(NodeId, Holdings)]) -> impl Iterator<Item = NodeId> {
-        let (own, holders) = (self.store.node(), members.iter().filter(move |(_, reads)| reads.contains(scope)));
-        holders.map(|(node, _)| *node).filter(move |node| *node != own && !call.has_answered(node))
+    fn silent(
+        &self,
+        scope: ScopeId,
+        call: &RollCall,
+        members: &[(NodeId, Holdings)],
+    ) -> impl Iterator<Item = NodeId> {
+        let (own, holders) = (
+            self.store.node(),
+            members
+                .iter()
+                .filter(move |(_, reads)| reads.contains(scope)),
+        );
+        holders
+            .map(|(node, _)| *node)
+            .filter(move |node| *node != own && !call.has_answered(node))
     }
 
     fn start_calls(&self, interval: Duration) {
         let (clock, collector) = (self.clock(), self.collector.lock());
         let (looked_at, pause) = collector.looked;
-        let is_time = clock.abs_diff(looked_at) >= pause && collector.scopes.values().any(RollCall::is_wanted);
+        let is_time = clock.abs_diff(looked_at) >= pause
+            && collector.scopes.values().any(RollCall::is_wanted);
         drop(collector);
         if !is_time || *self.store.snapshot().holdings() != Holdings::Everything {
             return;
@@ -129,14 +168,21 @@ impl Replica {
             return;
         }
         // One interval passes between two looks anyway.
-        let pause = (interval * (members.len() as u32 / MEMBERS_AT_FULL_PACE).saturating_sub(1)).as_micros() as u64;
+        let pause = (interval * (members.len() as u32 / MEMBERS_AT_FULL_PACE).saturating_sub(1))
+            .as_micros() as u64;
         let mut collector = self.collector.lock();
         collector.looked = (clock, pause);
         let is_over = |(scope, call): &(&ScopeId, &RollCall)| {
             let has_lasted = clock.abs_diff(call.since) >= pause / 2;
             call.is_wanted() && has_lasted && self.silent(**scope, call, &members).next().is_none()
         };
-        for scope in Vec::from_iter(collector.scopes.iter().filter(is_over).map(|(scope, _)| *scope)) {
+        for scope in Vec::from_iter(
+            collector
+                .scopes
+                .iter()
+                .filter(is_over)
+                .map(|(scope, _)| *scope),
+        ) {
             collector.change(scope, |call, edition| call.start_next(edition, clock));
         }
     }
@@ -144,34 +190,57 @@ impl Replica {
     fn take_due(&self) -> BTreeMap<ScopeId, Cutoff> {
         let mut collector = self.collector.lock();
         let scopes = Vec::from_iter(collector.scopes.keys().copied()).into_iter();
-        scopes.filter_map(|scope| Some((scope, collector.change(scope, RollCall::take_due)?))).collect()
+        scopes
+            .filter_map(|scope| Some((scope, collector.change(scope, RollCall::take_due)?)))
+            .collect()
     }
 
     fn wait_for_new_tombstones(&self) -> Result<()> {
         let (snapshot, mut scopes) = (self.store.snapshot(), Vec::new());
-        if self.collector.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence()) {
+        if self.collector.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence())
+        {
             return Ok(());
         }
         for scope in snapshot.scopes()? {
-            let is_waiting = self.collector.lock().scopes.get(&scope).is_some_and(RollCall::is_waiting);
+            let is_waiting = self
+                .collector
+                .lock()
+                .scopes
+                .get(&scope)
+                .is_some_and(RollCall::is_waiting);
             scopes.extend((!is_waiting && snapshot.tombstone_count(scope)? > 0).then_some(scope));
         }
         if scopes.is_empty() {
             return Ok(());
         }
         let (mut cutoffs, clock) = (snapshot.cutoffs()?, self.clock());
-        for (scope, cutoff) in scopes.into_iter().filter_map(|scope| Some((scope, cutoffs.remove(&scope)?))) {
-            self.collector.lock().change(scope, |call, edition| call.wait_for(cutoff, edition, clock));
+        for (scope, cutoff) in scopes
+            .into_iter()
+            .filter_map(|scope| Some((scope, cutoffs.remove(&scope)?)))
+        {
+            self.collector
+                .lock()
+                .change(scope, |call, edition| call.wait_for(cutoff, edition, clock));
         }
         Ok(())
     }
 
     /// Tablets come by once a week, so a depot must not forget their answers whenever it starts.
     fn save_roll_calls(&self) -> Result<()> {
-        let (mut draft, collector) = (self.store.draft(&self.store.snapshot()), self.collector.lock());
-        for (scope, call) in collector.scopes.iter().filter(|(_, call)| call.changed_in > collector.saved) {
+        let (mut draft, collector) = (
+            self.store.draft(&self.store.snapshot()),
+            self.collector.lock(),
+        );
+        for (scope, call) in collector
+            .scopes
+            .iter()
+            .filter(|(_, call)| call.changed_in > collector.saved)
+        {
             let key = postcard::to_extend(scope, PREFIX.to_vec()).expect("scopes serialise");
-            draft.put_local(&key, &postcard::to_stdvec(call).expect("roll calls serialise"));
+            draft.put_local(
+                &key,
+                &postcard::to_stdvec(call).expect("roll calls serialise"),
+            );
         }
         let edition = collector.edition;
         drop(collector);
@@ -182,17 +251,26 @@ impl Replica {
     }
 
     /// `scopes` are those that the peer may speak of.
-    pub(crate) fn hear_roll_calls(&self, peer: &NodeId, scopes: &Holdings, news: Vec<News>) -> Result<()> {
+    pub(crate) fn hear_roll_calls(
+        &self,
+        peer: &NodeId,
+        scopes: &Holdings,
+        news: Vec<News>,
+    ) -> Result<()> {
         // A tablet can know of a call before this depot does, but is not believed that all answered the last.
         let may_lead = self.is_depot(peer) || !self.is_depot(&self.store.node());
         let (clock, snapshot, mut known) = (self.clock(), self.store.snapshot(), Vec::new());
         for news in news.into_iter().filter(|news| scopes.contains(news.scope)) {
-            known.extend((snapshot.head_summary(news.scope, ALL_WRITERS)?.count > 0).then_some(news));
+            known.extend(
+                (snapshot.head_summary(news.scope, ALL_WRITERS)?.count > 0).then_some(news),
+            );
         }
         let mut collector = self.collector.lock();
         let edition = collector.edition;
         for news in known {
-            collector.change(news.scope, |call, edition| call.hear(news, may_lead, edition, clock));
+            collector.change(news.scope, |call, edition| {
+                call.hear(news, may_lead, edition, clock)
+            });
         }
         if collector.edition > edition {
             (self.wake)();
@@ -212,15 +290,27 @@ pub(crate) struct Herald {
 }
 
 impl Herald {
-    pub fn next_message(&mut self, replica: &Replica, peer: &NodeId, outflow: &Outflow) -> Option<Body> {
+    pub fn next_message(
+        &mut self,
+        replica: &Replica,
+        peer: &NodeId,
+        outflow: &Outflow,
+    ) -> Option<Body> {
         if self.waiting.is_none() && outflow.is_live() {
             self.waiting = self.gather(replica, peer, &outflow.scopes);
         }
-        let (_, news) = self.waiting.take_if(|(sequence, _)| outflow.shown_sequence >= Some(*sequence))?;
+        let (_, news) = self
+            .waiting
+            .take_if(|(sequence, _)| outflow.shown_sequence >= Some(*sequence))?;
         Some(Body::RollCalls { news })
     }
 
-    fn gather(&mut self, replica: &Replica, peer: &NodeId, scopes: &Holdings) -> Option<(u64, Vec<News>)> {
+    fn gather(
+        &mut self,
+        replica: &Replica,
+        peer: &NodeId,
+        scopes: &Holdings,
+    ) -> Option<(u64, Vec<News>)> {
         let snapshot = replica.store.snapshot();
         if self.held.as_ref() != Some(snapshot.holdings()) {
             (self.told, self.held) = (0, Some(snapshot.holdings().clone()));
@@ -232,7 +322,10 @@ impl Herald {
         let own = replica.store.node();
         let own = (replica.is_depot(peer) || !replica.is_depot(&own)).then(|| initials(&own));
         let collector = replica.collector.lock();
-        let (told, snapshot) = (std::mem::replace(&mut self.told, collector.edition), replica.store.snapshot());
+        let (told, snapshot) = (
+            std::mem::replace(&mut self.told, collector.edition),
+            replica.store.snapshot(),
+        );
         let shared = collector
             .scopes
             .iter()

@@ -33,8 +33,13 @@ pub(crate) struct Point {
 
 impl Point {
     /// No member stands at the very last point, so this range has them all.
-    pub const ALL: Range<Point> =
-        Point { scope: ScopeId(0), place: Place::MIN }..Point { scope: ScopeId(u64::MAX), place: Place::MAX };
+    pub const ALL: Range<Point> = Point {
+        scope: ScopeId(0),
+        place: Place::MIN,
+    }..Point {
+        scope: ScopeId(u64::MAX),
+        place: Place::MAX,
+    };
 }
 
 /// A point, and what tells two members at that point apart. 0 stands for no member.
@@ -92,25 +97,43 @@ pub(crate) struct Descent<S> {
 
 impl<S: Set> Descent<S> {
     pub fn new(set: S, salt: u64) -> Self {
-        Self { set, salt, settled: BTreeMap::new(), owed: BTreeMap::new(), turns: 0, finished: false }
+        Self {
+            set,
+            salt,
+            settled: BTreeMap::new(),
+            owed: BTreeMap::new(),
+            turns: 0,
+            finished: false,
+        }
     }
 
     /// The first turn.
     pub fn open(&mut self, guesses: Vec<Point>) -> Result<Turn> {
         let mut turn = Turn::default();
         if self.set.summary(&Point::ALL)?.count <= S::LIST_LIMIT {
-            turn.claims.push((Point::ALL, Claim::Members(self.unsettled(&Point::ALL)?)));
+            turn.claims
+                .push((Point::ALL, Claim::Members(self.unsettled(&Point::ALL)?)));
         } else {
             turn.guesses = self.guess(guesses)?;
-            turn.claims.push((Point::ALL, Claim::Fingerprint(self.fingerprint(self.summary(&Point::ALL)?))));
+            turn.claims.push((
+                Point::ALL,
+                Claim::Fingerprint(self.fingerprint(self.summary(&Point::ALL)?)),
+            ));
         }
         Ok(turn)
     }
 
     /// Takes the peer's turn and returns ours, if it calls for one. `guesses` are for the reply to the first turn.
-    pub fn receive(&mut self, turn: Turn, guesses: impl FnOnce() -> Vec<Point>) -> Result<Option<Turn>> {
+    pub fn receive(
+        &mut self,
+        turn: Turn,
+        guesses: impl FnOnce() -> Vec<Point>,
+    ) -> Result<Option<Turn>> {
         self.turns += 1;
-        if self.finished || self.turns > MAX_TURNS || self.settled.len() + turn.guesses.len() > MAX_GUESSES {
+        if self.finished
+            || self.turns > MAX_TURNS
+            || self.settled.len() + turn.guesses.len() > MAX_GUESSES
+        {
             return Err(Error::Malformed("the comparison does not end"));
         }
         let calls_for_reply = turn.calls_for_reply();
@@ -129,14 +152,21 @@ impl<S: Set> Descent<S> {
                 Claim::Members(theirs) => self.compare_lists(&range, theirs, &mut reply.answers)?,
                 Claim::Fingerprint(theirs) => {
                     let ours = self.summary(&range)?;
-                    differing.extend((theirs != self.fingerprint(ours)).then_some((range, ours.count)));
+                    differing
+                        .extend((theirs != self.fingerprint(ours)).then_some((range, ours.count)));
                 }
             }
         }
-        if differing.first().is_some_and(|(range, _)| *range == Point::ALL) {
+        if differing
+            .first()
+            .is_some_and(|(range, _)| *range == Point::ALL)
+        {
             reply.guesses = self.guess(guesses())?;
         }
-        for (range, count) in differing.into_iter().take(S::DIFFERENCE_LIMIT / S::LIST_LIMIT as usize) {
+        for (range, count) in differing
+            .into_iter()
+            .take(S::DIFFERENCE_LIMIT / S::LIST_LIMIT as usize)
+        {
             self.narrow(range, count, &mut reply.claims)?;
         }
         reply.answers.sort_unstable();
@@ -166,8 +196,17 @@ impl<S: Set> Descent<S> {
     }
 
     /// Says more about a range that differs, and in which we have `count` members.
-    fn narrow(&self, range: Range<Point>, count: u64, claims: &mut Vec<(Range<Point>, Claim)>) -> Result<()> {
-        let cuts = if count > S::LIST_LIMIT { self.set.cuts(&range)? } else { Vec::new() };
+    fn narrow(
+        &self,
+        range: Range<Point>,
+        count: u64,
+        claims: &mut Vec<(Range<Point>, Claim)>,
+    ) -> Result<()> {
+        let cuts = if count > S::LIST_LIMIT {
+            self.set.cuts(&range)?
+        } else {
+            Vec::new()
+        };
         if cuts.is_empty() {
             claims.push((range.clone(), Claim::Members(self.unsettled(&range)?)));
             return Ok(());
@@ -186,7 +225,12 @@ impl<S: Set> Descent<S> {
         Ok(())
     }
 
-    fn compare_lists(&mut self, range: &Range<Point>, theirs: Vec<Member>, answers: &mut Vec<Member>) -> Result<()> {
+    fn compare_lists(
+        &mut self,
+        range: &Range<Point>,
+        theirs: Vec<Member>,
+        answers: &mut Vec<Member>,
+    ) -> Result<()> {
         let mut theirs = BTreeMap::from_iter(theirs);
         for (point, ours) in self.unsettled(range)? {
             self.compare(point, ours, theirs.remove(&point).unwrap_or(0), answers);
@@ -214,7 +258,12 @@ impl<S: Set> Descent<S> {
     }
 
     fn summary(&self, range: &Range<Point>) -> Result<Summary> {
-        Ok(self.set.summary(range)? - self.settled.range(range.clone()).map(|(_, summary)| *summary).sum())
+        Ok(self.set.summary(range)?
+            - self
+                .settled
+                .range(range.clone())
+                .map(|(_, summary)| *summary)
+                .sum())
     }
 
     fn fingerprint(&self, summary: Summary) -> u64 {
@@ -225,8 +274,18 @@ impl<S: Set> Descent<S> {
 /// Eight bytes that stand for a summary. Never 0.
 pub(crate) fn shorten(summary: Summary, salt: u64) -> u64 {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&salt.to_le_bytes()).update(&summary.count.to_le_bytes()).update(&summary.sum.to_le_bytes());
-    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")).max(1)
+    hasher
+        .update(&salt.to_le_bytes())
+        .update(&summary.count.to_le_bytes())
+        .update(&summary.sum.to_le_bytes());
+    u64::from_le_bytes(
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes"),
+    )
+    .max(1)
 }
 
 /// ```text
@@ -250,7 +309,9 @@ impl Turn {
         let mut last = Point::ALL.start;
         for (range, claim) in &self.claims {
             let (adjoins, lists) = (range.start == last, matches!(claim, Claim::Members(_)));
-            bytes.push(if adjoins { Self::ADJOINS } else { 0 } | if lists { Self::LISTS } else { 0 });
+            bytes.push(
+                if adjoins { Self::ADJOINS } else { 0 } | if lists { Self::LISTS } else { 0 },
+            );
             if !adjoins {
                 put_point(&mut bytes, &mut last, range.start);
             }
@@ -271,17 +332,29 @@ impl Turn {
         let mut last = Point::ALL.start;
         let claims = reader.list(|reader| {
             let flags = reader.byte()?;
-            let start = if flags & Self::ADJOINS == 0 { read_point(reader, &mut last)? } else { last };
+            let start = if flags & Self::ADJOINS == 0 {
+                read_point(reader, &mut last)?
+            } else {
+                last
+            };
             let range = start..read_point(reader, &mut last)?;
             let claim = match flags & Self::LISTS {
                 0 => Claim::Fingerprint(reader.u64()?),
                 _ => Claim::Members(read_members(reader, &range)?),
             };
-            if range.is_empty() { Err(DISORDER) } else { Ok((range, claim)) }
+            if range.is_empty() {
+                Err(DISORDER)
+            } else {
+                Ok((range, claim))
+            }
         })?;
         let answers = read_members(&mut reader, &Point::ALL)?;
         reader.finish()?;
-        Ok(Self { guesses, claims, answers })
+        Ok(Self {
+            guesses,
+            claims,
+            answers,
+        })
     }
 }
 
@@ -298,18 +371,35 @@ fn put_members(bytes: &mut Vec<u8>, mut last: Point, members: &[Member]) {
 fn read_members(reader: &mut Reader, range: &Range<Point>) -> Result<Vec<Member>> {
     let mut last = range.start;
     let members = reader.list(|reader| Ok((read_point(reader, &mut last)?, reader.varint()?)))?;
-    if range.contains(&last) { Ok(members) } else { Err(DISORDER) }
+    if range.contains(&last) {
+        Ok(members)
+    } else {
+        Err(DISORDER)
+    }
 }
 
 fn point_bytes(point: Point) -> [u8; 24] {
     let parts = [point.scope.0, point.place.writer.0, point.place.position].map(u64::to_be_bytes);
-    parts.as_flattened().try_into().expect("three parts of eight bytes")
+    parts
+        .as_flattened()
+        .try_into()
+        .expect("three parts of eight bytes")
 }
 
 fn put_point(bytes: &mut Vec<u8>, last: &mut Point, point: Point) {
-    let (before, now) = (point_bytes(std::mem::replace(last, point)), point_bytes(point));
-    let end = now.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
-    let shared = before.iter().zip(&now[..end]).take_while(|(before, now)| before == now).count();
+    let (before, now) = (
+        point_bytes(std::mem::replace(last, point)),
+        point_bytes(point),
+    );
+    let end = now
+        .iter()
+        .rposition(|byte| *byte != 0)
+        .map_or(0, |index| index + 1);
+    let shared = before
+        .iter()
+        .zip(&now[..end])
+        .take_while(|(before, now)| before == now)
+        .count();
     bytes.push(shared as u8);
     bytes.put_bytes(&now[shared..end]);
 }
@@ -317,9 +407,19 @@ fn put_point(bytes: &mut Vec<u8>, last: &mut Point, point: Point) {
 fn read_point(reader: &mut Reader, last: &mut Point) -> Result<Point> {
     let (shared, rest) = (usize::from(reader.byte()?), reader.bytes()?);
     let mut bytes = point_bytes(*last);
-    bytes.get_mut(shared..shared + rest.len()).ok_or(DISORDER)?.copy_from_slice(rest);
+    bytes
+        .get_mut(shared..shared + rest.len())
+        .ok_or(DISORDER)?
+        .copy_from_slice(rest);
     bytes[shared + rest.len()..].fill(0);
     let mut parts = Reader::new(&bytes);
-    let point = Point { scope: ScopeId(parts.u64()?), place: Place::from_number(u128::from_be_bytes(parts.array()?)) };
-    if point < std::mem::replace(last, point) { Err(DISORDER) } else { Ok(point) }
+    let point = Point {
+        scope: ScopeId(parts.u64()?),
+        place: Place::from_number(u128::from_be_bytes(parts.array()?)),
+    };
+    if point < std::mem::replace(last, point) {
+        Err(DISORDER)
+    } else {
+        Ok(point)
+    }
 }

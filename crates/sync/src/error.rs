@@ -17,9 +17,13 @@ pub enum Error {
     Strict(String),
     #[error("the peer's changes were refused: {0}")]
     Forbidden(String),
-    #[error("the peer's unpublished changes need more than the {0} bytes of staging space that one peer may use")]
+    #[error(
+        "the peer's unpublished changes need more than the {0} bytes of staging space that one peer may use"
+    )]
     StagingFull(u64),
-    #[error("the peer has sent more than its quota of {0} bytes a day; the rest waits, or raise --peer-quota-mb")]
+    #[error(
+        "the peer has sent more than its quota of {0} bytes a day; the rest waits, or raise --peer-quota-mb"
+    )]
     OverQuota(u64),
     #[error(transparent)]
     Store(#[from] siding_store::Error),

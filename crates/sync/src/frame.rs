@@ -44,7 +44,9 @@ impl<'a> Frame<'a> {
         heads: &[Head],
         chunk: &[u8],
     ) -> Bytes {
-        let mut bytes = vec![if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 }];
+        let mut bytes = vec![
+            if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 },
+        ];
         if let Some((round, manifest)) = beginning {
             bytes.put_varint(round);
             manifest.encode(&mut bytes);
@@ -52,7 +54,9 @@ impl<'a> Frame<'a> {
         if !censuses.is_empty() {
             bytes[0] |= HAS_CENSUSES;
             bytes.put_varint(censuses.len() as u64);
-            censuses.iter().for_each(|census| bytes.put_bytes(&census.encode()));
+            censuses
+                .iter()
+                .for_each(|census| bytes.put_bytes(&census.encode()));
         }
         if let Some(cursor) = reach {
             bytes.put_varint(cursor.span as u64);
@@ -80,14 +84,35 @@ impl<'a> Frame<'a> {
         if flags & !(BEGINS | ENDS | HAS_CENSUSES) != 0 {
             return Err(Error::Malformed("it has unknown flags"));
         }
-        let beginning =
-            if flags & BEGINS == 0 { None } else { Some((reader.varint()?, Manifest::decode(&mut reader)?)) };
-        let census =
-            |reader: &mut Reader| Census::decode(reader.bytes()?).ok_or(Error::Malformed("its census is unreadable"));
-        let censuses = if flags & HAS_CENSUSES == 0 { Vec::new() } else { reader.list(census)? };
-        let reach =
-            if flags & ENDS == 0 { Some(Cursor { span: reader.narrow()?, positions: reader.varint()? }) } else { None };
-        Ok(Self { beginning, is_offer: false, censuses, reach, heads: reader.list(read_head)?, chunk: reader.rest() })
+        let beginning = if flags & BEGINS == 0 {
+            None
+        } else {
+            Some((reader.varint()?, Manifest::decode(&mut reader)?))
+        };
+        let census = |reader: &mut Reader| {
+            Census::decode(reader.bytes()?).ok_or(Error::Malformed("its census is unreadable"))
+        };
+        let censuses = if flags & HAS_CENSUSES == 0 {
+            Vec::new()
+        } else {
+            reader.list(census)?
+        };
+        let reach = if flags & ENDS == 0 {
+            Some(Cursor {
+                span: reader.narrow()?,
+                positions: reader.varint()?,
+            })
+        } else {
+            None
+        };
+        Ok(Self {
+            beginning,
+            is_offer: false,
+            censuses,
+            reach,
+            heads: reader.list(read_head)?,
+            chunk: reader.rest(),
+        })
     }
 
     fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
@@ -96,15 +121,28 @@ impl<'a> Frame<'a> {
             return Err(Error::Malformed("its offer makes no sense"));
         }
         let (beginning, reach) = (Some((round, manifest)), Some(Cursor::default()));
-        Ok(Self { beginning, is_offer: true, censuses: Vec::new(), reach, heads: Vec::new(), chunk: &[] })
+        Ok(Self {
+            beginning,
+            is_offer: true,
+            censuses: Vec::new(),
+            reach,
+            heads: Vec::new(),
+            chunk: &[],
+        })
     }
 }
 
 fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     bytes.extend_from_slice(&head.origin.node.0);
     bytes.put_u64(head.origin.nonce);
-    bytes.extend_from_slice(head.signature.as_ref().map_or(&[0; 64], Signature::as_bytes));
-    [&head.needs, &head.proofs].into_iter().for_each(|needs| put_needs(bytes, needs, head.origin));
+    bytes.extend_from_slice(
+        head.signature
+            .as_ref()
+            .map_or(&[0; 64], Signature::as_bytes),
+    );
+    [&head.needs, &head.proofs]
+        .into_iter()
+        .for_each(|needs| put_needs(bytes, needs, head.origin));
 }
 
 fn put_needs(bytes: &mut Vec<u8>, needs: &[Need], origin: Origin) {
@@ -120,13 +158,31 @@ fn put_needs(bytes: &mut Vec<u8>, needs: &[Need], origin: Origin) {
 }
 
 fn read_head(reader: &mut Reader) -> Result<Head> {
-    let origin = Origin { node: NodeId(reader.array()?), nonce: reader.u64()? };
+    let origin = Origin {
+        node: NodeId(reader.array()?),
+        nonce: reader.u64()?,
+    };
     let signature = Some(Signature::from_bytes(reader.array()?));
     let read_need = |reader: &mut Reader| {
         let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
-        let writer = if position & 1 == 1 { WriterId(reader.u64()?) } else { origin.writer() };
-        Ok(Need { scope, writer, position: position >> 1 })
+        let writer = if position & 1 == 1 {
+            WriterId(reader.u64()?)
+        } else {
+            origin.writer()
+        };
+        Ok(Need {
+            scope,
+            writer,
+            position: position >> 1,
+        })
     };
     let (needs, proofs) = (reader.list(read_need)?, reader.list(read_need)?);
-    Ok(Head { position: 0, needs, proofs, horizon: Default::default(), origin, signature })
+    Ok(Head {
+        position: 0,
+        needs,
+        proofs,
+        horizon: Default::default(),
+        origin,
+        signature,
+    })
 }

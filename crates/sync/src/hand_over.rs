@@ -52,7 +52,10 @@ impl Block {
     }
 
     fn end(&self) -> Point {
-        Point { scope: self.lane.0, place: Place::new(self.lane.1, self.last + 1) }
+        Point {
+            scope: self.lane.0,
+            place: Place::new(self.lane.1, self.last + 1),
+        }
     }
 }
 
@@ -86,26 +89,48 @@ pub(crate) struct HandOver {
 
 impl HandOver {
     /// What a node that is to hold only `reads` can give to `peer`, once that shows the first batch of `opening`.
-    pub fn plan(opening: &Opening, reads: &Holdings, peer: NodeId, earlier: Option<Bookmark>) -> Result<Option<Self>> {
+    pub fn plan(
+        opening: &Opening,
+        reads: &Holdings,
+        peer: NodeId,
+        earlier: Option<Bookmark>,
+    ) -> Result<Option<Self>> {
         let snapshot = &opening.compared;
         if is_within(snapshot.holdings(), reads) {
             return Ok(None);
         }
-        let undelivered = snapshot.scopes()?.into_iter().filter(|scope| !opening.scopes.contains(*scope));
+        let undelivered = snapshot
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !opening.scopes.contains(*scope));
         let keep = reads.union(&Holdings::only(undelivered));
         if is_within(snapshot.holdings(), &keep) {
             return Ok(None);
         }
         let (mut items, mut lanes) = (Summary::EMPTY, VecDeque::new());
-        for scope in snapshot.scopes()?.into_iter().filter(|scope| !keep.contains(*scope)) {
+        for scope in snapshot
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !keep.contains(*scope))
+        {
             items += snapshot.summary(scope, Place::MIN..=Place::MAX)?;
             for head in snapshot.heads(scope, ALL_WRITERS) {
                 lanes.push_back(head.map(|(writer, head)| ((scope, writer), head.position))?);
             }
         }
         let earlier = earlier.filter(|earlier| (earlier.peer, earlier.items) == (peer, items));
-        let bookmark = earlier.unwrap_or(Bookmark { peer, items, reached: Point::ALL.start });
-        let mut hand_over = Self { keep, delivered: snapshot.clone(), bookmark, lanes, step: Step::Ready };
+        let bookmark = earlier.unwrap_or(Bookmark {
+            peer,
+            items,
+            reached: Point::ALL.start,
+        });
+        let mut hand_over = Self {
+            keep,
+            delivered: snapshot.clone(),
+            bookmark,
+            lanes,
+            step: Step::Ready,
+        };
         hand_over.reach(bookmark.reached);
         Ok(Some(hand_over))
     }
@@ -129,68 +154,121 @@ impl HandOver {
                 from = block.last + 1;
             }
         }
-        let end = blocks.get(BLOCKS_IN_AN_INVENTORY - 1).map_or(Point::ALL.end, Block::end);
+        let end = blocks
+            .get(BLOCKS_IN_AN_INVENTORY - 1)
+            .map_or(Point::ALL.end, Block::end);
         self.step = Step::Listed(blocks.clone(), end);
         Ok(Some(Body::Inventory { blocks }))
     }
 
     /// Sends the first of the blocks that the peer names. The others are listed again afterwards.
     pub fn receive_differing(&mut self, indices: &[u16], outflow: &mut Outflow) -> Result<()> {
-        let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else { return Err(UNASKED) };
+        let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else {
+            return Err(UNASKED);
+        };
         let is_named = |(index, _): &(u16, Block)| indices.binary_search(index).is_ok();
         let differing = Vec::from_iter((0..).zip(blocks).filter(is_named).take(BLOCKS_IN_A_REPAIR));
         let Some((_, last)) = differing.last() else {
             self.reach(end);
             return Ok(());
         };
-        self.step = Step::Mending(if differing.len() < BLOCKS_IN_A_REPAIR { end } else { last.end() });
+        self.step = Step::Mending(if differing.len() < BLOCKS_IN_A_REPAIR {
+            end
+        } else {
+            last.end()
+        });
         let mut points = Vec::new();
-        for (_, block @ Block { lane: (scope, _), .. }) in differing {
+        for (
+            _,
+            block @ Block {
+                lane: (scope, _), ..
+            },
+        ) in differing
+        {
             for item in self.delivered.item_keys(scope, block.places()) {
-                points.push(Point { scope, place: item?.0 });
+                points.push(Point {
+                    scope,
+                    place: item?.0,
+                });
             }
         }
         outflow.send_repair(self.delivered.clone(), points.into_iter())
     }
 
     pub fn receive_mended(&mut self) -> Result<()> {
-        let Step::Mending(end) = std::mem::replace(&mut self.step, Step::Ready) else { return Err(UNASKED) };
+        let Step::Mending(end) = std::mem::replace(&mut self.step, Step::Ready) else {
+            return Err(UNASKED);
+        };
         self.reach(end);
         Ok(())
     }
 
     fn reach(&mut self, point: Point) {
         self.bookmark.reached = point;
-        while self.lanes.pop_front_if(|(lane, head)| point_at(*lane, *head) < point).is_some() {}
+        while self
+            .lanes
+            .pop_front_if(|(lane, head)| point_at(*lane, *head) < point)
+            .is_some()
+        {}
     }
 
     /// The first block of a lane that has an item at `from` or later. A writer can put its head as far on as it likes, so
     /// empty blocks must cost nothing.
-    fn next_block(&self, lane @ (scope, writer): Lane, from: Position, head: Position) -> Result<Option<Block>> {
-        let mut items = self.delivered.item_keys(scope, Place::new(writer, from)..=Place::new(writer, Position::MAX));
-        let Some((place, _)) = items.next().transpose()?.filter(|(place, _)| place.position <= head) else {
+    fn next_block(
+        &self,
+        lane @ (scope, writer): Lane,
+        from: Position,
+        head: Position,
+    ) -> Result<Option<Block>> {
+        let mut items = self.delivered.item_keys(
+            scope,
+            Place::new(writer, from)..=Place::new(writer, Position::MAX),
+        );
+        let Some((place, _)) = items
+            .next()
+            .transpose()?
+            .filter(|(place, _)| place.position <= head)
+        else {
             return Ok(None);
         };
         let first = place.position / BLOCK_POSITIONS * BLOCK_POSITIONS;
-        let block = Block { lane, first, last: head.min(first + BLOCK_POSITIONS - 1), fingerprint: 0 };
-        Ok(Some(Block { fingerprint: block.fingerprint_in(&self.delivered)?, ..block }))
+        let block = Block {
+            lane,
+            first,
+            last: head.min(first + BLOCK_POSITIONS - 1),
+            fingerprint: 0,
+        };
+        Ok(Some(Block {
+            fingerprint: block.fingerprint_in(&self.delivered)?,
+            ..block
+        }))
     }
 }
 
 const UNASKED: Error = Error::Malformed("it answers nothing that was sent");
 
 fn point_at((scope, writer): (ScopeId, WriterId), position: Position) -> Point {
-    Point { scope, place: Place::new(writer, position) }
+    Point {
+        scope,
+        place: Place::new(writer, position),
+    }
 }
 
 /// The peer's side: which of `blocks` are not the same in `snapshot`. They must be in `scopes`.
 pub(crate) fn examine(snapshot: &Snapshot, scopes: &Holdings, blocks: &[Block]) -> Result<Body> {
-    let is_sound = |block: &Block| block.last.checked_sub(block.first).is_some_and(|len| len < BLOCK_POSITIONS);
+    let is_sound = |block: &Block| {
+        block
+            .last
+            .checked_sub(block.first)
+            .is_some_and(|len| len < BLOCK_POSITIONS)
+    };
     if blocks.len() > BLOCKS_IN_AN_INVENTORY || !blocks.iter().all(is_sound) {
         return Err(Error::Malformed("its inventory is too large"));
     }
     if !blocks.iter().all(|block| scopes.contains(block.lane.0)) {
-        return Err(Error::Forbidden("it hands over a scope that the two nodes do not share".into()));
+        return Err(Error::Forbidden(
+            "it hands over a scope that the two nodes do not share".into(),
+        ));
     }
     let mut indices = Vec::new();
     for (index, block) in (0..).zip(blocks) {

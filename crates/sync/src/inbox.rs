@@ -71,7 +71,11 @@ impl Entry {
         let spanned = Holdings::only(piece.manifest.spans.iter().map(|span| span.lane.0));
         Self {
             positions: piece.manifest.positions(),
-            scopes: piece.manifest.whole_in.iter().fold(spanned, |scopes, offered| scopes.union(offered)),
+            scopes: piece
+                .manifest
+                .whole_in
+                .iter()
+                .fold(spanned, |scopes, offered| scopes.union(offered)),
             memory: size_of_val(&piece.manifest.spans[..]) + size_of_val(&piece.conditions[..]),
             piece,
             stage: Stage::Arriving,
@@ -124,12 +128,17 @@ impl Entry {
 
     /// What has arrived of a lane.
     pub fn received(&self, lane: Lane) -> Option<Span> {
-        self.piece.manifest.find(lane).map(|index| self.piece.manifest.part_before(index, self.cursor))
+        self.piece
+            .manifest
+            .find(lane)
+            .map(|index| self.piece.manifest.part_before(index, self.cursor))
     }
 
     /// About how many rows or heads publishing it writes.
     pub fn size(&self) -> u64 {
-        self.positions.max(self.piece.manifest.spans.len() as u64).max(if self.has_census { CENSUS_SIZE } else { 0 })
+        self.positions
+            .max(self.piece.manifest.spans.len() as u64)
+            .max(if self.has_census { CENSUS_SIZE } else { 0 })
     }
 }
 
@@ -149,13 +158,22 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub fn record(&mut self, number: u64, addition: Addition, now: Instant) {
-        self.entries.entry(number).and_modify(|entry| entry.add(addition, now));
+        self.entries
+            .entry(number)
+            .and_modify(|entry| entry.add(addition, now));
         self.has_changed = true;
     }
 
     /// Takes a piece out, and with it those that cannot be shown without it.
     pub fn resolve(&mut self, number: u64, fate: Fate) {
-        let Some(Entry { piece, positions_done, began, last_touched, .. }) = self.entries.remove(&number) else {
+        let Some(Entry {
+            piece,
+            positions_done,
+            began,
+            last_touched,
+            ..
+        }) = self.entries.remove(&number)
+        else {
             return;
         };
         if piece.is_on_disk {
@@ -164,18 +182,34 @@ impl Inbox {
         }
         let is_lost = !matches!(fate, Fate::Shown);
         piece.fate.get_or_init(|| fate);
-        if let Some(file) = piece.contents.lock().take().and_then(|contents| contents.file) {
+        if let Some(file) = piece
+            .contents
+            .lock()
+            .take()
+            .and_then(|contents| contents.file)
+        {
             file.remove();
         }
         self.has_changed = true;
-        if is_lost && let Some((next, _)) = self.entries.iter().find(|(_, entry)| entry.piece.after == Some(number)) {
+        if is_lost
+            && let Some((next, _)) = self
+                .entries
+                .iter()
+                .find(|(_, entry)| entry.piece.after == Some(number))
+        {
             self.resolve(*next, Fate::Discarded);
         }
     }
 
     /// No more of this piece will come. It stays if it is complete, or could be resumed.
     pub fn close(&mut self, number: u64) {
-        let Some(entry) = self.entries.get_mut(&number).filter(|entry| entry.stage == Stage::Arriving) else { return };
+        let Some(entry) = self
+            .entries
+            .get_mut(&number)
+            .filter(|entry| entry.stage == Stage::Arriving)
+        else {
+            return;
+        };
         (entry.stage, self.has_changed) = (Stage::Broken, true);
         if !entry.is_claimed && (!entry.piece.is_on_disk || entry.positions_done == 0) {
             self.resolve(number, Fate::Discarded);
@@ -183,7 +217,9 @@ impl Inbox {
     }
 
     fn discard(&mut self, numbers: Vec<u64>) {
-        numbers.into_iter().for_each(|number| self.resolve(number, Fate::Discarded));
+        numbers
+            .into_iter()
+            .for_each(|number| self.resolve(number, Fate::Discarded));
     }
 
     pub fn discard_all(&mut self) {
@@ -192,12 +228,17 @@ impl Inbox {
 
     /// Discards the pieces that were asked for under wider rights, and bring scopes outside `wanted`.
     pub fn discard_unwanted(&mut self, wanted: &Holdings) {
-        let unwanted = self.entries.values().filter(|entry| !entry.is_claimed && !is_within(&entry.scopes, wanted));
+        let unwanted = self
+            .entries
+            .values()
+            .filter(|entry| !entry.is_claimed && !is_within(&entry.scopes, wanted));
         self.discard(unwanted.map(|entry| entry.piece.number).collect());
     }
 
     fn unclaimed_of(&self, peer: NodeId) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(move |entry| entry.piece.peer == peer && !entry.is_claimed)
+        self.entries
+            .values()
+            .filter(move |entry| entry.piece.peer == peer && !entry.is_claimed)
     }
 
     /// Makes room for one more piece of `peer`. What goes will come again as one batch.
@@ -214,14 +255,28 @@ impl Inbox {
         /// What a piece counts as however little it holds, so that they cannot be without number.
         const LEAST_BYTES: u64 = 64 << 10;
         let check = |inbox: &Self| {
-            if inbox.unclaimed_of(peer).map(|entry| entry.memory).sum::<usize>() > MAX_MEMORY_PER_PEER {
+            if inbox
+                .unclaimed_of(peer)
+                .map(|entry| entry.memory)
+                .sum::<usize>()
+                > MAX_MEMORY_PER_PEER
+            {
                 return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
             }
-            let bytes: u64 = inbox.unclaimed_of(peer).map(|entry| entry.bytes.max(LEAST_BYTES)).sum();
-            if bytes > limit { Err(Error::StagingFull(limit)) } else { Ok(()) }
+            let bytes: u64 = inbox
+                .unclaimed_of(peer)
+                .map(|entry| entry.bytes.max(LEAST_BYTES))
+                .sum();
+            if bytes > limit {
+                Err(Error::StagingFull(limit))
+            } else {
+                Ok(())
+            }
         };
         check(self).or_else(|_| {
-            let broken = self.unclaimed_of(peer).filter(|entry| entry.stage == Stage::Broken);
+            let broken = self
+                .unclaimed_of(peer)
+                .filter(|entry| entry.stage == Stage::Broken);
             self.discard(broken.map(|entry| entry.piece.number).collect());
             check(self)
         })
@@ -233,11 +288,22 @@ impl Inbox {
                 && !entry.is_claimed
                 && now.saturating_duration_since(entry.last_touched) > time
         };
-        for entry in self.entries.values().filter(|entry| has_rested(entry, SHELVE_AFTER)) {
-            entry.piece.contents.lock().iter_mut().for_each(|contents| contents.shelve());
+        for entry in self
+            .entries
+            .values()
+            .filter(|entry| has_rested(entry, SHELVE_AFTER))
+        {
+            entry
+                .piece
+                .contents
+                .lock()
+                .iter_mut()
+                .for_each(|contents| contents.shelve());
         }
-        let abandoned =
-            self.entries.values().filter(|entry| entry.stage == Stage::Broken && has_rested(entry, ABANDON_AFTER));
+        let abandoned = self
+            .entries
+            .values()
+            .filter(|entry| entry.stage == Stage::Broken && has_rested(entry, ABANDON_AFTER));
         self.discard(abandoned.map(|entry| entry.piece.number).collect());
     }
 
@@ -249,7 +315,10 @@ impl Inbox {
         is_worth_telling: impl Fn(&Piece) -> bool,
     ) -> Result<Vec<(Arc<Piece>, Staged)>> {
         let mut staged = Vec::new();
-        let begun = self.entries.values().filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0);
+        let begun = self
+            .entries
+            .values()
+            .filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0);
         'pieces: for entry in begun.filter(|entry| is_worth_telling(&entry.piece)) {
             let mut basis = Vec::new();
             for need in entry.piece.basis() {
@@ -259,8 +328,14 @@ impl Inbox {
                     false => {}
                 }
             }
-            let parts = entry.piece.manifest.between(Cursor::default(), entry.cursor);
-            let received = parts.map(|(_, part)| part).filter(|part| scopes.contains(part.lane.0)).collect();
+            let parts = entry
+                .piece
+                .manifest
+                .between(Cursor::default(), entry.cursor);
+            let received = parts
+                .map(|(_, part)| part)
+                .filter(|part| scopes.contains(part.lane.0))
+                .collect();
             staged.push((entry.piece.clone(), Staged { basis, received }));
         }
         Ok(staged)

@@ -68,19 +68,36 @@ impl Inflow {
 
     pub fn begin(&mut self, mut manifest: Manifest, is_offer: bool, now: Instant) -> Result<()> {
         // The sender abandons a batch once it hears that it is shown, which it can be if the rest came from elsewhere.
-        if self.current.take().is_some_and(|piece| piece.fate.get().is_none()) {
+        if self
+            .current
+            .take()
+            .is_some_and(|piece| piece.fate.get().is_none())
+        {
             return Err(Error::Malformed("a batch begins inside another"));
         }
-        let is_allowed = manifest.spans.iter().all(|span| self.scopes.contains(span.lane.0))
-            && manifest.whole_in.iter().chain(&manifest.mends).all(|scopes| is_within(scopes, &self.scopes));
+        let is_allowed = manifest
+            .spans
+            .iter()
+            .all(|span| self.scopes.contains(span.lane.0))
+            && manifest
+                .whole_in
+                .iter()
+                .chain(&manifest.mends)
+                .all(|scopes| is_within(scopes, &self.scopes));
         if !is_allowed {
-            return Err(Error::Forbidden("it sent rows of a scope that the two nodes do not share".into()));
+            return Err(Error::Forbidden(
+                "it sent rows of a scope that the two nodes do not share".into(),
+            ));
         }
         if manifest.mends.is_some() {
             if self.repair.is_some() {
-                return Err(Error::Malformed("a repair begins before the last has ended"));
+                return Err(Error::Malformed(
+                    "a repair begins before the last has ended",
+                ));
             }
-            self.repair = self.replica.admit((self.peer, self.epoch), (manifest, None), [].iter(), now)?;
+            self.repair =
+                self.replica
+                    .admit((self.peer, self.epoch), (manifest, None), [].iter(), now)?;
             self.current.clone_from(&self.repair);
         } else if self.has_gap {
             return Ok(());
@@ -92,9 +109,16 @@ impl Inflow {
                     self.peer_has.positions.insert(span.lane, span.to);
                 }
             }
-            manifest.whole_in.take_if(|scopes| is_within(scopes, snapshot.holdings()));
+            manifest
+                .whole_in
+                .take_if(|scopes| is_within(scopes, snapshot.holdings()));
             let offer = is_offer.then_some(&self.setbacks);
-            self.current = self.replica.admit((self.peer, self.epoch), (manifest, offer), self.unshown.iter(), now)?;
+            self.current = self.replica.admit(
+                (self.peer, self.epoch),
+                (manifest, offer),
+                self.unshown.iter(),
+                now,
+            )?;
             self.unshown.extend(self.current.clone());
         }
         self.is_offered = is_offer;
@@ -104,9 +128,16 @@ impl Inflow {
 
     /// Gives up the batch that is arriving if another peer is bringing the same sooner. A new round follows.
     pub fn give_way(&mut self, now: Instant) {
-        let Some(piece) = self.current.as_ref().filter(|piece| piece.is_on_disk && self.is_offered) else { return };
+        let Some(piece) = self
+            .current
+            .as_ref()
+            .filter(|piece| piece.is_on_disk && self.is_offered)
+        else {
+            return;
+        };
         let mut inbox = self.replica.inbox.lock();
-        if self.setbacks.may_give_way() && inbox.has_lost_race(piece.number, self.replica.config().chunk_positions, now)
+        if self.setbacks.may_give_way()
+            && inbox.has_lost_race(piece.number, self.replica.config().chunk_positions, now)
         {
             inbox.close(piece.number);
             self.setbacks.note_lost_race();
@@ -117,7 +148,12 @@ impl Inflow {
     /// Lets the sessions that lean on the running transfer know at once that it has stopped, or goes on.
     pub fn set_silent(&self, is_silent: bool) {
         if let Some(piece) = &self.current {
-            self.replica.inbox.lock().entries.entry(piece.number).and_modify(|entry| entry.is_silent = is_silent);
+            self.replica
+                .inbox
+                .lock()
+                .entries
+                .entry(piece.number)
+                .and_modify(|entry| entry.is_silent = is_silent);
             (self.replica.wake)();
         }
     }
@@ -125,39 +161,63 @@ impl Inflow {
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
     pub fn challenge_due(&self) -> Option<Instant> {
         let number = self.unshown.front()?.number;
-        self.replica.inbox.lock().next_challenge(number).map(|(due, _)| due)
+        self.replica
+            .inbox
+            .lock()
+            .next_challenge(number)
+            .map(|(due, _)| due)
     }
 
     /// Has the next round race that transfer, if the time has come, and says whether it has.
     pub fn challenge(&mut self, now: Instant) -> bool {
         let mut inbox = self.replica.inbox.lock();
-        let next = self.unshown.front().and_then(|piece| inbox.next_challenge(piece.number));
-        let rival = next.filter(|(due, _)| *due <= now).and_then(|(_, number)| inbox.note_challenge(number, now));
+        let next = self
+            .unshown
+            .front()
+            .and_then(|piece| inbox.next_challenge(piece.number));
+        let rival = next
+            .filter(|(due, _)| *due <= now)
+            .and_then(|(_, number)| inbox.note_challenge(number, now));
         self.setbacks.doubted.extend(rival);
         rival.is_some()
     }
 
     /// Counts the batches that have been shown since the last call. False if one was lost, which takes a new round.
     pub fn collect(&mut self) -> Result<bool> {
-        while self.unshown.pop_front_if(|piece| piece.is_shown()).is_some() {
+        while self
+            .unshown
+            .pop_front_if(|piece| piece.is_shown())
+            .is_some()
+        {
             self.shown += 1;
             self.counted_on.clear();
             self.setbacks = Setbacks::default();
         }
-        let is_lost = |piece: &Arc<Piece>| matches!(piece.fate.get(), Some(Fate::Discarded | Fate::Failed(_)));
+        let is_lost = |piece: &Arc<Piece>| {
+            matches!(piece.fate.get(), Some(Fate::Discarded | Fate::Failed(_)))
+        };
         for piece in self.unshown.iter().chain(&self.repair) {
             if let Some(Fate::Failed(error)) = piece.fate.get() {
                 return Err(error.clone());
             }
         }
-        let has_lost = self.unshown.iter().chain(&self.repair).chain(&self.counted_on).any(is_lost);
+        let has_lost = self
+            .unshown
+            .iter()
+            .chain(&self.repair)
+            .chain(&self.counted_on)
+            .any(is_lost);
         let inbox = self.replica.inbox.lock();
-        let held = self.unshown.iter().filter(|piece| piece.is_held.load(Ordering::Relaxed));
+        let held = self
+            .unshown
+            .iter()
+            .filter(|piece| piece.is_held.load(Ordering::Relaxed));
         let held = held.filter_map(|piece| inbox.entries.get(&piece.number));
         let defaulters = Vec::from_iter(held.flat_map(|entry| inbox.let_down_by(entry)));
         let is_let_down = !defaulters.is_empty();
         self.setbacks.doubted.extend(defaulters);
-        Ok(inbox.is_dropping || (inbox.epoch == self.epoch && !has_lost && !is_let_down && !self.has_gap))
+        Ok(inbox.is_dropping
+            || (inbox.epoch == self.epoch && !has_lost && !is_let_down && !self.has_gap))
     }
 
     /// Whether the first batch has begun, which tells all that the peer was ahead in.
@@ -166,12 +226,16 @@ impl Inflow {
     }
 
     pub fn is_holding_back(&self) -> bool {
-        self.unshown.front().is_some_and(|piece| piece.is_held.load(Ordering::Relaxed))
+        self.unshown
+            .front()
+            .is_some_and(|piece| piece.is_held.load(Ordering::Relaxed))
     }
 
     /// Whether the first batch is shown or held back.
     pub fn has_caught_up(&self) -> bool {
-        self.shown > 0 || self.is_holding_back() || self.unshown.front().is_some_and(|piece| piece.is_shown())
+        self.shown > 0
+            || self.is_holding_back()
+            || self.unshown.front().is_some_and(|piece| piece.is_shown())
     }
 
     /// Whether all that the peer has sent is shown.
@@ -189,7 +253,10 @@ impl Inflow {
     pub fn progress(&self) -> Option<Progress> {
         let number = self.unshown.iter().find(|piece| piece.is_on_disk)?.number;
         let inbox = self.replica.inbox.lock();
-        inbox.entries.get(&number).map(|entry| Progress { done: entry.positions_done, total: entry.positions })
+        inbox.entries.get(&number).map(|entry| Progress {
+            done: entry.positions_done,
+            total: entry.positions,
+        })
     }
 }
 

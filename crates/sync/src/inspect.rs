@@ -16,5 +16,9 @@ pub fn control(body: &[u8]) -> Result<()> {
 pub fn bulk(body: &[u8]) -> Result<()> {
     let sealed = seal(body.to_vec());
     let chunk = Frame::decode(&sealed)?.chunk;
-    if chunk.is_empty() { Ok(()) } else { crate::chunk::decode(chunk, |_| Ok(())) }
+    if chunk.is_empty() {
+        Ok(())
+    } else {
+        crate::chunk::decode(chunk, |_| Ok(()))
+    }
 }

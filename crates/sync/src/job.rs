@@ -53,9 +53,19 @@ impl Job {
     pub fn run(self) -> Result<(Bytes, Option<Job>)> {
         let (frame, rest) = match self.work {
             Work::Heading(frame, rest) => (frame, rest.map(Work::Replay)),
-            Work::Rows(cut) => cut.encode().map(|(frame, rest)| (frame, rest.map(Work::Rows)))?,
-            Work::Replay(replay) => replay.next().map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,
+            Work::Rows(cut) => cut
+                .encode()
+                .map(|(frame, rest)| (frame, rest.map(Work::Rows)))?,
+            Work::Replay(replay) => replay
+                .next()
+                .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,
         };
-        Ok((frame, rest.map(|work| Self { demand: self.demand, work })))
+        Ok((
+            frame,
+            rest.map(|work| Self {
+                demand: self.demand,
+                work,
+            }),
+        ))
     }
 }

@@ -14,7 +14,9 @@ pub(crate) type Lane = (ScopeId, WriterId);
 
 /// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or
 /// staged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub(crate) struct Span {
     pub lane: Lane,
     pub from: Position,
@@ -28,7 +30,11 @@ impl Span {
 
     /// That the lane be covered to the end of this span.
     pub fn need(&self) -> Need {
-        Need { scope: self.lane.0, writer: self.lane.1, position: self.to }
+        Need {
+            scope: self.lane.0,
+            writer: self.lane.1,
+            position: self.to,
+        }
     }
 }
 
@@ -63,11 +69,16 @@ const MAX_POSITION: Position = 1 << 56;
 
 impl Manifest {
     pub fn end(&self) -> Cursor {
-        Cursor { span: self.spans.len(), positions: 0 }
+        Cursor {
+            span: self.spans.len(),
+            positions: 0,
+        }
     }
 
     pub fn find(&self, lane: Lane) -> Option<usize> {
-        self.spans.binary_search_by_key(&lane, |span| span.lane).ok()
+        self.spans
+            .binary_search_by_key(&lane, |span| span.lane)
+            .ok()
     }
 
     /// The part of a span that lies before `cursor`.
@@ -78,36 +89,57 @@ impl Manifest {
             std::cmp::Ordering::Equal => cursor.positions,
             std::cmp::Ordering::Greater => 0,
         };
-        Span { to: span.from + done, ..span }
+        Span {
+            to: span.from + done,
+            ..span
+        }
     }
 
     /// The cursor just after `position` of the span numbered `index`.
     pub fn cursor_at(&self, index: usize, position: Position) -> Cursor {
         match self.spans[index] {
-            span if position == span.to => Cursor { span: index + 1, positions: 0 },
-            span => Cursor { span: index, positions: position - span.from },
+            span if position == span.to => Cursor {
+                span: index + 1,
+                positions: 0,
+            },
+            span => Cursor {
+                span: index,
+                positions: position - span.from,
+            },
         }
     }
 
     pub fn is_valid(&self, cursor: Cursor) -> bool {
-        cursor == self.end() || self.spans.get(cursor.span).is_some_and(|span| cursor.positions < span.len().max(1))
+        cursor == self.end()
+            || self
+                .spans
+                .get(cursor.span)
+                .is_some_and(|span| cursor.positions < span.len().max(1))
     }
 
     /// The non-empty parts of spans between two cursors, each with the number of its span.
     pub fn between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = (usize, Span)> {
-        let part = move |index| Span { from: self.part_before(index, start).to, ..self.part_before(index, end) };
-        let parts = (start.span..self.spans.len().min(end.span + 1)).map(move |index| (index, part(index)));
+        let part = move |index| Span {
+            from: self.part_before(index, start).to,
+            ..self.part_before(index, end)
+        };
+        let parts =
+            (start.span..self.spans.len().min(end.span + 1)).map(move |index| (index, part(index)));
         parts.filter(|(_, part)| part.from < part.to)
     }
 
     /// The spans whose first position lies between two cursors.
     pub fn begun_between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = Span> {
-        let begun = self.between(start, end).filter(|(index, part)| part.from == self.spans[*index].from);
+        let begun = self
+            .between(start, end)
+            .filter(|(index, part)| part.from == self.spans[*index].from);
         begun.map(|(index, _)| self.spans[index])
     }
 
     pub fn positions(&self) -> u64 {
-        self.spans.iter().fold(0, |sum, span| sum.saturating_add(span.len()))
+        self.spans
+            .iter()
+            .fold(0, |sum, span| sum.saturating_add(span.len()))
     }
 
     /// ```text
@@ -115,8 +147,18 @@ impl Manifest {
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        let flags = [self.whole_in.is_some(), self.mends.is_some(), self.returns_writes, self.is_relayed];
-        bytes.push(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
+        let flags = [
+            self.whole_in.is_some(),
+            self.mends.is_some(),
+            self.returns_writes,
+            self.is_relayed,
+        ];
+        bytes.push(
+            flags
+                .into_iter()
+                .rev()
+                .fold(0, |byte, flag| byte << 1 | u8::from(flag)),
+        );
         for scopes in self.whole_in.iter().chain(&self.mends) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
         }
@@ -136,7 +178,9 @@ impl Manifest {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
         let flags = reader.byte()?;
-        let mut scopes = |flag: u8| (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)));
+        let mut scopes = |flag: u8| {
+            (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
+        };
         let (whole_in, mends) = (scopes(1).transpose()?, scopes(2).transpose()?);
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
@@ -145,14 +189,28 @@ impl Manifest {
                 scope = ScopeId(reader.u64()?);
             }
             let (writer, from) = (WriterId(reader.u64()?), reader.varint()?);
-            let to = from.checked_add(length >> 1).filter(|to| *to <= MAX_POSITION).ok_or(BAD)?;
-            Ok(Span { lane: (scope, writer), from, to })
+            let to = from
+                .checked_add(length >> 1)
+                .filter(|to| *to <= MAX_POSITION)
+                .ok_or(BAD)?;
+            Ok(Span {
+                lane: (scope, writer),
+                from,
+                to,
+            })
         })?;
         let is_sound = flags < 16
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
         let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
-        let manifest = Self { spans, whole_in, mends, returns_writes, is_relayed, ..Self::default() };
+        let manifest = Self {
+            spans,
+            whole_in,
+            mends,
+            returns_writes,
+            is_relayed,
+            ..Self::default()
+        };
         if is_sound { Ok(manifest) } else { Err(BAD) }
     }
 }

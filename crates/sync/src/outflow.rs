@@ -94,7 +94,14 @@ pub(crate) struct Opening {
 
 impl Outflow {
     pub fn new(setting: &Setting, round: u64, opening: Opening) -> Self {
-        let Opening { scopes, is_followed, is_peer_alone, compared, owed, staged } = opening;
+        let Opening {
+            scopes,
+            is_followed,
+            is_peer_alone,
+            compared,
+            owed,
+            staged,
+        } = opening;
         Self {
             replica: setting.replica.clone(),
             peer: setting.peer,
@@ -131,17 +138,37 @@ impl Outflow {
         while self.is_between_batches() && self.has_room(now) && self.has_more() {
             self.start_next(peer_has, now)?;
         }
-        let work = self.ready.take().or_else(|| self.upload.as_mut().map(|upload| Work::Rows(upload.next_cut())));
+        let work = self.ready.take().or_else(|| {
+            self.upload
+                .as_mut()
+                .map(|upload| Work::Rows(upload.next_cut()))
+        });
         self.upload.take_if(|upload| upload.is_finished());
-        Ok(work.map(|work| Job { demand: self.demand.clone(), work }))
+        Ok(work.map(|work| Job {
+            demand: self.demand.clone(),
+            work,
+        }))
     }
 
     /// Notes the batches that are to be passed on to this peer.
     pub fn collect_relays(&mut self) {
         let inbox = self.replica.inbox.lock();
-        let room = if self.is_live() { MAX_RELAYS - self.relays.len() } else { 0 };
-        self.relays.extend(inbox.relays.after(self.relays_seen, self.peer, &self.scopes).take(room).cloned());
-        self.relays_seen = self.relays.back().map_or(self.relays_seen, |relay| relay.number);
+        let room = if self.is_live() {
+            MAX_RELAYS - self.relays.len()
+        } else {
+            0
+        };
+        self.relays.extend(
+            inbox
+                .relays
+                .after(self.relays_seen, self.peer, &self.scopes)
+                .take(room)
+                .cloned(),
+        );
+        self.relays_seen = self
+            .relays
+            .back()
+            .map_or(self.relays_seen, |relay| relay.number);
     }
 
     fn is_between_batches(&self) -> bool {
@@ -149,15 +176,28 @@ impl Outflow {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        self.wait().is_some_and(|wait| self.last_start.is_none_or(|last| wait.is_zero() || last + wait <= now))
+        self.wait().is_some_and(|wait| {
+            self.last_start
+                .is_none_or(|last| wait.is_zero() || last + wait <= now)
+        })
     }
 
     /// How long after the last batch the next may start. `None` if not until the peer shows more.
     fn wait(&self) -> Option<Duration> {
         match self.unshown.len() {
             0 => Some(Duration::ZERO),
-            unshown if self.is_held_back => Some(if unshown < WINDOW { Duration::ZERO } else { TRICKLE }),
-            unshown => (unshown < if self.is_behind_large() { NARROW_WINDOW } else { WINDOW }).then_some(self.pause),
+            unshown if self.is_held_back => Some(if unshown < WINDOW {
+                Duration::ZERO
+            } else {
+                TRICKLE
+            }),
+            unshown => (unshown
+                < if self.is_behind_large() {
+                    NARROW_WINDOW
+                } else {
+                    WINDOW
+                })
+            .then_some(self.pause),
         }
     }
 
@@ -171,25 +211,36 @@ impl Outflow {
 
     /// When a batch that is being kept back may go.
     pub fn deadline(&self) -> Option<Instant> {
-        let wait = self.wait().filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
+        let wait = self
+            .wait()
+            .filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
         Some(self.last_start? + wait)
     }
 
     fn has_news(&self) -> bool {
-        self.basis.as_ref().is_some_and(|basis| basis.sequence() < self.replica.store.snapshot().sequence())
+        self.basis
+            .as_ref()
+            .is_some_and(|basis| basis.sequence() < self.replica.store.snapshot().sequence())
     }
 
     /// Starts a batch, unless it turns out that the peer has all of it.
     fn start_next(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<()> {
         let basis = self.basis.clone().expect("there is more to send");
-        let is_next = |relay: &mut Arc<Relay>| self.started > 0 && relay.snapshot.sequence() <= basis.sequence();
+        let is_next = |relay: &mut Arc<Relay>| {
+            self.started > 0 && relay.snapshot.sequence() <= basis.sequence()
+        };
         let batch = if let Some(relay) = self.relays.pop_front_if(is_next) {
             relayed_batch(relay, &basis, &mut peer_has.positions)?
         } else {
             // A later snapshot than the relay's could have its rows, which would then have to be encoded.
-            let awaited =
-                self.relays.front().map(|relay| &relay.snapshot).filter(|it| it.sequence() > basis.sequence());
-            let snapshot = awaited.cloned().unwrap_or_else(|| self.replica.store.snapshot());
+            let awaited = self
+                .relays
+                .front()
+                .map(|relay| &relay.snapshot)
+                .filter(|it| it.sequence() > basis.sequence());
+            let snapshot = awaited
+                .cloned()
+                .unwrap_or_else(|| self.replica.store.snapshot());
             self.own_batch(&basis, snapshot, &mut peer_has.positions)?
         };
         let Some(batch) = batch else { return Ok(()) };
@@ -199,9 +250,11 @@ impl Outflow {
         };
         let has_company = !self.is_peer_alone && !self.replica.is_alone();
         // When a partition heals, every link across it has the same first batch, so there much less counts as large.
-        let limit = self.replica.config().first_chunk_positions() / if self.started == 0 { 64 } else { 1 };
+        let limit =
+            self.replica.config().first_chunk_positions() / if self.started == 0 { 64 } else { 1 };
         let is_large = has_company && manifest.positions() > limit;
-        let is_offered = is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
+        let is_offered =
+            is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
         self.unshown.push_back(sequence);
@@ -217,9 +270,17 @@ impl Outflow {
                 self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()))
             }
             Batch::Relayed(relay) => {
-                let heading =
-                    Frame::encode(Some((self.round, &relay.manifest)), &[], Some(Cursor::default()), &[], &[]);
-                self.ready = Some(Work::Heading(heading, Some(Replay::new(relay, self.rows_sent.clone()))));
+                let heading = Frame::encode(
+                    Some((self.round, &relay.manifest)),
+                    &[],
+                    Some(Cursor::default()),
+                    &[],
+                    &[],
+                );
+                self.ready = Some(Work::Heading(
+                    heading,
+                    Some(Replay::new(relay, self.rows_sent.clone())),
+                ));
             }
         }
         Ok(())
@@ -239,7 +300,8 @@ impl Outflow {
         };
         self.basis = self.is_followed.then(|| snapshot.clone());
         let holds = |snapshot: &Snapshot| snapshot.holdings().intersection(&self.scopes);
-        manifest.whole_in = Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
+        manifest.whole_in =
+            Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
         if manifest.spans.is_empty() && manifest.whole_in.is_none() {
             match self.unshown.back_mut() {
                 Some(sequence) => *sequence = snapshot.sequence(),
@@ -253,13 +315,27 @@ impl Outflow {
     /// Goes on with the batch that was offered.
     pub fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
         const NOT_OFFERED: Error = Error::Malformed("it takes what was not offered");
-        let (snapshot, mut manifest) = match self.offer.take().filter(|_| self.ready.is_none()).ok_or(NOT_OFFERED)? {
+        let (snapshot, mut manifest) = match self
+            .offer
+            .take()
+            .filter(|_| self.ready.is_none())
+            .ok_or(NOT_OFFERED)?
+        {
             Batch::Own(snapshot, manifest) => (snapshot, manifest),
-            Batch::Relayed(relay) if relay.manifest.spans.iter().map(Span::len).eq(lengths.iter().copied()) => {
+            Batch::Relayed(relay)
+                if relay
+                    .manifest
+                    .spans
+                    .iter()
+                    .map(Span::len)
+                    .eq(lengths.iter().copied()) =>
+            {
                 self.ready = Some(Work::Replay(Replay::new(relay, self.rows_sent.clone())));
                 return Ok(());
             }
-            Batch::Relayed(_) if lengths.iter().any(|length| *length > 0) => return Err(NOT_OFFERED),
+            Batch::Relayed(_) if lengths.iter().any(|length| *length > 0) => {
+                return Err(NOT_OFFERED);
+            }
             Batch::Relayed(relay) => (relay.snapshot.clone(), relay.manifest.clone()),
         };
         let fits = |(span, length): (&Span, &u64)| *length <= span.len();
@@ -268,7 +344,11 @@ impl Outflow {
         }
         let refused = lengths.iter().filter(|length| **length == 0).count();
         self.pause = LONGEST_PAUSE.min(PAUSE_PER_REFUSED_SPAN.saturating_mul(refused as u32));
-        manifest.spans.iter_mut().zip(lengths).for_each(|(span, length)| span.from = span.to - length);
+        manifest
+            .spans
+            .iter_mut()
+            .zip(lengths)
+            .for_each(|(span, length)| span.from = span.to - length);
         self.upload = Some(Upload::taken(self.source(snapshot, manifest)));
         Ok(())
     }
@@ -280,7 +360,9 @@ impl Outflow {
         snapshot: &Snapshot,
         offered: &mut BTreeMap<Lane, Position>,
     ) -> Result<Option<Manifest>> {
-        let Some(changed) = self.replica.store.changed_heads(basis.sequence()) else { return Ok(None) };
+        let Some(changed) = self.replica.store.changed_heads(basis.sequence()) else {
+            return Ok(None);
+        };
         let mut owed = std::mem::take(&mut self.owed);
         for lane in changed {
             if self.scopes.contains(lane.0) && !owed.contains_key(&lane) {
@@ -288,16 +370,33 @@ impl Outflow {
             }
         }
         let mut manifest = Manifest::default();
-        for (lane, from) in owed.into_iter().filter(|(lane, _)| self.scopes.contains(lane.0)) {
-            let Some(Head { position: to, origin, horizon, .. }) = snapshot.head(lane.0, lane.1)? else { continue };
+        for (lane, from) in owed
+            .into_iter()
+            .filter(|(lane, _)| self.scopes.contains(lane.0))
+        {
+            let Some(Head {
+                position: to,
+                origin,
+                horizon,
+                ..
+            }) = snapshot.head(lane.0, lane.1)?
+            else {
+                continue;
+            };
             let theirs = offered.get(&lane).copied().unwrap_or(0);
             if theirs <= to {
                 offered.remove(&lane);
             }
             if from.max(theirs) < to {
-                manifest.spans.push(Span { lane, from: from.max(theirs), to });
+                manifest.spans.push(Span {
+                    lane,
+                    from: from.max(theirs),
+                    to,
+                });
                 manifest.returns_writes |= origin.node == self.peer;
-                manifest.collected_in.extend((from.max(theirs) < horizon.position).then_some(lane.0));
+                manifest
+                    .collected_in
+                    .extend((from.max(theirs) < horizon.position).then_some(lane.0));
             }
         }
         manifest.collected_in.dedup();
@@ -311,7 +410,9 @@ impl Outflow {
         let mut received = Vec::new();
         'pieces: for staged in std::mem::take(&mut self.staged) {
             for need in staged.basis {
-                if !self.scopes.contains(need.scope) || position(snapshot, (need.scope, need.writer))? < need.position {
+                if !self.scopes.contains(need.scope)
+                    || position(snapshot, (need.scope, need.writer))? < need.position
+                {
                     continue 'pieces;
                 }
             }
@@ -330,34 +431,65 @@ impl Outflow {
 
     fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
-        Source { replica, snapshot, round: self.round, manifest, rows_sent }
+        Source {
+            replica,
+            snapshot,
+            round: self.round,
+            manifest,
+            rows_sent,
+        }
     }
 
     /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
     /// whether it is deleted, or one that it has collected.
-    pub fn send_repair(&mut self, snapshot: Snapshot, points: impl Iterator<Item = Point>) -> Result<()> {
+    pub fn send_repair(
+        &mut self,
+        snapshot: Snapshot,
+        points: impl Iterator<Item = Point>,
+    ) -> Result<()> {
         let mut whole = BTreeSet::new();
-        for point @ Point { scope, place } in points.filter(|point| self.scopes.contains(point.scope)) {
+        for point @ Point { scope, place } in
+            points.filter(|point| self.scopes.contains(point.scope))
+        {
             if !whole.contains(&point)
-                && let Some((_, key)) = snapshot.item_keys(scope, place..=place).next().transpose()?
+                && let Some((_, key)) = snapshot
+                    .item_keys(scope, place..=place)
+                    .next()
+                    .transpose()?
             {
-                let cells = snapshot.document(key)?.into_cells().into_iter().filter(|cell| cell.scope == scope);
-                whole.extend(cells.map(|cell| Point { scope, place: cell.place }));
+                let cells = snapshot
+                    .document(key)?
+                    .into_cells()
+                    .into_iter()
+                    .filter(|cell| cell.scope == scope);
+                whole.extend(cells.map(|cell| Point {
+                    scope,
+                    place: cell.place,
+                }));
             }
         }
-        let manifest = Manifest { mends: Some(self.scopes.clone()), ..Manifest::default() };
-        self.repair = Some(Upload::new(self.source(snapshot, manifest), whole.into_iter().collect()));
+        let manifest = Manifest {
+            mends: Some(self.scopes.clone()),
+            ..Manifest::default()
+        };
+        self.repair = Some(Upload::new(
+            self.source(snapshot, manifest),
+            whole.into_iter().collect(),
+        ));
         Ok(())
     }
 
     pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
-        let still_unshown =
-            self.started.checked_sub(batches).ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        let still_unshown = self
+            .started
+            .checked_sub(batches)
+            .ok_or(Error::Malformed("it answers nothing that was sent"))?;
         while self.unshown.len() as u64 > still_unshown {
             self.shown_sequence = self.unshown.pop_front();
         }
         // The peer can show a batch before it has all of it, when the rest came from elsewhere.
-        self.upload.take_if(|upload| still_unshown == 0 && !upload.is_repair());
+        self.upload
+            .take_if(|upload| still_unshown == 0 && !upload.is_repair());
         self.is_held_back = holds_back;
         Ok(())
     }
@@ -379,7 +511,8 @@ impl Outflow {
 
     /// The same for the batches that the peer shows.
     pub fn is_shown_through(&self, sequence: u64) -> bool {
-        self.shown_sequence.is_some_and(|shown| shown >= sequence || !self.is_followed)
+        self.shown_sequence
+            .is_some_and(|shown| shown >= sequence || !self.is_followed)
     }
 
     /// Whether the peer shows all that this round has to send.
@@ -398,10 +531,16 @@ impl Outflow {
 }
 
 /// A relay is sent only to a peer that has none of it. Later batches then leave it out.
-fn relayed_batch(relay: Arc<Relay>, basis: &Snapshot, offered: &mut BTreeMap<Lane, Position>) -> Result<Option<Batch>> {
+fn relayed_batch(
+    relay: Arc<Relay>,
+    basis: &Snapshot,
+    offered: &mut BTreeMap<Lane, Position>,
+) -> Result<Option<Batch>> {
     let spans = || relay.manifest.spans.iter().filter(|span| span.len() > 0);
     for span in spans() {
-        if position(basis, span.lane)?.max(offered.get(&span.lane).copied().unwrap_or(0)) > span.from {
+        if position(basis, span.lane)?.max(offered.get(&span.lane).copied().unwrap_or(0))
+            > span.from
+        {
             return Ok(None);
         }
     }

@@ -97,15 +97,26 @@ impl Piece {
 
     /// The heads that must be covered for this piece to be shown, those that a broken transfer lacks coming first.
     pub fn basis(&self) -> impl Iterator<Item = Need> {
-        self.manifest.spans.iter().rev().map(Span::need).chain(self.conditions.iter().copied())
+        self.manifest
+            .spans
+            .iter()
+            .rev()
+            .map(Span::need)
+            .chain(self.conditions.iter().copied())
     }
 
     /// Checks a frame and stages it. `None` if the contents have been taken, after which no frame may be added. After
     /// an error they are gone, since they may hold part of the frame.
     pub fn add(&self, store: &Store, frame: Frame, bytes: &[u8]) -> Result<Option<Addition>> {
         let mut contents = self.contents.lock();
-        let added = contents.as_mut().map(|contents| contents.receive(store, &self.manifest, frame, bytes)).transpose();
-        if let Some(file) = contents.take_if(|_| added.is_err()).and_then(|contents| contents.file) {
+        let added = contents
+            .as_mut()
+            .map(|contents| contents.receive(store, &self.manifest, frame, bytes))
+            .transpose();
+        if let Some(file) = contents
+            .take_if(|_| added.is_err())
+            .and_then(|contents| contents.file)
+        {
             file.remove();
         }
         added
@@ -121,11 +132,23 @@ enum Trust {
 
 impl Contents {
     pub fn new(store: &Store, file: Option<StagingFile>) -> Self {
-        Self { items: Some(store.batch()), file, ..Self::default() }
+        Self {
+            items: Some(store.batch()),
+            file,
+            ..Self::default()
+        }
     }
 
-    fn receive(&mut self, store: &Store, manifest: &Manifest, frame: Frame, bytes: &[u8]) -> Result<Addition> {
-        self.file.iter_mut().try_for_each(|file| file.append(bytes))?;
+    fn receive(
+        &mut self,
+        store: &Store,
+        manifest: &Manifest,
+        frame: Frame,
+        bytes: &[u8],
+    ) -> Result<Addition> {
+        self.file
+            .iter_mut()
+            .try_for_each(|file| file.append(bytes))?;
         let mut addition = self.add(store, manifest, frame, Trust::None)?;
         addition.bytes += bytes.len() as u64;
         if let Some(file) = &mut self.file {
@@ -148,7 +171,16 @@ impl Contents {
         if finding == Finding::Plain {
             frame.chunk = &[];
         }
-        self.add(store, manifest, frame, if finding == Finding::Unchecked { Trust::None } else { Trust::Staged })
+        self.add(
+            store,
+            manifest,
+            frame,
+            if finding == Finding::Unchecked {
+                Trust::None
+            } else {
+                Trust::Staged
+            },
+        )
     }
 
     /// Frees the memory and scratch space of the items, if the file has them too.
@@ -165,46 +197,103 @@ impl Contents {
             return Ok(items);
         }
         let mut again = Self::new(store, None);
-        let records = self.file.as_ref().and_then(StagingFile::read).into_iter().flat_map(|(_, _, records)| records);
+        let records = self
+            .file
+            .as_ref()
+            .and_then(StagingFile::read)
+            .into_iter()
+            .flat_map(|(_, _, records)| records);
         for record in records {
             if again.cursor < self.cursor {
-                again.add(store, manifest, Frame::decode(&record.frame)?, Trust::Staged)?;
+                again.add(
+                    store,
+                    manifest,
+                    Frame::decode(&record.frame)?,
+                    Trust::Staged,
+                )?;
             }
         }
         let items = again.items.filter(|_| again.cursor == self.cursor);
-        Ok(items.ok_or_else(|| siding_store::Error::Damaged("a staging file is cut short".into()))?)
+        Ok(items
+            .ok_or_else(|| siding_store::Error::Damaged("a staging file is cut short".into()))?)
     }
 
-    fn add(&mut self, store: &Store, manifest: &Manifest, frame: Frame, trust: Trust) -> Result<Addition> {
+    fn add(
+        &mut self,
+        store: &Store,
+        manifest: &Manifest,
+        frame: Frame,
+        trust: Trust,
+    ) -> Result<Addition> {
         let (start, end) = (self.cursor, frame.reach.unwrap_or(manifest.end()));
-        if end < start || !manifest.is_valid(end) || manifest.begun_between(start, end).count() != frame.heads.len() {
+        if end < start
+            || !manifest.is_valid(end)
+            || manifest.begun_between(start, end).count() != frame.heads.len()
+        {
             return Err(Error::Malformed("it does not fit its batch"));
         }
-        let positions = manifest.between(start, end).fold(0, |sum: u64, (_, part)| sum.saturating_add(part.len()));
-        let mut addition = Addition { cursor: end, is_last: frame.reach.is_none(), positions, ..Addition::default() };
+        let positions = manifest
+            .between(start, end)
+            .fold(0, |sum: u64, (_, part)| sum.saturating_add(part.len()));
+        let mut addition = Addition {
+            cursor: end,
+            is_last: frame.reach.is_none(),
+            positions,
+            ..Addition::default()
+        };
         for census in frame.censuses {
-            let is_next = self.censuses.last().is_none_or(|last| last.scope() < census.scope());
-            if !is_next || manifest.spans.binary_search_by_key(&census.scope(), |span| span.lane.0).is_err() {
-                return Err(Error::Malformed("it has a census that is no part of its batch"));
+            let is_next = self
+                .censuses
+                .last()
+                .is_none_or(|last| last.scope() < census.scope());
+            if !is_next
+                || manifest
+                    .spans
+                    .binary_search_by_key(&census.scope(), |span| span.lane.0)
+                    .is_err()
+            {
+                return Err(Error::Malformed(
+                    "it has a census that is no part of its batch",
+                ));
             }
             (addition.has_census, addition.memory) = (true, addition.memory + census.bytes());
             self.censuses.push(census);
         }
         for (span, head) in manifest.begun_between(start, end).zip(frame.heads) {
-            let head = Head { position: span.to, ..head };
+            let head = Head {
+                position: span.to,
+                ..head
+            };
             if trust == Trust::None {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            let named_by = Need { scope: span.lane.0, writer: span.lane.1, position: span.to };
-            addition.proofs.extend(head.proofs.iter().map(|&need| Proof { need, named_by, origin: head.origin.node }));
-            addition.memory +=
-                KEPT_BYTES + 2 * size_of_val(&head.needs[..]) + 2 * size_of::<Proof>() * head.proofs.len();
+            let named_by = Need {
+                scope: span.lane.0,
+                writer: span.lane.1,
+                position: span.to,
+            };
+            addition
+                .proofs
+                .extend(head.proofs.iter().map(|&need| Proof {
+                    need,
+                    named_by,
+                    origin: head.origin.node,
+                }));
+            addition.memory += KEPT_BYTES
+                + 2 * size_of_val(&head.needs[..])
+                + 2 * size_of::<Proof>() * head.proofs.len();
 
             self.heads.insert(span.lane, head);
         }
         if !frame.chunk.is_empty() {
-            let mut bounds = Bounds { store, manifest, start, end, current: None };
+            let mut bounds = Bounds {
+                store,
+                manifest,
+                start,
+                end,
+                current: None,
+            };
             chunk::decode(frame.chunk, |item| {
                 bounds.check(&item)?;
                 self.add_item(store, item, trust, &mut addition)
@@ -214,26 +303,51 @@ impl Contents {
         Ok(addition)
     }
 
-    fn add_item(&mut self, store: &Store, item: Item, trust: Trust, addition: &mut Addition) -> Result<()> {
-        let bytes = 32 + item.cells.iter().map(|cell| 4 + cell.value.len()).sum::<usize>();
+    fn add_item(
+        &mut self,
+        store: &Store,
+        item: Item,
+        trust: Trust,
+        addition: &mut Addition,
+    ) -> Result<()> {
+        let bytes = 32
+            + item
+                .cells
+                .iter()
+                .map(|cell| 4 + cell.value.len())
+                .sum::<usize>();
         addition.items += 1;
         addition.bytes += bytes as u64;
         if item.key.table.is_catalog() {
-            let is_sealed = |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();
+            let is_sealed =
+                |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();
             if trust == Trust::None && !item.cells.iter().all(is_sealed) {
-                return Err(Error::Forbidden("a change to the schema or the membership has no good signature".into()));
+                return Err(Error::Forbidden(
+                    "a change to the schema or the membership has no good signature".into(),
+                ));
             }
             addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.catalog.push(Arc::new(item.clone()));
             self.catalog.extend(addition.catalog.last().cloned());
         }
-        self.items.as_mut().map_or(Ok(()), |items| Ok(items.add(item)?))
+        self.items
+            .as_mut()
+            .map_or(Ok(()), |items| Ok(items.add(item)?))
     }
 }
 
-fn check_head(store: &Store, Span { lane: (scope, writer), .. }: Span, head: &Head) -> Result<()> {
+fn check_head(
+    store: &Store,
+    Span {
+        lane: (scope, writer),
+        ..
+    }: Span,
+    head: &Head,
+) -> Result<()> {
     if !head.is_authentic(store.fleet(), scope, writer) {
-        return Err(Error::Forbidden("a head is not signed by its writer".into()));
+        return Err(Error::Forbidden(
+            "a head is not signed by its writer".into(),
+        ));
     }
     Ok(())
 }
@@ -254,15 +368,35 @@ impl Bounds<'_> {
         let span = match self.current.filter(|span| span.lane == lane) {
             Some(span) => span,
             // What is behind a head can be merged at any time: it is either here already, or overwritten, or was lost.
-            None if self.manifest.mends.as_ref().is_some_and(|scopes| scopes.contains(lane.0)) => {
-                Span { lane, from: 0, to: position(&self.store.snapshot(), lane)? }
+            None if self
+                .manifest
+                .mends
+                .as_ref()
+                .is_some_and(|scopes| scopes.contains(lane.0)) =>
+            {
+                Span {
+                    lane,
+                    from: 0,
+                    to: position(&self.store.snapshot(), lane)?,
+                }
             }
             None => {
-                let part = |cursor| self.manifest.find(lane).map(|index| self.manifest.part_before(index, cursor));
-                Span { from: part(self.start).ok_or(STRAY)?.to, ..part(self.end).ok_or(STRAY)? }
+                let part = |cursor| {
+                    self.manifest
+                        .find(lane)
+                        .map(|index| self.manifest.part_before(index, cursor))
+                };
+                Span {
+                    from: part(self.start).ok_or(STRAY)?.to,
+                    ..part(self.end).ok_or(STRAY)?
+                }
             }
         };
         self.current = Some(span);
-        if span.from < item.place.position && item.place.position <= span.to { Ok(()) } else { Err(STRAY) }
+        if span.from < item.place.position && item.place.position <= span.to {
+            Ok(())
+        } else {
+            Err(STRAY)
+        }
     }
 }

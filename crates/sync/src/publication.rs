@@ -29,7 +29,11 @@ impl Task {
     /// every other publication is judged by the scopes.
     pub fn occupies(&self) -> (bool, bool) {
         match self {
-            Self::Merge(Merge { gained: None, is_small, .. }) => (*is_small, !*is_small),
+            Self::Merge(Merge {
+                gained: None,
+                is_small,
+                ..
+            }) => (*is_small, !*is_small),
             _ => (true, true),
         }
     }
@@ -61,9 +65,17 @@ impl Publication {
 
     fn merge(&self, merge @ Merge { pieces, .. }: &Merge) -> Result<()> {
         let take = |piece: &Arc<Piece>| piece.contents.lock().take();
-        let mut taken = Vec::from_iter(pieces.iter().filter_map(|piece| Some((piece, take(piece)?))));
+        let mut taken = Vec::from_iter(
+            pieces
+                .iter()
+                .filter_map(|piece| Some((piece, take(piece)?))),
+        );
         // A piece can have failed since it was judged, and the others may have counted on it.
-        let outcome = if taken.len() < pieces.len() { Ok(Vec::new()) } else { self.publish(&mut taken, merge) };
+        let outcome = if taken.len() < pieces.len() {
+            Ok(Vec::new())
+        } else {
+            self.publish(&mut taken, merge)
+        };
         for (piece, contents) in taken {
             *piece.contents.lock() = Some(contents);
         }
@@ -72,22 +84,44 @@ impl Publication {
             Err((culprits, error)) => (culprits, Fate::Failed(error.clone())),
         };
         let mut inbox = self.replica.inbox.lock();
-        resolved.iter().for_each(|number| inbox.resolve(*number, fate.clone()));
+        resolved
+            .iter()
+            .for_each(|number| inbox.resolve(*number, fate.clone()));
         outcome.map(drop).map_err(|(_, error)| error)
     }
 
     /// Returns the numbers of the pieces that are shown, or of those that fail. The rest are left as they were.
-    fn publish(&self, taken: &mut [(&Arc<Piece>, Contents)], merge: &Merge) -> Result<Vec<u64>, (Vec<u64>, Error)> {
-        let Replica { store, authority, chunks, .. } = &*self.replica;
-        let catalog: Vec<&Item> = taken.iter().flat_map(|(_, contents)| &contents.catalog).map(Arc::as_ref).collect();
+    fn publish(
+        &self,
+        taken: &mut [(&Arc<Piece>, Contents)],
+        merge: &Merge,
+    ) -> Result<Vec<u64>, (Vec<u64>, Error)> {
+        let Replica {
+            store,
+            authority,
+            chunks,
+            ..
+        } = &*self.replica;
+        let catalog: Vec<&Item> = taken
+            .iter()
+            .flat_map(|(_, contents)| &contents.catalog)
+            .map(Arc::as_ref)
+            .collect();
         let review = authority.review(&catalog);
         for (piece, contents) in &*taken {
-            let items = contents
-                .catalog
+            let items = contents.catalog.iter().map(|item| {
+                review
+                    .check_item(item)
+                    .and_then(|()| authority.check_sender(&piece.peer, item))
+            });
+            let heads = contents
+                .heads
                 .iter()
-                .map(|item| review.check_item(item).and_then(|()| authority.check_sender(&piece.peer, item)));
-            let heads = contents.heads.iter().map(|((scope, _), head)| review.check_head(*scope, head));
-            items.chain(heads).collect::<Result<(), _>>().map_err(|why| (vec![piece.number], Error::Forbidden(why)))?;
+                .map(|((scope, _), head)| review.check_head(*scope, head));
+            items
+                .chain(heads)
+                .collect::<Result<(), _>>()
+                .map_err(|why| (vec![piece.number], Error::Forbidden(why)))?;
         }
 
         let numbers = Vec::from_iter(taken.iter().map(|(piece, _)| piece.number));
@@ -96,7 +130,9 @@ impl Publication {
         // Each repair has been compared with a snapshot of its own, and no batch counts on one.
         let mut repairs = Vec::new();
         for (piece, contents) in &mut *taken {
-            let mut batch = contents.take_items(store, &piece.manifest).map_err(|error| (numbers.clone(), error))?;
+            let mut batch = contents
+                .take_items(store, &piece.manifest)
+                .map_err(|error| (numbers.clone(), error))?;
             if !piece.is_believed(&**authority) && !merge.is_excused {
                 batch.doubt();
             }
@@ -109,12 +145,22 @@ impl Publication {
             publication.batches.push(batch);
             publication.censuses.append(&mut contents.censuses);
             for (lane, head) in std::mem::take(&mut contents.heads) {
-                publication.heads.entry(lane).and_modify(|known| _ = known.join(&head)).or_insert(head);
+                publication
+                    .heads
+                    .entry(lane)
+                    .and_modify(|known| _ = known.join(&head))
+                    .or_insert(head);
             }
         }
-        for publication in (!publication.batches.is_empty()).then_some(publication).into_iter().chain(repairs) {
+        for publication in (!publication.batches.is_empty())
+            .then_some(publication)
+            .into_iter()
+            .chain(repairs)
+        {
             let is_behind_heads = publication.heads.is_empty() || !publication.censuses.is_empty();
-            store.publish(publication).map_err(|error| (numbers.clone(), error.into()))?;
+            store
+                .publish(publication)
+                .map_err(|error| (numbers.clone(), error.into()))?;
             if is_behind_heads {
                 chunks.clear(store.snapshot().sequence());
             }
@@ -123,7 +169,12 @@ impl Publication {
     }
 
     /// Every piece and every round leaves out what this node had, so all of them go before it has less.
-    fn drop_scopes(&self, HandOver { keep, delivered, .. }: &HandOver) -> Result<()> {
+    fn drop_scopes(
+        &self,
+        HandOver {
+            keep, delivered, ..
+        }: &HandOver,
+    ) -> Result<()> {
         let replica = &self.replica;
         let mut inbox = replica.inbox.lock();
         inbox.is_dropping = true;

@@ -37,36 +37,63 @@ impl Questions {
     pub fn ask(&mut self, ticket: Ticket, sequence: u64, outflow: &Outflow) -> Option<Body> {
         (self.asked < ticket && outflow.has_started_through(sequence)).then(|| {
             self.asked = ticket;
-            Body::Ask { ticket: ticket.0, batches: outflow.batches_started() }
+            Body::Ask {
+                ticket: ticket.0,
+                batches: outflow.batches_started(),
+            }
         })
     }
 
     pub fn receive_question(&mut self, ticket: u64, batches: u64) {
         self.theirs.truncate(MAX_OPEN);
-        self.theirs.push_back(Wait { ticket, batches, sequence: None });
+        self.theirs.push_back(Wait {
+            ticket,
+            batches,
+            sequence: None,
+        });
     }
 
     pub fn receive_answer(&mut self, ticket: u64, batches: u64) {
         self.ours.truncate(MAX_OPEN);
-        self.ours.push_back(Wait { ticket: ticket.min(self.asked.0), batches, sequence: None });
+        self.ours.push_back(Wait {
+            ticket: ticket.min(self.asked.0),
+            batches,
+            sequence: None,
+        });
     }
 
     /// `sequence` is the store's, taken after `inflow` last counted its batches.
     pub fn note(&mut self, inflow: &Inflow, sequence: u64) {
-        for wait in self.ours.iter_mut().chain(&mut self.theirs).filter(|wait| wait.batches <= inflow.shown) {
+        for wait in self
+            .ours
+            .iter_mut()
+            .chain(&mut self.theirs)
+            .filter(|wait| wait.batches <= inflow.shown)
+        {
             wait.sequence.get_or_insert(sequence);
         }
     }
 
     pub fn next_answer(&mut self, outflow: &Outflow) -> Option<Body> {
-        let is_ready = |wait: &mut Wait| wait.sequence.is_some_and(|sequence| outflow.has_started_through(sequence));
+        let is_ready = |wait: &mut Wait| {
+            wait.sequence
+                .is_some_and(|sequence| outflow.has_started_through(sequence))
+        };
         let wait = self.theirs.pop_front_if(is_ready)?;
-        Some(Body::Answer { ticket: wait.ticket, batches: outflow.batches_started() })
+        Some(Body::Answer {
+            ticket: wait.ticket,
+            batches: outflow.batches_started(),
+        })
     }
 
     /// The newest of our tickets that has been answered since the last call.
     pub fn take_answered(&mut self, outflow: &Outflow) -> Option<Ticket> {
-        let is_done = |wait: &mut Wait| wait.sequence.is_some_and(|sequence| outflow.is_shown_through(sequence));
-        std::iter::from_fn(|| self.ours.pop_front_if(is_done)).map(|wait| Ticket(wait.ticket)).last()
+        let is_done = |wait: &mut Wait| {
+            wait.sequence
+                .is_some_and(|sequence| outflow.is_shown_through(sequence))
+        };
+        std::iter::from_fn(|| self.ours.pop_front_if(is_done))
+            .map(|wait| Ticket(wait.ticket))
+            .last()
     }
 }

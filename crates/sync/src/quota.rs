@@ -21,7 +21,10 @@ pub(crate) struct Quotas {
 
 impl Quotas {
     pub fn new(daily_bytes_per_scope: u64) -> Self {
-        Self { daily_bytes_per_scope, used: Mutex::default() }
+        Self {
+            daily_bytes_per_scope,
+            used: Mutex::default(),
+        }
     }
 
     pub fn charge(&self, peer: NodeId, bytes: u64, now: Instant) {
@@ -32,14 +35,25 @@ impl Quotas {
 
     /// Fails if `peer`, which holds `scopes`, may not begin another batch yet.
     pub fn check(&self, peer: NodeId, scopes: &Holdings, now: Instant) -> Result<()> {
-        let Holdings::Only(scopes) = scopes else { return Ok(()) };
-        let daily_bytes = self.daily_bytes_per_scope.saturating_mul(scopes.len().max(1) as u64);
+        let Holdings::Only(scopes) = scopes else {
+            return Ok(());
+        };
+        let daily_bytes = self
+            .daily_bytes_per_scope
+            .saturating_mul(scopes.len().max(1) as u64);
         let mut used = self.used.lock();
-        let Some((total, since)) = used.get_mut(&peer) else { return Ok(()) };
-        let refill = daily_bytes as f64 * now.saturating_duration_since(*since).div_duration_f64(DAY);
+        let Some((total, since)) = used.get_mut(&peer) else {
+            return Ok(());
+        };
+        let refill =
+            daily_bytes as f64 * now.saturating_duration_since(*since).div_duration_f64(DAY);
         if refill >= 1.0 {
             (*total, *since) = (total.saturating_sub(refill as u64), now);
         }
-        if *total > daily_bytes { Err(Error::OverQuota(daily_bytes)) } else { Ok(()) }
+        if *total > daily_bytes {
+            Err(Error::OverQuota(daily_bytes))
+        } else {
+            Ok(())
+        }
     }
 }

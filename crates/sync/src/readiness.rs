@@ -46,14 +46,22 @@ pub(crate) struct Group<'a> {
 
 impl Group<'_> {
     pub fn contains(&self, entry: &Entry) -> bool {
-        self.entries.binary_search_by_key(&entry.piece.number, |entry| entry.piece.number).is_ok()
+        self.entries
+            .binary_search_by_key(&entry.piece.number, |entry| entry.piece.number)
+            .is_ok()
     }
 }
 
 impl<'a> Judge<'a> {
     pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, replica: &'a Replica) -> Self {
         let (node, authority) = (replica.store.node(), &*replica.authority);
-        Self { node, inbox, snapshot, authority, heeds_needs: true }
+        Self {
+            node,
+            inbox,
+            snapshot,
+            authority,
+            heeds_needs: true,
+        }
     }
 
     /// Whether all that the piece's batch has is published already.
@@ -63,7 +71,10 @@ impl<'a> Judge<'a> {
         if piece.manifest.mends.is_some() {
             return Ok(entry.stage == Stage::Complete && entry.positions == 0);
         }
-        Ok(!brings_scopes && self.first_unmet(piece.basis(), &[], &mut HashMap::new())?.is_none())
+        Ok(!brings_scopes
+            && self
+                .first_unmet(piece.basis(), &[], &mut HashMap::new())?
+                .is_none())
     }
 
     /// The largest part of `candidates` that can be published as one in the scopes that the node holds.
@@ -75,15 +86,23 @@ impl<'a> Judge<'a> {
     /// The same for all pieces, but with new scopes if that is safe: all that are on offer, or else those of one offer.
     /// More scopes make more needs count, so one peer's stale offer must not be allowed to block another's.
     pub fn largest_gaining_group(&mut self) -> Result<Group<'a>> {
-        let (held, all) = (self.snapshot.holdings(), Vec::from_iter(self.inbox.entries.values()));
-        let mut offers =
-            Vec::from_iter(all.iter().map(|entry| holdings_with(held, &[entry])).filter(|offer| offer != held));
+        let (held, all) = (
+            self.snapshot.holdings(),
+            Vec::from_iter(self.inbox.entries.values()),
+        );
+        let mut offers = Vec::from_iter(
+            all.iter()
+                .map(|entry| holdings_with(held, &[entry]))
+                .filter(|offer| offer != held),
+        );
         offers.dedup();
         if offers.len() > 1 {
             offers.insert(0, holdings_with(held, &all));
         }
         for offer in offers {
-            let group = self.whittle(all.clone(), |entries| holdings_with(held, entries).intersection(&offer))?;
+            let group = self.whittle(all.clone(), |entries| {
+                holdings_with(held, entries).intersection(&offer)
+            })?;
             if group.holdings != *held && self.unmet_by_gaining(&group)?.is_empty() {
                 return Ok(group);
             }
@@ -96,10 +115,16 @@ impl<'a> Judge<'a> {
         if group.excused.is_empty() || group.holdings != *self.snapshot.holdings() {
             return Ok(group);
         }
-        let belongs =
-            |entry: &&Entry| group.excused.contains(&entry.piece.peer) || entry.piece.is_believed(self.authority);
-        let narrower = self.largest_group(group.entries.iter().copied().filter(belongs).collect())?;
-        Ok(if narrower.excused.is_empty() { group } else { narrower })
+        let belongs = |entry: &&Entry| {
+            group.excused.contains(&entry.piece.peer) || entry.piece.is_believed(self.authority)
+        };
+        let narrower =
+            self.largest_group(group.entries.iter().copied().filter(belongs).collect())?;
+        Ok(if narrower.excused.is_empty() {
+            group
+        } else {
+            narrower
+        })
     }
 
     /// The needs that no piece meets, among those of the pieces of `peer` and of the pieces that they count on.
@@ -107,30 +132,50 @@ impl<'a> Judge<'a> {
         // A broken piece that nothing completes will never meet a need.
         self.heeds_needs = false;
         let held = self.snapshot.holdings();
-        let whole = self.whittle(self.inbox.entries.values().collect(), |entries| holdings_with(held, entries))?;
-        let (mut waiting, mut others): (Vec<_>, Vec<_>) =
-            whole.entries.iter().partition(|entry| entry.piece.peer == peer);
+        let whole = self.whittle(self.inbox.entries.values().collect(), |entries| {
+            holdings_with(held, entries)
+        })?;
+        let (mut waiting, mut others): (Vec<_>, Vec<_>) = whole
+            .entries
+            .iter()
+            .partition(|entry| entry.piece.peer == peer);
         let holdings = holdings_with(held, &waiting);
-        let mut group = Group { entries: Vec::new(), holdings, excused: Vec::new() };
+        let mut group = Group {
+            entries: Vec::new(),
+            holdings,
+            excused: Vec::new(),
+        };
         let mut awaited = Vec::new();
         while !waiting.is_empty() {
             group.entries.append(&mut waiting);
             awaited = self.unmet_by_gaining(&group)?;
             let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-            let mut conditions = Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
+            let mut conditions =
+                Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
             for entry in &group.entries {
                 conditions.extend(&entry.needs);
                 let proofs = self.proofs(entry, &whole.entries).into_iter();
-                conditions
-                    .extend(proofs.filter(|proof| !self.has_lost(&*review, &proof.origin)).map(|proof| proof.need));
+                conditions.extend(
+                    proofs
+                        .filter(|proof| !self.has_lost(&*review, &proof.origin))
+                        .map(|proof| proof.need),
+                );
             }
-            for need in
-                conditions.into_iter().filter(|need| group.holdings.contains(need.scope) && !review.is_released(need))
+            for need in conditions
+                .into_iter()
+                .filter(|need| group.holdings.contains(need.scope) && !review.is_released(need))
             {
-                awaited.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
+                awaited.extend(self.first_unmet(
+                    [need].into_iter(),
+                    &group.entries,
+                    &mut reaches,
+                )?);
             }
-            let helps =
-                |entry: &mut &Entry| awaited.iter().any(|need| entry.received((need.scope, need.writer)).is_some());
+            let helps = |entry: &mut &Entry| {
+                awaited
+                    .iter()
+                    .any(|need| entry.received((need.scope, need.writer)).is_some())
+            };
             waiting.extend(others.extract_if(.., helps));
         }
         // The furthest of each lane stands for the rest.
@@ -139,26 +184,44 @@ impl<'a> Judge<'a> {
         Ok(awaited)
     }
 
-    fn whittle(&mut self, mut entries: Vec<&'a Entry>, holdings: impl Fn(&[&Entry]) -> Holdings) -> Result<Group<'a>> {
+    fn whittle(
+        &mut self,
+        mut entries: Vec<&'a Entry>,
+        holdings: impl Fn(&[&Entry]) -> Holdings,
+    ) -> Result<Group<'a>> {
         loop {
             let (holdings, mut reaches, mut review) = (holdings(&entries), HashMap::new(), None);
             let (mut kept, mut excused) = (Vec::<&Entry>::new(), Vec::new());
             for entry in &entries {
                 let piece = &entry.piece;
-                let is_waiting = |earlier: u64| kept.binary_search_by_key(&earlier, |kept| kept.piece.number).is_err();
-                if piece.after.is_some_and(|earlier| self.inbox.entries.contains_key(&earlier) && is_waiting(earlier))
-                    || (piece.manifest.mends.is_some() && entry.stage != Stage::Complete)
-                    || self.first_unmet(piece.basis(), &entries, &mut reaches)?.is_some()
+                let is_waiting = |earlier: u64| {
+                    kept.binary_search_by_key(&earlier, |kept| kept.piece.number)
+                        .is_err()
+                };
+                if piece.after.is_some_and(|earlier| {
+                    self.inbox.entries.contains_key(&earlier) && is_waiting(earlier)
+                }) || (piece.manifest.mends.is_some() && entry.stage != Stage::Complete)
+                    || self
+                        .first_unmet(piece.basis(), &entries, &mut reaches)?
+                        .is_some()
                     || !is_within(&entry.scopes, &holdings)
                 {
                     continue;
                 }
                 let needs = entry.needs.iter().map(|need| (*need, None));
-                let conditions =
-                    needs.chain(self.proofs(entry, &entries).into_iter().map(|proof| (proof.need, Some(proof.origin))));
+                let conditions = needs.chain(
+                    self.proofs(entry, &entries)
+                        .into_iter()
+                        .map(|proof| (proof.need, Some(proof.origin))),
+                );
                 let (heeds_needs, mut is_ready) = (self.heeds_needs, true);
-                for (need, origin) in conditions.filter(|(need, _)| heeds_needs && holdings.contains(need.scope)) {
-                    if self.first_unmet([need].into_iter(), &entries, &mut reaches)?.is_none() {
+                for (need, origin) in
+                    conditions.filter(|(need, _)| heeds_needs && holdings.contains(need.scope))
+                {
+                    if self
+                        .first_unmet([need].into_iter(), &entries, &mut reaches)?
+                        .is_none()
+                    {
                         continue;
                     }
                     let review = &**review.get_or_insert_with(|| self.review(&entries));
@@ -167,14 +230,21 @@ impl<'a> Judge<'a> {
                     if !is_ready {
                         break;
                     }
-                    if is_lost || review.is_released_for(&need, &piece.peer) || piece.is_believed(self.authority) {
+                    if is_lost
+                        || review.is_released_for(&need, &piece.peer)
+                        || piece.is_believed(self.authority)
+                    {
                         excused.push(piece.peer);
                     }
                 }
                 kept.extend(is_ready.then_some(entry));
             }
             if kept.len() == entries.len() {
-                return Ok(Group { entries, holdings, excused });
+                return Ok(Group {
+                    entries,
+                    holdings,
+                    excused,
+                });
             }
             entries = kept;
         }
@@ -187,20 +257,37 @@ impl<'a> Judge<'a> {
         if entry.proofs.is_empty() || is_depots(&&entry) {
             return Vec::new();
         }
-        let manifests = Vec::from_iter(entries.iter().filter(is_depots).map(|entry| &entry.piece.manifest));
-        let is_vouched_for = |Need { scope, writer, position }| {
-            manifests.iter().any(|it| it.find((scope, writer)).is_some_and(|index| it.spans[index].to >= position))
-                || self
-                    .snapshot
-                    .head(scope, writer)
-                    .is_ok_and(|head| head.is_some_and(|head| head.position >= position))
+        let manifests = Vec::from_iter(
+            entries
+                .iter()
+                .filter(is_depots)
+                .map(|entry| &entry.piece.manifest),
+        );
+        let is_vouched_for = |Need {
+                                  scope,
+                                  writer,
+                                  position,
+                              }| {
+            manifests.iter().any(|it| {
+                it.find((scope, writer))
+                    .is_some_and(|index| it.spans[index].to >= position)
+            }) || self
+                .snapshot
+                .head(scope, writer)
+                .is_ok_and(|head| head.is_some_and(|head| head.position >= position))
         };
-        entry.proofs.iter().copied().filter(|proof| !is_vouched_for(proof.named_by)).collect()
+        entry
+            .proofs
+            .iter()
+            .copied()
+            .filter(|proof| !is_vouched_for(proof.named_by))
+            .collect()
     }
 
     /// Whether what `origin` wrote and has not sent will never come from it. A tablet could claim that to get its moves believed.
     fn has_lost(&self, review: &dyn Review, origin: &NodeId) -> bool {
-        (*origin == self.node && *self.snapshot.holdings() == Holdings::Everything) || review.is_former_depot(origin)
+        (*origin == self.node && *self.snapshot.holdings() == Holdings::Everything)
+            || review.is_former_depot(origin)
     }
 
     /// What is published was judged without the new scopes. These are its needs there that the group does not meet.
@@ -210,9 +297,20 @@ impl<'a> Judge<'a> {
             return Ok(unmet);
         }
         let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-        let is_new = |need: &Need| group.holdings.contains(need.scope) && !snapshot.holdings().contains(need.scope);
-        for head in snapshot.scopes()?.into_iter().flat_map(|scope| snapshot.heads(scope, ALL_WRITERS)) {
-            for need in head?.1.needs.into_iter().filter(|need| is_new(need) && !review.is_released(need)) {
+        let is_new = |need: &Need| {
+            group.holdings.contains(need.scope) && !snapshot.holdings().contains(need.scope)
+        };
+        for head in snapshot
+            .scopes()?
+            .into_iter()
+            .flat_map(|scope| snapshot.heads(scope, ALL_WRITERS))
+        {
+            for need in head?
+                .1
+                .needs
+                .into_iter()
+                .filter(|need| is_new(need) && !review.is_released(need))
+            {
                 unmet.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
             }
         }
@@ -222,7 +320,11 @@ impl<'a> Judge<'a> {
     /// A release counts only if it is published or in the group, so that it is never shown later than what it lets
     /// through.
     fn review(&self, entries: &[&Entry]) -> Arc<dyn Review> {
-        let catalog: Vec<&Item> = entries.iter().flat_map(|entry| &entry.catalog).map(Arc::as_ref).collect();
+        let catalog: Vec<&Item> = entries
+            .iter()
+            .flat_map(|entry| &entry.catalog)
+            .map(Arc::as_ref)
+            .collect();
         self.authority.review(&catalog)
     }
 
@@ -236,7 +338,10 @@ impl<'a> Judge<'a> {
             let lane = (need.scope, need.writer);
             let published = self.inbox.published.get(self.snapshot, lane)?;
             if published < need.position
-                && *reaches.entry(lane).or_insert_with(|| reach(lane, published, entries)) < need.position
+                && *reaches
+                    .entry(lane)
+                    .or_insert_with(|| reach(lane, published, entries))
+                    < need.position
             {
                 return Ok(Some(need));
             }
@@ -248,10 +353,18 @@ impl<'a> Judge<'a> {
 fn reach(lane: Lane, published: Position, entries: &[&Entry]) -> Position {
     let mut parts = Vec::from_iter(entries.iter().filter_map(|entry| entry.received(lane)));
     parts.sort_unstable();
-    parts.into_iter().fold(published, |reach, part| if part.from <= reach { reach.max(part.to) } else { reach })
+    parts.into_iter().fold(published, |reach, part| {
+        if part.from <= reach {
+            reach.max(part.to)
+        } else {
+            reach
+        }
+    })
 }
 
 fn holdings_with(held: &Holdings, entries: &[&Entry]) -> Holdings {
-    let offered = entries.iter().filter_map(|entry| entry.piece.manifest.whole_in.as_ref());
+    let offered = entries
+        .iter()
+        .filter_map(|entry| entry.piece.manifest.whole_in.as_ref());
     offered.fold(held.clone(), |holdings, scopes| holdings.union(scopes))
 }

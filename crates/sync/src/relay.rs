@@ -66,18 +66,38 @@ impl Inbox {
 impl Relays {
     fn review(&mut self, inbox: &Inbox, snapshot: &Snapshot, replica: &Replica) -> Result<()> {
         let authority = &*replica.authority;
-        self.ready.retain(|(piece, _)| inbox.entries.contains_key(piece));
-        let is_pending = |entry: &&Entry| entry.stage != Stage::Broken && !entry.piece.is_held.load(Ordering::Relaxed);
-        let backlog = inbox.entries.values().filter(|entry| entry.piece.is_on_disk).filter(is_pending);
+        self.ready
+            .retain(|(piece, _)| inbox.entries.contains_key(piece));
+        let is_pending = |entry: &&Entry| {
+            entry.stage != Stage::Broken && !entry.piece.is_held.load(Ordering::Relaxed)
+        };
+        let backlog = inbox
+            .entries
+            .values()
+            .filter(|entry| entry.piece.is_on_disk)
+            .filter(is_pending);
         let backlog = Vec::from_iter(backlog);
         if backlog.is_empty() {
             self.crowd.clear();
         }
-        let from_tablets = Vec::from_iter(backlog.into_iter().filter(|it| !is_believed(authority, &it.piece.peer)));
-        self.crowd.extend(from_tablets.iter().map(|entry| entry.piece.peer));
+        let from_tablets = Vec::from_iter(
+            backlog
+                .into_iter()
+                .filter(|it| !is_believed(authority, &it.piece.peer)),
+        );
+        self.crowd
+            .extend(from_tablets.iter().map(|entry| entry.piece.peer));
         let mut judge = Judge::new(inbox, snapshot, replica);
-        for entry in from_tablets.into_iter().filter(|entry| self.crowd.len() > 1 && entry.is_plain()) {
-            if self.ready.len() >= MAX_RELAYS || self.ready.iter().any(|(piece, _)| *piece == entry.piece.number) {
+        for entry in from_tablets
+            .into_iter()
+            .filter(|entry| self.crowd.len() > 1 && entry.is_plain())
+        {
+            if self.ready.len() >= MAX_RELAYS
+                || self
+                    .ready
+                    .iter()
+                    .any(|(piece, _)| *piece == entry.piece.number)
+            {
                 continue;
             }
             let alone = judge.largest_group(vec![entry])?;
@@ -93,28 +113,51 @@ impl Relays {
     }
 
     /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
-    pub fn after(&self, seen: u64, peer: NodeId, scopes: &Holdings) -> impl Iterator<Item = &Arc<Relay>> {
-        let ready = if self.crowd.contains(&peer) { &self.ready[..] } else { &[] };
+    pub fn after(
+        &self,
+        seen: u64,
+        peer: NodeId,
+        scopes: &Holdings,
+    ) -> impl Iterator<Item = &Arc<Relay>> {
+        let ready = if self.crowd.contains(&peer) {
+            &self.ready[..]
+        } else {
+            &[]
+        };
         let relays = ready.iter().map(|(_, relay)| relay);
-        relays.filter(move |relay| relay.number > seen && relay.peer != peer && is_within(&relay.scopes, scopes))
+        relays.filter(move |relay| {
+            relay.number > seen && relay.peer != peer && is_within(&relay.scopes, scopes)
+        })
     }
 }
 
 impl Relay {
     /// `None` if the piece is being published already, will be refused, or has work that is not its sender's own.
-    fn new(number: u64, entry: &Entry, snapshot: &Snapshot, authority: &dyn Authority) -> Option<Self> {
+    fn new(
+        number: u64,
+        entry: &Entry,
+        snapshot: &Snapshot,
+        authority: &dyn Authority,
+    ) -> Option<Self> {
         let (contents, review) = (entry.piece.contents.lock(), authority.review(&[]));
         let contents = contents.as_ref()?;
         authority.rights(&entry.piece.peer)?;
         for ((scope, _), head) in &contents.heads {
-            review.check_head(*scope, head).ok().filter(|()| head.origin.node == entry.piece.peer)?;
+            review
+                .check_head(*scope, head)
+                .ok()
+                .filter(|()| head.origin.node == entry.piece.peer)?;
         }
         let spans = Vec::clone(&entry.piece.manifest.spans);
         Some(Self {
             number,
             peer: entry.piece.peer,
             scopes: Holdings::only(spans.iter().map(|span| span.lane.0)),
-            manifest: Manifest { spans, is_relayed: true, ..Manifest::default() },
+            manifest: Manifest {
+                spans,
+                is_relayed: true,
+                ..Manifest::default()
+            },
             snapshot: snapshot.clone(),
             items: entry.items,
             file: contents.file.as_ref()?.open().ok()?,
@@ -131,7 +174,11 @@ pub(crate) struct Replay {
 
 impl Replay {
     pub fn new(relay: Arc<Relay>, rows_sent: Arc<AtomicU64>) -> Self {
-        Self { offset: relay.file.first_frame, relay, rows_sent }
+        Self {
+            offset: relay.file.first_frame,
+            relay,
+            rows_sent,
+        }
     }
 
     /// The next frame, and the rest if there are more.
@@ -143,11 +190,17 @@ impl Replay {
             return self.next();
         }
         let is_last = frame.reach.is_none();
-        let stripped =
-            frame.beginning.is_some().then(|| Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk));
+        let stripped = frame
+            .beginning
+            .is_some()
+            .then(|| Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk));
         if is_last {
-            self.rows_sent.fetch_add(self.relay.items, Ordering::Relaxed);
+            self.rows_sent
+                .fetch_add(self.relay.items, Ordering::Relaxed);
         }
-        Ok((stripped.unwrap_or_else(|| bytes.into()), (!is_last).then_some(self)))
+        Ok((
+            stripped.unwrap_or_else(|| bytes.into()),
+            (!is_last).then_some(self),
+        ))
     }
 }

@@ -114,15 +114,35 @@ impl Replica {
     ) -> Result<Arc<Replica>> {
         assert!((1..=MAX_ITEMS as u64).contains(&config.longest_chunk_positions()));
         std::fs::create_dir_all(&config.staging_folder)?;
-        let mut inbox = Inbox { has_changed: true, ..Inbox::default() };
+        let mut inbox = Inbox {
+            has_changed: true,
+            ..Inbox::default()
+        };
         for (number, file) in StagingFile::list(&config.staging_folder)? {
             inbox.next_number = number + 1;
-            inbox.entries.extend(recover(&store, number, file, now).map(|entry| (number, entry)));
+            inbox
+                .entries
+                .extend(recover(&store, number, file, now).map(|entry| (number, entry)));
         }
         let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
-        let (quotas, inbox, is_alone) = (Quotas::new(config.daily_bytes_per_scope), Mutex::new(inbox), false.into());
+        let (quotas, inbox, is_alone) = (
+            Quotas::new(config.daily_bytes_per_scope),
+            Mutex::new(inbox),
+            false.into(),
+        );
         let collector = Mutex::new(Collector::load(&store.snapshot())?);
-        Ok(Arc::new(Self { store, authority, chunks, quotas, inbox, schedule, collector, wake, config, is_alone }))
+        Ok(Arc::new(Self {
+            store,
+            authority,
+            chunks,
+            quotas,
+            inbox,
+            schedule,
+            collector,
+            wake,
+            config,
+            is_alone,
+        }))
     }
 
     pub(crate) fn config(&self) -> &Config {
@@ -144,12 +164,20 @@ impl Replica {
     pub fn next_publication(self: &Arc<Self>, now: Instant) -> Option<Publication> {
         let (mut schedule, mut inbox) = (self.schedule.lock(), self.inbox.lock());
         inbox.tidy(now);
-        let task = self.next_task(&mut schedule, &mut inbox).unwrap_or_else(|error| {
-            let unclaimed = inbox.entries.values().filter(|entry| !entry.is_claimed).map(|entry| entry.piece.number);
-            Vec::from_iter(unclaimed).into_iter().for_each(|number| inbox.resolve(number, Fate::Failed(error.clone())));
-            (self.wake)();
-            None
-        })?;
+        let task = self
+            .next_task(&mut schedule, &mut inbox)
+            .unwrap_or_else(|error| {
+                let unclaimed = inbox
+                    .entries
+                    .values()
+                    .filter(|entry| !entry.is_claimed)
+                    .map(|entry| entry.piece.number);
+                Vec::from_iter(unclaimed)
+                    .into_iter()
+                    .for_each(|number| inbox.resolve(number, Fate::Failed(error.clone())));
+                (self.wake)();
+                None
+            })?;
         let (is_small, is_large) = task.occupies();
         schedule.is_small_running |= is_small;
         schedule.is_large_running |= is_large;
@@ -160,20 +188,31 @@ impl Replica {
     /// What this peer's held-back batches wait for, whether or not it is connected. `siding.release` records these.
     pub fn awaited(&self, peer: &NodeId) -> Vec<Need> {
         let (inbox, snapshot) = (self.inbox.lock(), self.store.snapshot());
-        let is_held = |entry: &Entry| entry.piece.peer == *peer && entry.piece.is_held.load(Ordering::Relaxed);
+        let is_held = |entry: &Entry| {
+            entry.piece.peer == *peer && entry.piece.is_held.load(Ordering::Relaxed)
+        };
         if !inbox.entries.values().any(is_held) {
             return Vec::new();
         }
         // A store that cannot be read fails the pieces too, and that is where the error is reported.
-        Judge::new(&inbox, &snapshot, self).awaited(*peer).unwrap_or_default()
+        Judge::new(&inbox, &snapshot, self)
+            .awaited(*peer)
+            .unwrap_or_default()
     }
 
     /// Waits for the frames that an earlier connection to `peer` left half checked, so that they are not asked for again.
     pub(crate) fn await_arrivals(&self, peer: NodeId) {
-        let is_arriving =
-            |entry: &&Entry| entry.piece.peer == peer && entry.piece.is_on_disk && entry.stage != Stage::Complete;
-        let pieces =
-            Vec::from_iter(self.inbox.lock().entries.values().filter(is_arriving).map(|entry| entry.piece.clone()));
+        let is_arriving = |entry: &&Entry| {
+            entry.piece.peer == peer && entry.piece.is_on_disk && entry.stage != Stage::Complete
+        };
+        let pieces = Vec::from_iter(
+            self.inbox
+                .lock()
+                .entries
+                .values()
+                .filter(is_arriving)
+                .map(|entry| entry.piece.clone()),
+        );
         pieces.iter().for_each(|piece| drop(piece.arrival.lock()));
     }
 
@@ -188,47 +227,76 @@ impl Replica {
             return Ok(None);
         }
         let count = inbox.entries.len();
-        if let Some(rights) = self.authority.rights(&self.store.node()).filter(|_| count > 0) {
+        if let Some(rights) = self
+            .authority
+            .rights(&self.store.node())
+            .filter(|_| count > 0)
+        {
             inbox.discard_unwanted(&rights.read.union(snapshot.holdings()));
         }
         self.clear_redundant(inbox, &snapshot)?;
         let has_relays = inbox.review_relays(&snapshot, self)?;
         let mut judge = Judge::new(inbox, &snapshot, self);
         let hopeful = judge.largest_gaining_group()?;
-        if mark_held(inbox, &hopeful) | self.foresee(inbox) || inbox.entries.len() < count || has_relays {
+        if mark_held(inbox, &hopeful) | self.foresee(inbox)
+            || inbox.entries.len() < count
+            || has_relays
+        {
             (self.wake)();
         }
-        let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else { return Ok(None) };
+        let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else {
+            return Ok(None);
+        };
         let group = judge.without_stowaways(group)?;
         let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
         let is_excused = !group.excused.is_empty();
         let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
         for piece in &pieces {
-            inbox.entries.entry(piece.number).and_modify(|entry| entry.is_claimed = true);
+            inbox
+                .entries
+                .entry(piece.number)
+                .and_modify(|entry| entry.is_claimed = true);
         }
-        Ok(Some(Task::Merge(Merge { pieces, gained, is_small, is_excused })))
+        Ok(Some(Task::Merge(Merge {
+            pieces,
+            gained,
+            is_small,
+            is_excused,
+        })))
     }
 
     /// Dropping a scope empties the inbox, and the node must not take its rights back meanwhile.
     fn foresee(&self, inbox: &Inbox) -> bool {
         // A held batch leaves out what other pieces have brought, broken ones included.
-        let is_any_held = inbox.entries.values().any(|entry| entry.piece.is_held.load(Ordering::Relaxed));
+        let is_any_held = inbox
+            .entries
+            .values()
+            .any(|entry| entry.piece.is_held.load(Ordering::Relaxed));
         let entries = inbox.entries.values().filter(|_| is_any_held);
-        let items = entries.flat_map(|entry| entry.catalog.iter().map(|item| (entry.piece.peer, &**item)));
         let items =
-            items.filter(|(peer, item)| !item.key.table.is_schema() && self.authority.check_sender(peer, item).is_ok());
-        !inbox.is_dropping && self.authority.foresee(&Vec::from_iter(items.map(|(_, item)| item)))
+            entries.flat_map(|entry| entry.catalog.iter().map(|item| (entry.piece.peer, &**item)));
+        let items = items.filter(|(peer, item)| {
+            !item.key.table.is_schema() && self.authority.check_sender(peer, item).is_ok()
+        });
+        !inbox.is_dropping
+            && self
+                .authority
+                .foresee(&Vec::from_iter(items.map(|(_, item)| item)))
     }
 
     fn clear_redundant(&self, inbox: &mut Inbox, snapshot: &Snapshot) -> Result<()> {
         let (mut judge, mut redundant) = (Judge::new(inbox, snapshot, self), BTreeSet::new());
         for entry in inbox.entries.values().filter(|entry| !entry.is_claimed) {
-            let is_gone = |earlier: u64| redundant.contains(&earlier) || !inbox.entries.contains_key(&earlier);
+            let is_gone = |earlier: u64| {
+                redundant.contains(&earlier) || !inbox.entries.contains_key(&earlier)
+            };
             if entry.piece.after.is_none_or(is_gone) && judge.is_redundant(entry)? {
                 redundant.insert(entry.piece.number);
             }
         }
-        redundant.iter().for_each(|number| inbox.resolve(*number, Fate::Shown));
+        redundant
+            .iter()
+            .for_each(|number| inbox.resolve(*number, Fate::Shown));
         Ok(())
     }
 
@@ -241,13 +309,24 @@ impl Replica {
         schedule: &mut Schedule,
     ) -> Result<Option<(Group<'a>, bool)>> {
         if hopeful.holdings != *snapshot.holdings() {
-            return Ok((!schedule.is_small_running && !schedule.is_large_running).then_some((hopeful, false)));
+            return Ok((!schedule.is_small_running && !schedule.is_large_running)
+                .then_some((hopeful, false)));
         }
-        let mut unclaimed = Vec::from_iter(hopeful.entries.into_iter().filter(|entry| !entry.is_claimed));
+        let mut unclaimed = Vec::from_iter(
+            hopeful
+                .entries
+                .into_iter()
+                .filter(|entry| !entry.is_claimed),
+        );
         let small_rows = self.store.options().small_rows as u64;
         // A stream that small publications cannot keep up with would fill its sender's window, and wait for seconds.
-        let queued = unclaimed.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
-        let is_stream = unclaimed.iter().all(|entry| entry.size() <= self.config.chunk_positions / 4);
+        let queued = unclaimed
+            .iter()
+            .map(|entry| entry.size())
+            .fold(0, u64::saturating_add);
+        let is_stream = unclaimed
+            .iter()
+            .all(|entry| entry.size() <= self.config.chunk_positions / 4);
         if is_stream && queued > 2 * small_rows && !schedule.is_large_running {
             let group = judge.largest_group(unclaimed.clone())?;
             if !group.entries.is_empty() {
@@ -255,18 +334,29 @@ impl Replica {
             }
         }
         let mut room = small_rows;
-        let fits = |entry: &&Entry| room.checked_sub(entry.size()).map(|left| room = left).is_some();
+        let fits = |entry: &&Entry| {
+            room.checked_sub(entry.size())
+                .map(|left| room = left)
+                .is_some()
+        };
         let small = judge.largest_group(unclaimed.iter().copied().filter(fits).collect())?;
         if !schedule.is_small_running && !small.entries.is_empty() {
             return Ok(Some((small, true)));
         }
         // What can go with the next small publication is not kept waiting by a large one.
         unclaimed.retain(|entry| !small.contains(entry));
-        let size = unclaimed.iter().map(|entry| entry.size()).fold(0, u64::saturating_add);
+        let size = unclaimed
+            .iter()
+            .map(|entry| entry.size())
+            .fold(0, u64::saturating_add);
         if schedule.is_large_running || (schedule.is_small_running && size <= small_rows) {
             return Ok(None);
         }
-        let mut group = judge.largest_group(schedule.backlog.portion(&unclaimed, self.config.portion_rows()))?;
+        let mut group = judge.largest_group(
+            schedule
+                .backlog
+                .portion(&unclaimed, self.config.portion_rows()),
+        )?;
         // Pieces that need each other go together, however large they are.
         if group.entries.is_empty() {
             group = judge.largest_group(unclaimed)?;
@@ -286,27 +376,60 @@ impl Replica {
         let mut inbox = self.inbox.lock();
         inbox.limit_pieces(peer);
         let unshown = Vec::from_iter(unshown.filter(|piece| !piece.is_shown()));
-        if epoch != inbox.epoch || inbox.is_dropping || unshown.iter().any(|piece| piece.fate.get().is_some()) {
+        if epoch != inbox.epoch
+            || inbox.is_dropping
+            || unshown.iter().any(|piece| piece.fate.get().is_some())
+        {
             return Ok(None);
         }
         // Under the lock, so that of two offers of the same rows one sees the other.
-        let trimmed = offer.map(|setbacks| inbox.trim(&mut manifest, (peer, setbacks), &self.store.snapshot(), now));
+        let trimmed = offer.map(|setbacks| {
+            inbox.trim(&mut manifest, (peer, setbacks), &self.store.snapshot(), now)
+        });
         let mut leans_on = trimmed.transpose()?.unwrap_or_default();
-        let earlier = unshown.last().and_then(|piece| inbox.entries.get(&piece.number));
+        let earlier = unshown
+            .last()
+            .and_then(|piece| inbox.entries.get(&piece.number));
         leans_on.extend(earlier.iter().flat_map(|entry| &entry.leans_on).cloned());
         leans_on.retain(|piece| !piece.is_shown());
         leans_on.sort_unstable_by_key(|piece| piece.number);
         leans_on.dedup_by_key(|piece| piece.number);
-        let (number, is_on_disk) = (inbox.next_number, manifest.positions() > self.config.first_chunk_positions());
+        let (number, is_on_disk) = (
+            inbox.next_number,
+            manifest.positions() > self.config.first_chunk_positions(),
+        );
         inbox.next_number += 1;
-        let after = unshown.last().filter(|_| !is_on_disk).map(|piece| piece.number);
-        let conditions = Vec::from_iter(unshown.iter().filter(|_| is_on_disk).flat_map(|piece| piece.basis()));
-        let file = is_on_disk.then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
+        let after = unshown
+            .last()
+            .filter(|_| !is_on_disk)
+            .map(|piece| piece.number);
+        let conditions = Vec::from_iter(
+            unshown
+                .iter()
+                .filter(|_| is_on_disk)
+                .flat_map(|piece| piece.basis()),
+        );
+        let file = is_on_disk
+            .then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
         let contents = Mutex::new(Some(Contents::new(&self.store, file.transpose()?)));
         let (fate, is_held, arrival) = Default::default();
-        let piece =
-            Arc::new(Piece { number, peer, manifest, after, conditions, is_on_disk, fate, is_held, arrival, contents });
-        inbox.entries.entry(number).or_insert(Entry::new(piece.clone(), now)).leans_on = leans_on;
+        let piece = Arc::new(Piece {
+            number,
+            peer,
+            manifest,
+            after,
+            conditions,
+            is_on_disk,
+            fate,
+            is_held,
+            arrival,
+            contents,
+        });
+        inbox
+            .entries
+            .entry(number)
+            .or_insert(Entry::new(piece.clone(), now))
+            .leans_on = leans_on;
         Ok(Some(piece))
     }
 }
@@ -314,8 +437,13 @@ impl Replica {
 /// Says whether that changed anything.
 fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
     inbox.entries.values().fold(false, |changed, entry| {
-        let is_waiting = || inbox.awaited_by(entry).next().is_some() && inbox.let_down_by(entry).next().is_none();
-        let is_held = entry.stage == Stage::Complete && !hopeful.contains(entry) && !entry.is_claimed && !is_waiting();
+        let is_waiting = || {
+            inbox.awaited_by(entry).next().is_some() && inbox.let_down_by(entry).next().is_none()
+        };
+        let is_held = entry.stage == Stage::Complete
+            && !hopeful.contains(entry)
+            && !entry.is_claimed
+            && !is_waiting();
         changed | (entry.piece.is_held.swap(is_held, Ordering::Relaxed) != is_held)
     })
 }
@@ -342,8 +470,12 @@ fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Optio
         let (mut entry, mut contents) = (Entry::new(Arc::new(piece), now), Contents::default());
         entry.stage = Stage::Broken;
         for record in records {
-            let Ok(frame) = Frame::decode(&record.frame) else { break };
-            let mut addition = contents.recover(store, &entry.piece.manifest, frame, record.finding).ok()?;
+            let Ok(frame) = Frame::decode(&record.frame) else {
+                break;
+            };
+            let mut addition = contents
+                .recover(store, &entry.piece.manifest, frame, record.finding)
+                .ok()?;
             addition.bytes += record.frame.len() as u64;
             entry.add(addition, now);
         }

@@ -102,13 +102,18 @@ impl RollCall {
         if news.call > self.call + u64::from(!may_lead) {
             self.move_to(news.call, edition, clock);
         }
-        self.want(news.wanted.min(news.call + CALLS_TO_WAIT + 1), edition, clock);
+        self.want(
+            news.wanted.min(news.call + CALLS_TO_WAIT + 1),
+            edition,
+            clock,
+        );
         for node in news.answers.into_iter().filter(|_| news.call >= self.call) {
             if self.answers.len() < ANSWERS_MAX && !self.answers.contains_key(&node) {
                 self.answers.insert(node, edition);
                 self.changed_in = edition;
             }
-            if news.call > self.call && self.answers.contains_key(&node) && self.early.insert(node) {
+            if news.call > self.call && self.answers.contains_key(&node) && self.early.insert(node)
+            {
                 self.changed_in = edition;
             }
         }
@@ -116,11 +121,23 @@ impl RollCall {
 
     /// What has changed since the edition `told`. `own` is this node, if the peer is to hear of answers.
     pub fn news(&self, scope: ScopeId, told: u64, own: Option<Initials>) -> Option<News> {
-        let (is_renumbered, own) =
-            (self.numbered_in > told, own.filter(|_| self.is_wanted() && self.changed_in > told));
-        let heard = self.answers.iter().filter(|(_, heard_in)| is_renumbered || **heard_in > told);
-        let answers = own.map_or_else(Vec::new, |own| heard.map(|(node, _)| *node).chain([own]).collect());
-        (is_renumbered || answers.len() > 1).then_some(News { scope, call: self.call, wanted: self.wanted, answers })
+        let (is_renumbered, own) = (
+            self.numbered_in > told,
+            own.filter(|_| self.is_wanted() && self.changed_in > told),
+        );
+        let heard = self
+            .answers
+            .iter()
+            .filter(|(_, heard_in)| is_renumbered || **heard_in > told);
+        let answers = own.map_or_else(Vec::new, |own| {
+            heard.map(|(node, _)| *node).chain([own]).collect()
+        });
+        (is_renumbered || answers.len() > 1).then_some(News {
+            scope,
+            call: self.call,
+            wanted: self.wanted,
+            answers,
+        })
     }
 
     fn want(&mut self, wanted: u64, edition: u64, clock: u64) {
@@ -138,8 +155,11 @@ impl RollCall {
             *due += call - self.call;
             self.wanted = self.wanted.max(*due);
         }
-        self.answers =
-            std::mem::take(&mut self.early).into_iter().filter(|_| !is_leap).map(|node| (node, edition)).collect();
+        self.answers = std::mem::take(&mut self.early)
+            .into_iter()
+            .filter(|_| !is_leap)
+            .map(|node| (node, edition))
+            .collect();
         (self.call, self.since, self.is_certain) = (call, clock, true);
         (self.changed_in, self.numbered_in) = (edition, edition);
     }

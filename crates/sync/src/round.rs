@@ -43,13 +43,27 @@ pub(crate) struct View {
 impl View {
     pub fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
         let rights = |node, who| {
-            replica.authority.rights(node).ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
+            replica
+                .authority
+                .rights(node)
+                .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
-        let (ours, theirs) = (rights(&replica.store.node(), "this node")?, rights(peer, "it")?);
+        let (ours, theirs) = (
+            rights(&replica.store.node(), "this node")?,
+            rights(peer, "it")?,
+        );
         let involved = replica.store.snapshot().holdings().union(&ours.read);
-        let scopes = involved.intersection(&ours.write).intersection(&theirs.write);
-        let may_hand_over = !is_within(&involved, &ours.read) && replica.authority.may_take_over(peer);
-        Ok(Self { scopes, reads: ours.read, peer_reads: theirs.read, may_hand_over })
+        let scopes = involved
+            .intersection(&ours.write)
+            .intersection(&theirs.write);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && replica.authority.may_take_over(peer);
+        Ok(Self {
+            scopes,
+            reads: ours.read,
+            peer_reads: theirs.read,
+            may_hand_over,
+        })
     }
 }
 
@@ -88,8 +102,20 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    pub fn new(number: u64, setting: Setting, scopes: Holdings, setbacks: Setbacks) -> Result<Self> {
-        let Setting { replica, peer, view, follows, is_alone, .. } = &setting;
+    pub fn new(
+        number: u64,
+        setting: Setting,
+        scopes: Holdings,
+        setbacks: Setbacks,
+    ) -> Result<Self> {
+        let Setting {
+            replica,
+            peer,
+            view,
+            follows,
+            is_alone,
+            ..
+        } = &setting;
         let reads = view.reads.intersection(&scopes);
         replica.await_arrivals(*peer);
         // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
@@ -97,17 +123,31 @@ impl Round {
         let inbox = replica.inbox.lock();
         let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
         // A depot's offer will be trimmed of what is on its way to being published, and such a list can be megabytes.
-        let will_trim = !is_alone && view.peer_reads == Holdings::Everything && setbacks.doubted.is_empty();
-        let is_worth_telling = |piece: &Piece| !will_trim || piece.peer == *peer || inbox.has_failed(piece);
-        let (counted_on, staged) = inbox.staged(&snapshot, &reads, is_worth_telling)?.into_iter().unzip();
+        let will_trim =
+            !is_alone && view.peer_reads == Holdings::Everything && setbacks.doubted.is_empty();
+        let is_worth_telling =
+            |piece: &Piece| !will_trim || piece.peer == *peer || inbox.has_failed(piece);
+        let (counted_on, staged) = inbox
+            .staged(&snapshot, &reads, is_worth_telling)?
+            .into_iter()
+            .unzip();
         drop(inbox);
         let mut inflow = Inflow::new(replica.clone(), *peer, reads.clone(), epoch);
         (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
         Ok(Self {
             number,
-            our_terms: Some(Terms { scopes: scopes.clone(), reads, follows: *follows, is_alone: *is_alone, staged }),
+            our_terms: Some(Terms {
+                scopes: scopes.clone(),
+                reads,
+                follows: *follows,
+                is_alone: *is_alone,
+                staged,
+            }),
             peer_terms: None,
-            comparison: Some(Descent::new(HeadSet(Shown::new(snapshot, &scopes)?), number)),
+            comparison: Some(Descent::new(
+                HeadSet(Shown::new(snapshot, &scopes)?),
+                number,
+            )),
             outflow: None,
             inflow,
             questions: Questions::default(),
@@ -124,8 +164,15 @@ impl Round {
 
     pub fn open(&mut self) -> Result<Body> {
         let guesses = guesses(&self.setting.replica, &self.scopes);
-        let turn = self.comparison.as_mut().expect("a new round is comparing").open(guesses)?;
-        Ok(Body::Compare { terms: self.our_terms.take(), turn: turn.encode() })
+        let turn = self
+            .comparison
+            .as_mut()
+            .expect("a new round is comparing")
+            .open(guesses)?;
+        Ok(Body::Compare {
+            terms: self.our_terms.take(),
+            turn: turn.encode(),
+        })
     }
 
     /// Returns the reply, if there is one.
@@ -133,17 +180,38 @@ impl Round {
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
         let is_handing_over = self.is_handing_over();
         match (body, &mut self.outflow) {
-            (Body::Compare { terms, turn }, None) => return self.compare(terms, Turn::decode(&turn)?),
-            (Body::Audit { scopes, whole, each }, Some(_)) if !is_handing_over => {
+            (Body::Compare { terms, turn }, None) => {
+                return self.compare(terms, Turn::decode(&turn)?);
+            }
+            (
+                Body::Audit {
+                    scopes,
+                    whole,
+                    each,
+                },
+                Some(_),
+            ) if !is_handing_over => {
                 return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
             }
             // The heads differ, or the comparison would be over; or the repairs are a hand-over's.
             (Body::Audit { .. }, _) => {}
             (Body::Repair { subject, turn }, Some(outflow)) => {
-                let is_still = subject.map_or(Ok(true), |subject| self.audit.join(snapshot, &mutual, subject))?;
-                let turn = if is_still { Turn::decode(&turn)? } else { Turn::default() };
-                let reply = self.audit.take_turn(turn, outflow)?.or_else(|| (!is_still).then(Turn::default));
-                return Ok(reply.map(|turn| Body::Repair { subject: None, turn: turn.encode() }));
+                let is_still = subject.map_or(Ok(true), |subject| {
+                    self.audit.join(snapshot, &mutual, subject)
+                })?;
+                let turn = if is_still {
+                    Turn::decode(&turn)?
+                } else {
+                    Turn::default()
+                };
+                let reply = self
+                    .audit
+                    .take_turn(turn, outflow)?
+                    .or_else(|| (!is_still).then(Turn::default));
+                return Ok(reply.map(|turn| Body::Repair {
+                    subject: None,
+                    turn: turn.encode(),
+                }));
             }
             (Body::Mended, Some(_)) => match &mut self.hand_over {
                 Some(hand_over) => hand_over.receive_mended()?,
@@ -154,11 +222,24 @@ impl Round {
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }
             (Body::Differing { indices }, Some(outflow)) => {
-                self.hand_over.as_mut().ok_or(OUT_OF_TURN)?.receive_differing(&indices, outflow)?;
+                self.hand_over
+                    .as_mut()
+                    .ok_or(OUT_OF_TURN)?
+                    .receive_differing(&indices, outflow)?;
             }
-            (Body::Shown { batches, holds_back }, Some(outflow)) => outflow.acknowledge(batches, holds_back)?,
+            (
+                Body::Shown {
+                    batches,
+                    holds_back,
+                },
+                Some(outflow),
+            ) => outflow.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
-            (Body::RollCalls { news }, _) => self.setting.replica.hear_roll_calls(&self.setting.peer, &mutual, news)?,
+            (Body::RollCalls { news }, _) => {
+                self.setting
+                    .replica
+                    .hear_roll_calls(&self.setting.peer, &mutual, news)?
+            }
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
             _ => return Err(OUT_OF_TURN),
@@ -172,67 +253,120 @@ impl Round {
             (None, Some(_)) => {}
             _ => return Err(Error::Malformed("its terms are missing or wrong")),
         }
-        let comparison = self.comparison.as_mut().expect("there is no outflow until the comparison ends");
+        let comparison = self
+            .comparison
+            .as_mut()
+            .expect("there is no outflow until the comparison ends");
         let reply = comparison.receive(turn, || guesses(&self.setting.replica, &self.scopes))?;
-        if let Some(comparison) = self.comparison.take_if(|comparison| comparison.is_finished()) {
-            let Terms { reads, follows, is_alone, staged, .. } = self.peer_terms.take().expect("checked above");
+        if let Some(comparison) = self
+            .comparison
+            .take_if(|comparison| comparison.is_finished())
+        {
+            let Terms {
+                reads,
+                follows,
+                is_alone,
+                staged,
+                ..
+            } = self.peer_terms.take().expect("checked above");
             let (HeadSet(shown), owed) = comparison.into_result();
             let opening = Opening {
-                scopes: reads.intersection(&self.setting.view.peer_reads).intersection(&self.scopes),
+                scopes: reads
+                    .intersection(&self.setting.view.peer_reads)
+                    .intersection(&self.scopes),
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 compared: shown.snapshot,
-                owed: owed.into_iter().map(|(point, theirs)| ((point.scope, point.place.writer), theirs)).collect(),
+                owed: owed
+                    .into_iter()
+                    .map(|(point, theirs)| ((point.scope, point.place.writer), theirs))
+                    .collect(),
                 staged,
             };
-            let Setting { replica, peer, view, .. } = &self.setting;
+            let Setting {
+                replica,
+                peer,
+                view,
+                ..
+            } = &self.setting;
             if view.may_hand_over {
                 let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(&opening, &view.reads, *peer, bookmark)?;
             }
             self.outflow = Some(Outflow::new(&self.setting, self.number, opening));
         }
-        Ok(reply.map(|turn| Body::Compare { terms: self.our_terms.take(), turn: turn.encode() }))
+        Ok(reply.map(|turn| Body::Compare {
+            terms: self.our_terms.take(),
+            turn: turn.encode(),
+        }))
     }
 
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> Holdings {
-        self.scopes.intersection(&self.setting.view.reads).intersection(&self.setting.view.peer_reads)
+        self.scopes
+            .intersection(&self.setting.view.reads)
+            .intersection(&self.setting.view.peer_reads)
     }
 
     /// Besides the regular ones there is an audit when the round first settles, since then the heads are sure to agree.
     pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
         let has_just_settled = self.is_settled() && !std::mem::replace(&mut self.has_settled, true);
-        if self.audit.due.is_none_or(|due| now < due && !has_just_settled) {
+        if self
+            .audit
+            .due
+            .is_none_or(|due| now < due && !has_just_settled)
+        {
             return Ok(None);
         }
         // Its repair could not be told from a hand-over's. The round that follows the hand-over has one.
-        if self.is_handing_over() || (self.setting.view.may_hand_over && self.comparison.is_some()) {
+        if self.is_handing_over() || (self.setting.view.may_hand_over && self.comparison.is_some())
+        {
             self.audit.postpone(now);
             return Ok(None);
         }
-        self.audit.start(self.setting.replica.store.snapshot(), self.mutual_scopes(), now)
+        self.audit.start(
+            self.setting.replica.store.snapshot(),
+            self.mutual_scopes(),
+            now,
+        )
     }
 
     pub fn next_roll_calls(&mut self) -> Option<Body> {
-        self.herald.next_message(&self.setting.replica, &self.setting.peer, self.outflow.as_ref()?)
+        self.herald.next_message(
+            &self.setting.replica,
+            &self.setting.peer,
+            self.outflow.as_ref()?,
+        )
     }
 
     /// What the peer has yet to hear of its batches.
     pub fn next_acknowledgement(&mut self) -> Option<Body> {
-        if self.inflow.repair.take_if(|piece| piece.is_shown()).is_some() {
+        if self
+            .inflow
+            .repair
+            .take_if(|piece| piece.is_shown())
+            .is_some()
+        {
             self.audit.repairs_shown += 1;
             return Some(Body::Mended);
         }
         let now @ (batches, holds_back) = (self.inflow.shown, self.inflow.is_holding_back());
-        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown { batches, holds_back })
+        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown {
+            batches,
+            holds_back,
+        })
     }
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the replica give them up once
     /// this peer has all of them.
     pub fn hand_over(&mut self) -> Result<Option<Body>> {
-        let is_shown = self.outflow.as_ref().is_some_and(|outflow| outflow.shown_sequence.is_some());
-        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_shown) else { return Ok(None) };
+        let is_shown = self
+            .outflow
+            .as_ref()
+            .is_some_and(|outflow| outflow.shown_sequence.is_some());
+        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_shown) else {
+            return Ok(None);
+        };
         let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
         replica.schedule.lock().bookmark = (!is_complete).then_some(hand_over.bookmark);
         if !is_complete {
@@ -256,15 +390,24 @@ impl Round {
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.inflow.is_idle() && self.outflow.as_ref().is_some_and(Outflow::is_idle) && !self.audit.is_repairing()
+        self.inflow.is_idle()
+            && self.outflow.as_ref().is_some_and(Outflow::is_idle)
+            && !self.audit.is_repairing()
     }
 
     pub fn is_settled(&self) -> bool {
         let is_busy = self.audit.is_repairing() || self.is_handing_over();
-        self.inflow.is_settled() && self.outflow.as_ref().is_some_and(Outflow::is_settled) && !is_busy
+        self.inflow.is_settled()
+            && self.outflow.as_ref().is_some_and(Outflow::is_settled)
+            && !is_busy
     }
 }
 
 fn guesses(replica: &Replica, scopes: &Holdings) -> Vec<Point> {
-    replica.store.recent_heads(scopes, GUESSES).into_iter().map(head_point).collect()
+    replica
+        .store
+        .recent_heads(scopes, GUESSES)
+        .into_iter()
+        .map(head_point)
+        .collect()
 }

@@ -105,7 +105,10 @@ impl Session {
             rows_sent,
             status,
         };
-        Session { replica, state: Mutex::new(state) }
+        Session {
+            replica,
+            state: Mutex::new(state),
+        }
     }
 
     /// Takes a frame from the peer's control stream.
@@ -126,14 +129,25 @@ impl Session {
     /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
     pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
         let staged = Frame::decode(bytes).and_then(|mut frame| {
-            let Some(piece) = self.state.lock().piece_for(&mut frame, now)? else { return Ok(()) };
+            let Some(piece) = self.state.lock().piece_for(&mut frame, now)? else {
+                return Ok(());
+            };
             // It is the trimmed manifest that the later frames of a staging file fit.
             let trimmed = frame.is_offer.then(|| Frame::offer(0, &piece.manifest));
             self.stage(&piece, frame, trimmed.as_deref().unwrap_or(bytes), now)
         });
         staged.inspect_err(|error| {
-            if let Some(piece) = self.state.lock().round.as_mut().and_then(|round| round.inflow.current.take()) {
-                self.replica.inbox.lock().resolve(piece.number, Fate::Failed(error.clone()));
+            if let Some(piece) = self
+                .state
+                .lock()
+                .round
+                .as_mut()
+                .and_then(|round| round.inflow.current.take())
+            {
+                self.replica
+                    .inbox
+                    .lock()
+                    .resolve(piece.number, Fate::Failed(error.clone()));
             }
         })
     }
@@ -147,7 +161,11 @@ impl Session {
             // A first copy of a scope is as large as it is, and this node asked for it.
             self.replica.quotas.charge(
                 piece.peer,
-                if piece.manifest.whole_in.is_none() { addition.bytes } else { 0 },
+                if piece.manifest.whole_in.is_none() {
+                    addition.bytes
+                } else {
+                    0
+                },
                 now,
             );
             let mut inbox = self.replica.inbox.lock();
@@ -158,7 +176,10 @@ impl Session {
         let mut state = self.state.lock();
         state.status.rows_received += items;
         if let Some(round) = &mut state.round {
-            round.inflow.current.take_if(|current| is_over && Arc::ptr_eq(current, piece));
+            round
+                .inflow
+                .current
+                .take_if(|current| is_over && Arc::ptr_eq(current, piece));
             round.inflow.give_way(now);
         }
         Ok(())
@@ -169,7 +190,14 @@ impl Session {
     pub fn next_bulk(&self, now: Instant) -> Result<Option<Job>> {
         let mut state = self.state.lock();
         state.check_view(now)?;
-        let Some(Round { outflow: Some(outflow), inflow, .. }) = &mut state.round else { return Ok(None) };
+        let Some(Round {
+            outflow: Some(outflow),
+            inflow,
+            ..
+        }) = &mut state.round
+        else {
+            return Ok(None);
+        };
         if inflow.has_begun() {
             outflow.collect_relays();
         }
@@ -185,13 +213,22 @@ impl Session {
     /// When [`Session::next_control`] will have something to do although nothing has happened.
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
-        [state.round.as_ref()?.audit.due, state.challenge_due()].into_iter().flatten().min()
+        [state.round.as_ref()?.audit.due, state.challenge_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
     /// a job must not wait for it.
     pub fn bulk_deadline(&self) -> Option<Instant> {
-        self.state.lock().round.as_ref()?.outflow.as_ref()?.deadline()
+        self.state
+            .lock()
+            .round
+            .as_ref()?
+            .outflow
+            .as_ref()?
+            .deadline()
     }
 
     /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends
@@ -204,13 +241,19 @@ impl Session {
     pub fn set_silent(&self, is_silent: bool, now: Instant) {
         let mut state = self.state.lock();
         (state.is_silent, state.heard_again_at) = (is_silent, Some(now));
-        state.round.iter().for_each(|round| round.inflow.set_silent(is_silent));
+        state
+            .round
+            .iter()
+            .for_each(|round| round.inflow.set_silent(is_silent));
     }
 
     /// Asks that both sides come to show all that either has now.
     pub fn ask(&self) -> Ticket {
         let mut state = self.state.lock();
-        state.asked = (Ticket(state.asked.0.0 + 1), self.replica.store.snapshot().sequence());
+        state.asked = (
+            Ticket(state.asked.0.0 + 1),
+            self.replica.store.snapshot().sequence(),
+        );
         state.asked.0
     }
 
@@ -228,8 +271,18 @@ impl Session {
 
     pub fn status(&self) -> Status {
         let state = self.state.lock();
-        let status = Status { rows_sent: state.rows_sent.load(Ordering::Relaxed), ..state.status.clone() };
-        let Some(round @ Round { inflow, outflow, .. }) = &state.round else { return status };
+        let status = Status {
+            rows_sent: state.rows_sent.load(Ordering::Relaxed),
+            ..state.status.clone()
+        };
+        let Some(
+            round @ Round {
+                inflow, outflow, ..
+            },
+        ) = &state.round
+        else {
+            return status;
+        };
         Status {
             in_sync: round.is_settled(),
             caught_up: status.caught_up || inflow.has_caught_up(),
@@ -253,15 +306,37 @@ impl State {
         self.round.as_ref().map_or(0, |round| round.number)
     }
 
-    fn enter_round(&mut self, number: u64, view: View, scopes: Holdings, now: Instant) -> Result<&mut Round> {
+    fn enter_round(
+        &mut self,
+        number: u64,
+        view: View,
+        scopes: Holdings,
+        now: Instant,
+    ) -> Result<&mut Round> {
         // First, so that what was arriving counts as staged.
-        let setbacks = self.round.take().map(|mut round| std::mem::take(&mut round.inflow.setbacks));
+        let setbacks = self
+            .round
+            .take()
+            .map(|mut round| std::mem::take(&mut round.inflow.setbacks));
         self.unsent.clear();
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
-        let setting = Setting { replica, peer, view, follows, is_alone, ticket: self.asked.0, rows_sent };
-        let round = self.round.insert(Round::new(number, setting, scopes, setbacks.unwrap_or_default())?);
+        let setting = Setting {
+            replica,
+            peer,
+            view,
+            follows,
+            is_alone,
+            ticket: self.asked.0,
+            rows_sent,
+        };
+        let round = self.round.insert(Round::new(
+            number,
+            setting,
+            scopes,
+            setbacks.unwrap_or_default(),
+        )?);
         round.audit.due = (self.role == Role::Dialler).then_some(now);
         Ok(round)
     }
@@ -281,9 +356,19 @@ impl State {
         self.open_round(self.round_number(), &Holdings::Everything, now)
     }
 
-    fn receive(&mut self, Message { round: number, body }: Message, now: Instant) -> Result<()> {
+    fn receive(
+        &mut self,
+        Message {
+            round: number,
+            body,
+        }: Message,
+        now: Instant,
+    ) -> Result<()> {
         if number > self.round_number() {
-            let Body::Compare { terms: Some(terms), .. } = &body else {
+            let Body::Compare {
+                terms: Some(terms), ..
+            } = &body
+            else {
                 return Err(Error::Malformed("it comes out of turn"));
             };
             if number > u64::from(u32::MAX) << 16 {
@@ -291,7 +376,11 @@ impl State {
             }
             let view = View::new(&self.replica, &self.peer)?;
             // The peer's scopes may be an answer to what this node proposed under rights that it no longer has.
-            if self.round.as_ref().is_some_and(|round| round.setting.view != view) {
+            if self
+                .round
+                .as_ref()
+                .is_some_and(|round| round.setting.view != view)
+            {
                 return self.open_round(number, &Holdings::Everything, now);
             }
             if !is_within(&terms.scopes, &view.scopes) {
@@ -305,13 +394,19 @@ impl State {
             let reply = round.receive(body)?;
             self.send(reply);
         }
-        if self.unsent.len() > MAX_UNSENT { Err(Error::Malformed("it asks and does not listen")) } else { Ok(()) }
+        if self.unsent.len() > MAX_UNSENT {
+            Err(Error::Malformed("it asks and does not listen"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Nothing is sent or taken in under rights that have changed.
     fn check_view(&mut self, now: Instant) -> Result<()> {
         match &self.round {
-            Some(round) if round.setting.view != View::new(&self.replica, &self.peer)? => self.reopen(now),
+            Some(round) if round.setting.view != View::new(&self.replica, &self.peer)? => {
+                self.reopen(now)
+            }
             _ => Ok(()),
         }
     }
@@ -320,44 +415,83 @@ impl State {
     fn advance(&mut self, now: Instant) -> Result<()> {
         self.check_view(now)?;
         self.renew_round(now)?;
-        let Some(round) = &mut self.round else { return Ok(()) };
+        let Some(round) = &mut self.round else {
+            return Ok(());
+        };
         // Also here, since a relay is on offer only until its piece is published, and the link may be busy until then.
-        round.outflow.iter_mut().filter(|_| round.inflow.has_begun()).for_each(Outflow::collect_relays);
+        round
+            .outflow
+            .iter_mut()
+            .filter(|_| round.inflow.has_begun())
+            .for_each(Outflow::collect_relays);
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_audit(now)?);
         bodies.extend(std::iter::from_fn(|| round.next_roll_calls()));
         self.status.caught_up |= round.inflow.has_caught_up();
-        round.questions.note(&round.inflow, self.replica.store.snapshot().sequence());
+        round
+            .questions
+            .note(&round.inflow, self.replica.store.snapshot().sequence());
         bodies.extend(round.hand_over()?);
-        let (is_busy, is_live) = (round.is_handing_over() || round.audit.is_repairing(), round.is_live());
+        let (is_busy, is_live) = (
+            round.is_handing_over() || round.audit.is_repairing(),
+            round.is_live(),
+        );
         if let Some(outflow) = round.outflow.as_ref().filter(|_| !is_busy) {
-            let (ticket, sequence) = if is_live { self.asked } else { (round.setting.ticket, 0) };
-            bodies.extend(round.questions.ask(ticket, sequence, outflow).filter(|_| ticket > self.answered));
+            let (ticket, sequence) = if is_live {
+                self.asked
+            } else {
+                (round.setting.ticket, 0)
+            };
+            bodies.extend(
+                round
+                    .questions
+                    .ask(ticket, sequence, outflow)
+                    .filter(|_| ticket > self.answered),
+            );
             bodies.extend(std::iter::from_fn(|| round.questions.next_answer(outflow)));
-            self.answered = self.answered.max(round.questions.take_answered(outflow).unwrap_or_default());
+            self.answered = self
+                .answered
+                .max(round.questions.take_answered(outflow).unwrap_or_default());
         }
         bodies.into_iter().for_each(|body| self.send(Some(body)));
         Ok(())
     }
 
     fn challenge_due(&self) -> Option<Instant> {
-        let due = self.round.as_ref().filter(|_| !self.is_silent)?.inflow.challenge_due()?;
-        Some(self.heard_again_at.map_or(due, |heard| due.max(heard + REGAINING)))
+        let due = self
+            .round
+            .as_ref()
+            .filter(|_| !self.is_silent)?
+            .inflow
+            .challenge_due()?;
+        Some(
+            self.heard_again_at
+                .map_or(due, |heard| due.max(heard + REGAINING)),
+        )
     }
 
     /// Opens a new round if the present one cannot do what is wanted.
     fn renew_round(&mut self, now: Instant) -> Result<()> {
         let may_challenge = self.challenge_due().is_some_and(|due| due <= now);
         let Some(round) = &mut self.round else {
-            return if self.role == Role::Dialler { self.reopen(now) } else { Ok(()) };
+            return if self.role == Role::Dialler {
+                self.reopen(now)
+            } else {
+                Ok(())
+            };
         };
-        let is_broken =
-            !round.inflow.collect()? || round.outflow.as_ref().is_some_and(|outflow| outflow.has_lost_track);
+        let is_broken = !round.inflow.collect()?
+            || round
+                .outflow
+                .as_ref()
+                .is_some_and(|outflow| outflow.has_lost_track);
         // A round that is not live answers only what was asked before it began, and is left to do that first.
-        let has_new_question = round.setting.ticket <= self.answered && self.answered < self.asked.0;
+        let has_new_question =
+            round.setting.ticket <= self.answered && self.answered < self.asked.0;
         let has_company = round.setting.is_alone && !self.replica.is_alone();
-        let is_outdated =
-            round.setting.follows != self.follows || has_company || (has_new_question && !round.is_live());
+        let is_outdated = round.setting.follows != self.follows
+            || has_company
+            || (has_new_question && !round.is_live());
         let challenges = may_challenge && round.inflow.challenge(now);
         if is_broken || challenges || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
@@ -369,15 +503,26 @@ impl State {
     fn piece_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Arc<Piece>>> {
         if let Some((number, mut manifest)) = frame.beginning.take() {
             self.check_view(now)?;
-            let Some(round) = self.round.as_mut().filter(|round| round.number == number) else { return Ok(None) };
-            self.status.returns_own_writes.get_or_insert(manifest.returns_writes);
-            self.replica.quotas.check(self.peer, &round.setting.view.peer_reads, now)?;
+            let Some(round) = self.round.as_mut().filter(|round| round.number == number) else {
+                return Ok(None);
+            };
+            self.status
+                .returns_own_writes
+                .get_or_insert(manifest.returns_writes);
+            self.replica
+                .quotas
+                .check(self.peer, &round.setting.view.peer_reads, now)?;
             manifest.compared = manifest.mends.as_ref().and(round.audit.compared());
             round.inflow.begin(manifest, frame.is_offer, now)?;
             let taken = round.inflow.current.as_ref().filter(|_| frame.is_offer);
-            let take = taken.map(|piece| Body::Take { lengths: piece.manifest.spans.iter().map(Span::len).collect() });
+            let take = taken.map(|piece| Body::Take {
+                lengths: piece.manifest.spans.iter().map(Span::len).collect(),
+            });
             self.send(take);
         }
-        Ok(self.round.as_ref().and_then(|round| round.inflow.current.clone()))
+        Ok(self
+            .round
+            .as_ref()
+            .and_then(|round| round.inflow.current.clone()))
     }
 }

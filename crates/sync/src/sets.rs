@@ -12,7 +12,9 @@ pub(crate) const ALL_WRITERS: RangeInclusive<WriterId> = WriterId::MIN..=WriterI
 
 /// How far `snapshot` covers a lane.
 pub(crate) fn position(snapshot: &Snapshot, (scope, writer): Lane) -> Result<Position> {
-    Ok(snapshot.head(scope, writer)?.map_or(0, |head| head.position))
+    Ok(snapshot
+        .head(scope, writer)?
+        .map_or(0, |head| head.position))
 }
 
 pub(crate) fn is_within(inner: &Holdings, outer: &Holdings) -> bool {
@@ -28,7 +30,12 @@ pub(crate) struct Shown {
 
 impl Shown {
     pub fn new(snapshot: Snapshot, shared: &Holdings) -> Result<Self> {
-        let scopes = Vec::from_iter(snapshot.scopes()?.into_iter().filter(|scope| shared.contains(*scope)));
+        let scopes = Vec::from_iter(
+            snapshot
+                .scopes()?
+                .into_iter()
+                .filter(|scope| shared.contains(*scope)),
+        );
         Ok(Self { snapshot, scopes })
     }
 
@@ -37,14 +44,28 @@ impl Shown {
     }
 
     /// The part of `range` in each scope.
-    fn parts(&self, range: &Range<Point>) -> impl Iterator<Item = (ScopeId, RangeInclusive<Place>)> {
+    fn parts(
+        &self,
+        range: &Range<Point>,
+    ) -> impl Iterator<Item = (ScopeId, RangeInclusive<Place>)> {
         let Range { start, end } = *range;
         let scopes = &self.scopes[self.scopes.partition_point(|scope| *scope < start.scope)..];
-        scopes.iter().take_while(move |scope| **scope <= end.scope).filter_map(move |&scope| {
-            let first = if scope == start.scope { start.place } else { Place::MIN };
-            let last = if scope == end.scope { end.place.to_number().checked_sub(1)? } else { u128::MAX };
-            Some((scope, first..=Place::from_number(last)))
-        })
+        scopes
+            .iter()
+            .take_while(move |scope| **scope <= end.scope)
+            .filter_map(move |&scope| {
+                let first = if scope == start.scope {
+                    start.place
+                } else {
+                    Place::MIN
+                };
+                let last = if scope == end.scope {
+                    end.place.to_number().checked_sub(1)?
+                } else {
+                    u128::MAX
+                };
+                Some((scope, first..=Place::from_number(last)))
+            })
     }
 
     /// Cuts between scopes if `range` has several, and otherwise by `within`.
@@ -56,10 +77,25 @@ impl Shown {
     ) -> Result<Vec<Point>> {
         let parts = Vec::from_iter(self.parts(range));
         let mut cuts = if let [(scope, places)] = &parts[..] {
-            Vec::from_iter(within(*scope, places.clone())?.into_iter().map(|place| Point { scope: *scope, place }))
+            Vec::from_iter(
+                within(*scope, places.clone())?
+                    .into_iter()
+                    .map(|place| Point {
+                        scope: *scope,
+                        place,
+                    }),
+            )
         } else {
-            let starts = parts.iter().step_by(parts.len().div_ceil(fan_out).max(1)).skip(1);
-            starts.map(|(scope, _)| Point { scope: *scope, place: Place::MIN }).collect()
+            let starts = parts
+                .iter()
+                .step_by(parts.len().div_ceil(fan_out).max(1))
+                .skip(1);
+            starts
+                .map(|(scope, _)| Point {
+                    scope: *scope,
+                    place: Place::MIN,
+                })
+                .collect()
         };
         cuts.retain(|cut| range.start < *cut && *cut < range.end);
         Ok(cuts)
@@ -74,24 +110,37 @@ fn even_cuts(first: u64, last: u64, fan_out: usize) -> impl Iterator<Item = u64>
 
 /// Writers' ids are hashes, so even cuts give even parts.
 fn writer_cuts(places: &RangeInclusive<Place>, fan_out: usize) -> Vec<Place> {
-    even_cuts(places.start().writer.0, places.end().writer.0, fan_out).map(|id| Place::new(WriterId(id), 0)).collect()
+    even_cuts(places.start().writer.0, places.end().writer.0, fan_out)
+        .map(|id| Place::new(WriterId(id), 0))
+        .collect()
 }
 
 /// A head stands at position 0 of its lane, and its value is its position.
 pub(crate) struct HeadSet(pub Shown);
 
 pub(crate) fn head_point((scope, writer): Lane) -> Point {
-    Point { scope, place: Place::new(writer, 0) }
+    Point {
+        scope,
+        place: Place::new(writer, 0),
+    }
 }
 
 impl HeadSet {
     /// Wide, because every turn costs half a round trip while the user waits.
     const FAN_OUT: usize = 32;
 
-    fn parts(&self, range: &Range<Point>) -> impl Iterator<Item = (ScopeId, RangeInclusive<WriterId>)> {
+    fn parts(
+        &self,
+        range: &Range<Point>,
+    ) -> impl Iterator<Item = (ScopeId, RangeInclusive<WriterId>)> {
         self.0.parts(range).filter_map(|(scope, places)| {
-            let first = places.start().writer.0.checked_add(u64::from(places.start().position > 0))?;
-            Some((scope, WriterId(first)..=places.end().writer)).filter(|(_, writers)| !writers.is_empty())
+            let first = places
+                .start()
+                .writer
+                .0
+                .checked_add(u64::from(places.start().position > 0))?;
+            Some((scope, WriterId(first)..=places.end().writer))
+                .filter(|(_, writers)| !writers.is_empty())
         })
     }
 }
@@ -102,26 +151,38 @@ impl Set for HeadSet {
     const DIFFERENCE_LIMIT: usize = usize::MAX;
 
     fn summary(&self, range: &Range<Point>) -> Result<Summary> {
-        self.parts(range).map(|(scope, writers)| Ok(self.0.snapshot.head_summary(scope, writers)?)).sum()
+        self.parts(range)
+            .map(|(scope, writers)| Ok(self.0.snapshot.head_summary(scope, writers)?))
+            .sum()
     }
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
         let members = self.parts(range).flat_map(|(scope, writers)| {
             let heads = self.0.snapshot.heads(scope, writers);
-            heads.map(move |found| found.map(|(writer, head)| (head_point((scope, writer)), head.position)))
+            heads.map(move |found| {
+                found.map(|(writer, head)| (head_point((scope, writer)), head.position))
+            })
         });
         Ok(members.take(limit).collect::<Result<_, _>>()?)
     }
 
     fn member(&self, point @ Point { scope, place }: Point) -> Result<(u64, Summary)> {
         let (snapshot, is_head) = (&self.0.snapshot, point == head_point((scope, place.writer)));
-        let head = if is_head && self.0.has(scope) { snapshot.head(scope, place.writer)? } else { None };
+        let head = if is_head && self.0.has(scope) {
+            snapshot.head(scope, place.writer)?
+        } else {
+            None
+        };
         let summary = |head| Summary::of_head(snapshot.fleet(), scope, place.writer, head);
-        Ok(head.as_ref().map_or((0, Summary::EMPTY), |head| (head.position, summary(head))))
+        Ok(head
+            .as_ref()
+            .map_or((0, Summary::EMPTY), |head| (head.position, summary(head))))
     }
 
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
-        self.0.cuts(range, Self::FAN_OUT, |_, places| Ok(writer_cuts(&places, Self::FAN_OUT)))
+        self.0.cuts(range, Self::FAN_OUT, |_, places| {
+            Ok(writer_cuts(&places, Self::FAN_OUT))
+        })
     }
 
     fn is_owed(one: u64, other: u64) -> bool {
@@ -142,15 +203,33 @@ impl ItemSet {
     /// Cuts between writers if `places` has several, and otherwise between positions.
     fn cuts_within(&self, scope: ScopeId, places: RangeInclusive<Place>) -> Result<Vec<Place>> {
         let (first, last) = (*places.start(), *places.end());
-        let heads = self.shown.snapshot.heads(scope, first.writer..=last.writer).take(Self::FAN_OUT + 1);
+        let heads = self
+            .shown
+            .snapshot
+            .heads(scope, first.writer..=last.writer)
+            .take(Self::FAN_OUT + 1);
         Ok(match &heads.collect::<Result<Vec<_>, _>>()?[..] {
             [(writer, head)] => {
-                let low = if first.writer == *writer { first.position } else { 0 };
-                let high = if last.writer == *writer { last.position.min(head.position) } else { head.position };
-                even_cuts(low, high, Self::FAN_OUT).map(|position| Place::new(*writer, position)).collect()
+                let low = if first.writer == *writer {
+                    first.position
+                } else {
+                    0
+                };
+                let high = if last.writer == *writer {
+                    last.position.min(head.position)
+                } else {
+                    head.position
+                };
+                even_cuts(low, high, Self::FAN_OUT)
+                    .map(|position| Place::new(*writer, position))
+                    .collect()
             }
             heads if heads.len() > Self::FAN_OUT => writer_cuts(&places, Self::FAN_OUT),
-            heads => heads.iter().skip(1).map(|(writer, _)| Place::new(*writer, 0)).collect(),
+            heads => heads
+                .iter()
+                .skip(1)
+                .map(|(writer, _)| Place::new(*writer, 0))
+                .collect(),
         })
     }
 }
@@ -160,27 +239,53 @@ impl Set for ItemSet {
     const DIFFERENCE_LIMIT: usize = 1 << 19;
 
     fn summary(&self, range: &Range<Point>) -> Result<Summary> {
-        self.shown.parts(range).map(|(scope, places)| Ok(self.shown.snapshot.summary(scope, places)?)).sum()
+        self.shown
+            .parts(range)
+            .map(|(scope, places)| Ok(self.shown.snapshot.summary(scope, places)?))
+            .sum()
     }
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
         let snapshot = &self.shown.snapshot;
-        let items =
-            self.shown.parts(range).flat_map(|(scope, places)| snapshot.items(scope, places).without_tombstones());
+        let items = self
+            .shown
+            .parts(range)
+            .flat_map(|(scope, places)| snapshot.items(scope, places).without_tombstones());
         let member = |item: siding_store::Item| {
-            (Point { scope: item.scope, place: item.place }, shorten(item.summary(snapshot.fleet()), self.salt))
+            (
+                Point {
+                    scope: item.scope,
+                    place: item.place,
+                },
+                shorten(item.summary(snapshot.fleet()), self.salt),
+            )
         };
-        Ok(items.take(limit).map(|item| item.map(member)).collect::<Result<_, _>>()?)
+        Ok(items
+            .take(limit)
+            .map(|item| item.map(member))
+            .collect::<Result<_, _>>()?)
     }
 
     fn member(&self, Point { scope, place }: Point) -> Result<(u64, Summary)> {
-        let summary =
-            if self.shown.has(scope) { self.shown.snapshot.summary(scope, place..=place)? } else { Summary::EMPTY };
-        Ok((if summary == Summary::EMPTY { 0 } else { shorten(summary, self.salt) }, summary))
+        let summary = if self.shown.has(scope) {
+            self.shown.snapshot.summary(scope, place..=place)?
+        } else {
+            Summary::EMPTY
+        };
+        Ok((
+            if summary == Summary::EMPTY {
+                0
+            } else {
+                shorten(summary, self.salt)
+            },
+            summary,
+        ))
     }
 
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
-        self.shown.cuts(range, Self::FAN_OUT, |scope, places| self.cuts_within(scope, places))
+        self.shown.cuts(range, Self::FAN_OUT, |scope, places| {
+            self.cuts_within(scope, places)
+        })
     }
 
     /// Where both have an item and they differ, both send it, and the merge rule decides. A side that seems to

@@ -73,12 +73,22 @@ impl Inbox {
             }
             _ => !self.has_failed(piece),
         };
-        let sources = self.entries.values().filter(|it| is_sound(&it.piece) && it.leans_on.iter().all(is_sound));
+        let sources = self
+            .entries
+            .values()
+            .filter(|it| is_sound(&it.piece) && it.leans_on.iter().all(is_sound));
         let (sources, mut used) = (Vec::from_iter(sources), BTreeMap::new());
         let untrimmed = manifest.is_relayed.then(|| manifest.spans.clone());
         for span in &mut manifest.spans {
-            span.from = self.published.get(snapshot, span.lane)?.clamp(span.from, span.to);
-            let mut parts = Vec::from_iter(sources.iter().filter_map(|entry| Some((entry.promised(span)?, *entry))));
+            span.from = self
+                .published
+                .get(snapshot, span.lane)?
+                .clamp(span.from, span.to);
+            let mut parts = Vec::from_iter(
+                sources
+                    .iter()
+                    .filter_map(|entry| Some((entry.promised(span)?, *entry))),
+            );
             parts.sort_unstable_by_key(|(part, _)| *part);
             for (part, entry) in parts {
                 if part.from <= span.from && span.from < part.to.min(span.to) {
@@ -91,7 +101,11 @@ impl Inbox {
         if let Some(spans) = untrimmed.filter(|_| manifest.positions() > 0) {
             (manifest.spans, used) = (spans, BTreeMap::new());
         }
-        Ok(used.values().flat_map(|entry| entry.leans_on.iter().chain([&entry.piece])).cloned().collect())
+        Ok(used
+            .values()
+            .flat_map(|entry| entry.leans_on.iter().chain([&entry.piece]))
+            .cloned()
+            .collect())
     }
 
     /// Whether a piece will not be published as things stand.
@@ -104,19 +118,31 @@ impl Inbox {
 
     /// The peers that will not bring what was left out of this piece, which must therefore be asked for again.
     pub fn let_down_by<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = NodeId> {
-        entry.leans_on.iter().filter(|piece| self.has_failed(piece)).map(|piece| piece.peer)
+        entry
+            .leans_on
+            .iter()
+            .filter(|piece| self.has_failed(piece))
+            .map(|piece| piece.peer)
     }
 
     /// The running transfers that a piece leans on.
     pub fn awaited_by<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a Entry> {
-        let entries = entry.leans_on.iter().filter_map(|piece| self.entries.get(&piece.number));
+        let entries = entry
+            .leans_on
+            .iter()
+            .filter_map(|piece| self.entries.get(&piece.number));
         entries.filter(|entry| entry.stage == Stage::Arriving)
     }
 
     /// The first challenge that a complete piece has reason to make: when, and to which piece.
     pub fn next_challenge(&self, number: u64) -> Option<(Instant, u64)> {
-        let entry = self.entries.get(&number).filter(|entry| entry.stage == Stage::Complete)?;
-        self.awaited_by(entry).map(|other| (may_be_challenged_at(other), other.piece.number)).min()
+        let entry = self
+            .entries
+            .get(&number)
+            .filter(|entry| entry.stage == Stage::Complete)?;
+        self.awaited_by(entry)
+            .map(|other| (may_be_challenged_at(other), other.piece.number))
+            .min()
     }
 
     /// Keeps other sessions from challenging the piece for a while, and returns its sender.
@@ -129,25 +155,40 @@ impl Inbox {
 
     /// Whether another peer's transfer brings most of what this piece lacks, and at least `least`, and brings it sooner.
     pub fn has_lost_race(&self, number: u64, least: u64, now: Instant) -> bool {
-        let Some(ours) = self.entries.get(&number) else { return false };
+        let Some(ours) = self.entries.get(&number) else {
+            return false;
+        };
         let (manifest, left) = (&ours.piece.manifest, ours.positions - ours.positions_done);
         let is_quicker = |other: &Entry| {
-            let margin = if other.piece.number > number { MARGIN } else { 1.0 / MARGIN };
+            let margin = if other.piece.number > number {
+                MARGIN
+            } else {
+                1.0 / MARGIN
+            };
             let is_running = other.stage == Stage::Arriving && now < stalls_at(other);
             let is_over = now >= ours.began.max(other.began) + RACE;
             is_running && is_over && margin * seconds_left(other, now) < seconds_left(ours, now)
         };
-        let is_done = |other: &Entry| other.stage == Stage::Complete && !self.has_failed(&other.piece);
+        let is_done =
+            |other: &Entry| other.stage == Stage::Complete && !self.has_failed(&other.piece);
         let brings_most = |other: &Entry| {
             let shared = |(_, part): (usize, Span)| {
-                other.promised(&part).map_or(0, |theirs| part.to.min(theirs.to) - part.from.max(theirs.from))
+                other.promised(&part).map_or(0, |theirs| {
+                    part.to.min(theirs.to) - part.from.max(theirs.from)
+                })
             };
-            let shared = manifest.between(ours.cursor, manifest.end()).map(shared).fold(0, u64::saturating_add);
+            let shared = manifest
+                .between(ours.cursor, manifest.end())
+                .map(shared)
+                .fold(0, u64::saturating_add);
             shared >= least && shared > left / 2
         };
-        let mut others =
-            self.entries.values().filter(|other| other.piece.peer != ours.piece.peer && other.piece.is_on_disk);
-        left >= least && others.any(|other| (is_done(other) || is_quicker(other)) && brings_most(other))
+        let mut others = self
+            .entries
+            .values()
+            .filter(|other| other.piece.peer != ours.piece.peer && other.piece.is_on_disk);
+        left >= least
+            && others.any(|other| (is_done(other) || is_quicker(other)) && brings_most(other))
     }
 }
 
@@ -160,12 +201,25 @@ impl Entry {
 }
 
 fn stalls_at(entry: &Entry) -> Instant {
-    entry.last_touched + if entry.is_silent { Duration::ZERO } else { STALL.max(5 * entry.pace) }
+    entry.last_touched
+        + if entry.is_silent {
+            Duration::ZERO
+        } else {
+            STALL.max(5 * entry.pace)
+        }
 }
 
 fn may_be_challenged_at(entry: &Entry) -> Instant {
     let is_nearly_done = seconds_left(entry, entry.last_touched) <= LONG_WAY.as_secs_f64();
-    let due = stalls_at(entry).min(entry.began + PATIENCE + if is_nearly_done { LONG_WAY } else { Duration::ZERO });
+    let due = stalls_at(entry).min(
+        entry.began
+            + PATIENCE
+            + if is_nearly_done {
+                LONG_WAY
+            } else {
+                Duration::ZERO
+            },
+    );
     due.max(entry.spared_until)
 }
 

@@ -52,7 +52,8 @@ impl OpenFile {
         let mut length = [0; 4];
         self.file.read_exact_at(&mut length, *offset)?;
         let mut frame = vec![0; (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES)];
-        self.file.read_exact_at(&mut frame, *offset + PREFIX_BYTES as u64)?;
+        self.file
+            .read_exact_at(&mut frame, *offset + PREFIX_BYTES as u64)?;
         *offset += (PREFIX_BYTES + frame.len()) as u64;
         Ok(frame)
     }
@@ -66,7 +67,10 @@ pub(crate) struct Record {
 impl StagingFile {
     pub fn create(folder: &Path, number: u64, peer: NodeId, conditions: &[Need]) -> Result<Self> {
         let path = folder.join(number.to_string()).with_extension(EXTENSION);
-        let mut file = Self { appender: Some(File::create(&path)?), path };
+        let mut file = Self {
+            appender: Some(File::create(&path)?),
+            path,
+        };
         let header = seal(postcard::to_stdvec(&(peer, conditions)).expect("headers serialise"));
         file.append(&header).inspect_err(|_| file.remove())?;
         Ok(file)
@@ -77,9 +81,18 @@ impl StagingFile {
         let mut files = Vec::new();
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            let stem = path.file_stem().filter(|_| path.extension().is_some_and(|extension| extension == EXTENSION));
+            let stem = path.file_stem().filter(|_| {
+                path.extension()
+                    .is_some_and(|extension| extension == EXTENSION)
+            });
             if let Some(number) = stem.and_then(|stem| stem.to_str()?.parse().ok()) {
-                files.push((number, Self { path, appender: None }));
+                files.push((
+                    number,
+                    Self {
+                        path,
+                        appender: None,
+                    },
+                ));
             }
         }
         files.sort_by_key(|(number, _)| *number);
@@ -87,15 +100,29 @@ impl StagingFile {
     }
 
     pub fn append(&mut self, frame: &[u8]) -> Result<()> {
-        let Some(file) = &mut self.appender else { return Ok(()) };
-        file.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &[Finding::Unchecked as u8]].concat())?;
+        let Some(file) = &mut self.appender else {
+            return Ok(());
+        };
+        file.write_all(
+            &[
+                &(frame.len() as u32).to_le_bytes()[..],
+                &[Finding::Unchecked as u8],
+            ]
+            .concat(),
+        )?;
         Ok(file.write_all(frame)?)
     }
 
     /// Records that `frame`, which was the last to be appended, has passed its checks.
     pub fn approve(&mut self, frame: &[u8], has_catalog: bool) -> Result<()> {
-        let Some(file) = &mut self.appender else { return Ok(()) };
-        let finding = if has_catalog { Finding::HasCatalog } else { Finding::Plain };
+        let Some(file) = &mut self.appender else {
+            return Ok(());
+        };
+        let finding = if has_catalog {
+            Finding::HasCatalog
+        } else {
+            Finding::Plain
+        };
         let flag_offset = file.stream_position()? - frame.len() as u64 - 1;
         Ok(file.write_all_at(&[finding as u8], flag_offset)?)
     }
@@ -105,7 +132,13 @@ impl StagingFile {
     }
 
     pub fn open(&self) -> Result<OpenFile> {
-        let (mut open, mut offset) = (OpenFile { file: File::open(&self.path)?, first_frame: 0 }, 0);
+        let (mut open, mut offset) = (
+            OpenFile {
+                file: File::open(&self.path)?,
+                first_frame: 0,
+            },
+            0,
+        );
         open.read_frame(&mut offset)?;
         open.first_frame = offset;
         Ok(open)
@@ -128,7 +161,9 @@ impl StagingFile {
 
     /// Removes every file in `folder` for certain, power cuts included.
     pub fn remove_all(folder: &Path) -> Result<()> {
-        Self::list(folder)?.into_iter().try_for_each(|(_, file)| fs::remove_file(file.path))?;
+        Self::list(folder)?
+            .into_iter()
+            .try_for_each(|(_, file)| fs::remove_file(file.path))?;
         Ok(File::open(folder)?.sync_all()?)
     }
 }
@@ -137,10 +172,16 @@ fn read_record(file: &mut impl Read) -> io::Result<Record> {
     let mut prefix = [0; PREFIX_BYTES];
     file.read_exact(&mut prefix)?;
     let [length @ .., flag] = prefix;
-    let (length, mut frame) = ((u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES), Vec::new());
+    let (length, mut frame) = (
+        (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES),
+        Vec::new(),
+    );
     if file.take(length as u64).read_to_end(&mut frame)? < length {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let finding = [Finding::Plain, Finding::HasCatalog].get(usize::from(flag)).copied().unwrap_or(Finding::Unchecked);
+    let finding = [Finding::Plain, Finding::HasCatalog]
+        .get(usize::from(flag))
+        .copied()
+        .unwrap_or(Finding::Unchecked);
     Ok(Record { finding, frame })
 }

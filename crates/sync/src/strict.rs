@@ -117,7 +117,11 @@ struct Votes {
 
 impl Clerk {
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        Arc::new(Self { replica, undecided: Mutex::default(), desertions: AtomicU64::new(0) })
+        Arc::new(Self {
+            replica,
+            undecided: Mutex::default(),
+            desertions: AtomicU64::new(0),
+        })
     }
 
     fn note(&self, id: Version, vote: impl FnOnce(&mut Votes)) {

@@ -46,7 +46,10 @@ pub(crate) struct Upload {
 
 impl Upload {
     pub fn new(source: Source, points: VecDeque<Point>) -> Self {
-        let progress = Progress { done: 0, total: source.manifest.positions() + points.len() as u64 };
+        let progress = Progress {
+            done: 0,
+            total: source.manifest.positions() + points.len() as u64,
+        };
         Self {
             source: Arc::new(source),
             points,
@@ -59,7 +62,10 @@ impl Upload {
 
     /// A batch whose manifest has gone ahead as an offer.
     pub fn taken(source: Source) -> Self {
-        Self { has_begun: true, ..Self::new(source, VecDeque::new()) }
+        Self {
+            has_begun: true,
+            ..Self::new(source, VecDeque::new())
+        }
     }
 
     pub fn progress(&self) -> Progress {
@@ -79,7 +85,11 @@ impl Upload {
         // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
         // that is on its way, so none is more than a quarter of the batch.
         let first = config.first_chunk_positions();
-        let size = self.progress.done.saturating_mul(3).min(self.progress.total / 4 / first * first);
+        let size = self
+            .progress
+            .done
+            .saturating_mul(3)
+            .min(self.progress.total / 4 / first * first);
         let size = size.clamp(first, config.longest_chunk_positions());
         let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
         let start = self.cursor;
@@ -105,11 +115,18 @@ impl Upload {
             let from = span.from + self.cursor.positions;
             let stretch = (span.to.min((from / block + 1) * block) - from).min(size);
             let is_long = stretch > config.chunk_positions / LONG_STRETCH_SHARE;
-            if taken > 0 && (is_long || taken + stretch > size || self.cursor.span - first >= MAX_SPANS_IN_A_JOB) {
+            if taken > 0
+                && (is_long
+                    || taken + stretch > size
+                    || self.cursor.span - first >= MAX_SPANS_IN_A_JOB)
+            {
                 break;
             }
             taken += stretch;
-            self.cursor = self.source.manifest.cursor_at(self.cursor.span, from + stretch);
+            self.cursor = self
+                .source
+                .manifest
+                .cursor_at(self.cursor.span, from + stretch);
             if is_long {
                 break;
             }
@@ -133,48 +150,101 @@ pub(crate) struct Cut {
 impl Cut {
     pub fn is_small(&self) -> bool {
         let manifest = &self.source.manifest;
-        manifest.mends.is_none() && manifest.collected_in.is_empty() && manifest.positions() <= SMALL_JOB_POSITIONS
+        manifest.mends.is_none()
+            && manifest.collected_in.is_empty()
+            && manifest.positions() <= SMALL_JOB_POSITIONS
     }
 
     /// Returns the frame. Where rows are huge it also returns the rest, whose frame is the next to send.
     pub fn encode(mut self) -> Result<(Bytes, Option<Cut>)> {
         let source = self.source.clone();
-        let Source { replica, snapshot, manifest, .. } = &*source;
-        let parts = Vec::from_iter(manifest.between(self.start, self.end).map(|(_, part)| part).take(2));
+        let Source {
+            replica,
+            snapshot,
+            manifest,
+            ..
+        } = &*source;
+        let parts = Vec::from_iter(
+            manifest
+                .between(self.start, self.end)
+                .map(|(_, part)| part)
+                .take(2),
+        );
         let encoded = match parts[..] {
             _ if manifest.mends.is_some() => self.encode_points()?,
-            [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => {
-                replica.chunks.get(part, snapshot.sequence(), || self.encode_spans())?
-            }
+            [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => replica
+                .chunks
+                .get(part, snapshot.sequence(), || self.encode_spans())?,
             _ => self.encode_spans()?,
         };
-        source.rows_sent.fetch_add(encoded.items as u64, Ordering::Relaxed);
+        source
+            .rows_sent
+            .fetch_add(encoded.items as u64, Ordering::Relaxed);
         let reach = encoded.cut_short_at.unwrap_or(self.end);
         let is_done = encoded.cut_short_at.is_none();
-        let heads =
-            manifest.begun_between(self.start, reach).map(|span| self.head(span)).collect::<Result<Vec<_>>>()?;
+        let heads = manifest
+            .begun_between(self.start, reach)
+            .map(|span| self.head(span))
+            .collect::<Result<Vec<_>>>()?;
         let beginning = self.begins.then_some((source.round, manifest));
         let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
-        let censuses = collected_in.map(|scope| snapshot.census(*scope)).collect::<Result<Vec<_>, _>>()?;
-        let frame =
-            Frame::encode(beginning, &censuses, (!(is_done && self.ends)).then_some(reach), &heads, &encoded.chunk);
-        Ok((frame, (!is_done).then_some(Cut { begins: false, is_first: false, start: reach, ..self })))
+        let censuses = collected_in
+            .map(|scope| snapshot.census(*scope))
+            .collect::<Result<Vec<_>, _>>()?;
+        let frame = Frame::encode(
+            beginning,
+            &censuses,
+            (!(is_done && self.ends)).then_some(reach),
+            &heads,
+            &encoded.chunk,
+        );
+        Ok((
+            frame,
+            (!is_done).then_some(Cut {
+                begins: false,
+                is_first: false,
+                start: reach,
+                ..self
+            }),
+        ))
     }
 
-    fn head(&self, Span { lane: (scope, writer), .. }: Span) -> Result<Head> {
+    fn head(
+        &self,
+        Span {
+            lane: (scope, writer),
+            ..
+        }: Span,
+    ) -> Result<Head> {
         let head = self.source.snapshot.head(scope, writer)?;
-        let mut head = head.ok_or_else(|| StoreError::Damaged("a head has vanished from a snapshot".into()))?;
+        let mut head =
+            head.ok_or_else(|| StoreError::Damaged("a head has vanished from a snapshot".into()))?;
         self.source.replica.store.sign_head(scope, &mut head);
         Ok(head)
     }
 
     fn encode_spans(&self) -> Result<Encoded> {
         let (mut builder, manifest) = (Builder::default(), &self.source.manifest);
-        for (index, Span { lane: (scope, writer), from, to }) in manifest.between(self.start, self.end) {
-            for item in self.source.snapshot.items(scope, Place::new(writer, from + 1)..=Place::new(writer, to)) {
+        for (
+            index,
+            Span {
+                lane: (scope, writer),
+                from,
+                to,
+            },
+        ) in manifest.between(self.start, self.end)
+        {
+            for item in self
+                .source
+                .snapshot
+                .items(scope, Place::new(writer, from + 1)..=Place::new(writer, to))
+            {
                 let item = item?;
                 if !builder.has_room_for(&item) {
-                    return finish(builder, Some(manifest.cursor_at(index, item.place.position - 1)));
+                    return finish(
+                        builder,
+                        Some(manifest.cursor_at(index, item.place.position - 1)),
+                    );
                 }
                 builder.push(&item);
             }
@@ -186,7 +256,15 @@ impl Cut {
     fn encode_points(&mut self) -> Result<Encoded> {
         let mut builder = Builder::default();
         for (index, Point { scope, place }) in self.points.iter().enumerate() {
-            let Some(item) = self.source.snapshot.items(*scope, *place..=*place).next().transpose()? else { continue };
+            let Some(item) = self
+                .source
+                .snapshot
+                .items(*scope, *place..=*place)
+                .next()
+                .transpose()?
+            else {
+                continue;
+            };
             if !builder.has_room_for(&item) {
                 self.points.drain(..index);
                 return finish(builder, Some(self.start));
@@ -199,6 +277,14 @@ impl Cut {
 
 fn finish(builder: Builder, cut_short_at: Option<Cursor>) -> Result<Encoded> {
     let items = builder.len();
-    let chunk = if items == 0 { Bytes::new() } else { builder.finish()?.into() };
-    Ok(Encoded { chunk, items, cut_short_at })
+    let chunk = if items == 0 {
+        Bytes::new()
+    } else {
+        builder.finish()?.into()
+    };
+    Ok(Encoded {
+        chunk,
+        items,
+        cut_short_at,
+    })
 }

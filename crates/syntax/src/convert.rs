@@ -29,14 +29,19 @@ impl Depth {
     const TOP: Self = Self(0);
 
     fn deeper(self) -> Result<Self> {
-        if self.0 < DEPTH_LIMIT { Ok(Self(self.0 + 1)) } else { Err(too_deep()) }
+        if self.0 < DEPTH_LIMIT {
+            Ok(Self(self.0 + 1))
+        } else {
+            Err(too_deep())
+        }
     }
 }
 
 /// The error for input that nests too deeply.
 pub fn too_deep() -> Error {
-    error!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
-        .with_hint(format!("Expressions and queries may nest at most {DEPTH_LIMIT} deep."))
+    error!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").with_hint(format!(
+        "Expressions and queries may nest at most {DEPTH_LIMIT} deep."
+    ))
 }
 
 fn expression(node: Node) -> Result<Expr> {
@@ -48,7 +53,11 @@ fn optional_expression(node: Node) -> Result<Option<Expr>> {
 }
 
 fn refuse_if(condition: bool, feature: &str) -> Result<()> {
-    if condition { Err(Error::unsupported(feature)) } else { Ok(()) }
+    if condition {
+        Err(Error::unsupported(feature))
+    } else {
+        Ok(())
+    }
 }
 
 /// For a shape that the grammar is not known to make.
@@ -87,7 +96,10 @@ fn located(error: Error, location: i32) -> Error {
 }
 
 /// Converts each member of a list.
-fn each<N, T>(list: impl IntoIterator<Item = N>, convert: impl FnMut(N) -> Result<T>) -> Result<Vec<T>> {
+fn each<N, T>(
+    list: impl IntoIterator<Item = N>,
+    convert: impl FnMut(N) -> Result<T>,
+) -> Result<Vec<T>> {
     list.into_iter().map(convert).collect()
 }
 
@@ -117,11 +129,20 @@ fn typed_words<'a>(list: impl IntoIterator<Item = &'a nodes::String>) -> Vec<Str
 
 fn name_from_parts(mut parts: Vec<String>, location: i32) -> Result<Name> {
     if parts.len() > 3 {
-        let error = error!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {}", parts.join("."));
+        let error = error!(
+            SYNTAX_ERROR,
+            "improper qualified name (too many dotted names): {}",
+            parts.join(".")
+        );
         return Err(located(error, location));
     }
     let (name, schema, database) = (required(parts.pop())?, parts.pop(), parts.pop());
-    Ok(Name { database, schema, name, position: position(location) })
+    Ok(Name {
+        database,
+        schema,
+        name,
+        position: position(location),
+    })
 }
 
 fn name(parts: &NodeList) -> Result<Name> {
@@ -137,7 +158,10 @@ fn member_name(parts: &NodeList) -> Result<(Name, String)> {
     let mut parts = words(parts)?;
     let member = required(parts.pop())?;
     if parts.is_empty() {
-        bail!(SYNTAX_ERROR, "the name \"{member}\" must be qualified by that of its table");
+        bail!(
+            SYNTAX_ERROR,
+            "the name \"{member}\" must be qualified by that of its table"
+        );
     }
     Ok((name_from_parts(parts, -1)?, member))
 }
@@ -167,13 +191,29 @@ pub fn type_name(name: Option<&nodes::TypeName>) -> Result<TypeName> {
 fn element_type_name(name: &nodes::TypeName) -> Result<TypeName> {
     refuse_if(name.pct_type, "%TYPE")?;
     let modifiers = each(name.typmods(), |modifier| {
-        let value = if let Node::A_Const(constant) = modifier { constant.val() } else { None };
-        value.and_then(|value| constant_text(value).ok()?.parse().ok()).ok_or_else(|| {
-            located(error!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers"), name.location)
-        })
+        let value = if let Node::A_Const(constant) = modifier {
+            constant.val()
+        } else {
+            None
+        };
+        value
+            .and_then(|value| constant_text(value).ok()?.parse().ok())
+            .ok_or_else(|| {
+                located(
+                    error!(
+                        SYNTAX_ERROR,
+                        "type modifiers must be simple constants or identifiers"
+                    ),
+                    name.location,
+                )
+            })
     })?;
     let array = !name.array_bounds().is_empty();
-    Ok(TypeName { name: name_from_parts(typed_words(name.names()), name.location)?, modifiers, array })
+    Ok(TypeName {
+        name: name_from_parts(typed_words(name.names()), name.location)?,
+        modifiers,
+        array,
+    })
 }
 
 fn constant_text(value: ConstValue) -> Result<String> {
@@ -213,11 +253,16 @@ fn option_name(option: &nodes::DefElem) -> &str {
 fn set_once<T>(slot: &mut Option<T>, value: T, option: &nodes::DefElem) -> Result<()> {
     match slot.replace(value) {
         None => Ok(()),
-        Some(_) => Err(located(error!(SYNTAX_ERROR, "conflicting or redundant options"), option.location)),
+        Some(_) => Err(located(
+            error!(SYNTAX_ERROR, "conflicting or redundant options"),
+            option.location,
+        )),
     }
 }
 
-fn named_options<'a>(options: impl IntoIterator<Item = &'a nodes::DefElem>) -> Result<Vec<NamedOption>> {
+fn named_options<'a>(
+    options: impl IntoIterator<Item = &'a nodes::DefElem>,
+) -> Result<Vec<NamedOption>> {
     each(options, |option| {
         let name = match option.defnamespace() {
             Some(namespace) => format!("{namespace}.{}", option_name(option)),

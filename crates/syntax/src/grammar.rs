@@ -1,6 +1,9 @@
 //! Runs PostgreSQL's grammar, and reaches the things that `pg_raw_parse` has but does not offer.
 
-#![expect(unsafe_code, reason = "reaches into pg_raw_parse, whose version is pinned")]
+#![expect(
+    unsafe_code,
+    reason = "reaches into pg_raw_parse, whose version is pinned"
+)]
 
 use std::ptr::NonNull;
 use std::sync::Mutex;
@@ -13,10 +16,16 @@ use siding_values::{Error, Result, SqlState, error};
 
 /// The grammar's errors come without their SQLSTATE. These are the ones that are not 42601, by their messages.
 const STATES: &[(&str, SqlState)] = &[
-    ("invalid byte sequence", SqlState::CHARACTER_NOT_IN_REPERTOIRE),
+    (
+        "invalid byte sequence",
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+    ),
     ("frame start", SqlState::WINDOWING_ERROR),
     ("frame end", SqlState::WINDOWING_ERROR),
-    ("precision for type float", SqlState::INVALID_PARAMETER_VALUE),
+    (
+        "precision for type float",
+        SqlState::INVALID_PARAMETER_VALUE,
+    ),
     ("is reserved", SqlState::RESERVED_NAME),
     ("cannot be used as a role name", SqlState::RESERVED_NAME),
     ("not yet implemented", SqlState::FEATURE_NOT_SUPPORTED),
@@ -44,7 +53,8 @@ impl ThreadMemory {
         // SAFETY: a key is deleted only if we made it, or if it has a value on this thread, which only the library can have
         // given it in between. The next key to be made is the one that was deleted last, unless another thread takes it.
         unsafe {
-            (libc::pthread_key_create(&mut key, None) == 0).then(|| libc::pthread_key_delete(key))?;
+            (libc::pthread_key_create(&mut key, None) == 0)
+                .then(|| libc::pthread_key_delete(key))?;
             raw::pg_query_init();
             (!libc::pthread_getspecific(key).is_null()).then(|| libc::pthread_key_delete(key))?;
         }
@@ -66,7 +76,10 @@ pub fn parse(text: &str) -> Result<ParseResult> {
     pg_raw_parse::parse(text).map_err(|error| match error {
         pg_raw_parse::Error::Parse(error) => syntax_error(&error),
         pg_raw_parse::Error::StatementContainedNul(_) => {
-            error!(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x00")
+            error!(
+                CHARACTER_NOT_IN_REPERTOIRE,
+                "invalid byte sequence for encoding \"UTF8\": 0x00"
+            )
         }
         pg_raw_parse::Error::PgError(error) => Error::internal(error),
     })
@@ -80,7 +93,10 @@ fn syntax_error(raw: &CError) -> Error {
         return crate::convert::too_deep();
     }
     let state = STATES.iter().find(|(words, _)| complaint.contains(words));
-    let error = Error::new(state.map_or(SqlState::SYNTAX_ERROR, |(_, state)| *state), message);
+    let error = Error::new(
+        state.map_or(SqlState::SYNTAX_ERROR, |(_, state)| *state),
+        message,
+    );
     match cursor_position(raw) {
         0 => error,
         position => error.with_position(position),
@@ -91,7 +107,8 @@ fn syntax_error(raw: &CError) -> Error {
 fn cursor_position(error: &CError) -> usize {
     const _: () = assert!(size_of::<CError>() == size_of::<NonNull<raw::PgQueryError>>());
     // SAFETY: a CError is one pointer to a PgQueryError, which lives as long as it does.
-    let error = unsafe { std::mem::transmute_copy::<CError, NonNull<raw::PgQueryError>>(error).as_ref() };
+    let error =
+        unsafe { std::mem::transmute_copy::<CError, NonNull<raw::PgQueryError>>(error).as_ref() };
     usize::try_from(error.cursorpos).unwrap_or(0)
 }
 

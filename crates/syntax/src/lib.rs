@@ -43,9 +43,17 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     numbers::check(text).map_err(|error| count_characters(error, text))?;
     let statements = tree.iter().map(|raw| {
         let start = usize::try_from(raw.stmt_location).unwrap_or(0);
-        let end = if raw.stmt_len > 0 { start + raw.stmt_len as usize } else { text.len() };
-        let statement = convert::statement(raw.stmt()).map_err(|error| count_characters(error, text));
-        Parsed { statement, span: start..end }
+        let end = if raw.stmt_len > 0 {
+            start + raw.stmt_len as usize
+        } else {
+            text.len()
+        };
+        let statement =
+            convert::statement(raw.stmt()).map_err(|error| count_characters(error, text));
+        Parsed {
+            statement,
+            span: start..end,
+        }
     });
     Ok(statements.collect())
 }
@@ -74,7 +82,8 @@ pub fn parse_expression(text: &str) -> Result<Expr> {
 /// Parses a type name, such as `timestamp(3) with time zone[]`.
 pub fn parse_type_name(text: &str) -> Result<TypeName> {
     // After COMMENT ON TYPE the grammar takes a type name and nothing else.
-    let tree = grammar::parse(&format!("COMMENT ON TYPE {text}\nIS NULL")).map_err(Error::without_position)?;
+    let tree = grammar::parse(&format!("COMMENT ON TYPE {text}\nIS NULL"))
+        .map_err(Error::without_position)?;
     if let [Node::CommentStmt(comment)] = tree.stmts().collect::<Vec<_>>()[..]
         && let Node::TypeName(name) = comment.object()
     {

@@ -14,14 +14,29 @@ pub fn check(text: &str) -> Result<()> {
     let mut at = 0;
     while at < text.len() {
         let rest = &text.as_bytes()[at..];
-        let word = || rest.iter().skip(1).take_while(|byte| is_in_word(**byte)).count() + 1;
+        let word = || {
+            rest.iter()
+                .skip(1)
+                .take_while(|byte| is_in_word(**byte))
+                .count()
+                + 1
+        };
         at += match rest {
             [b'0'..=b'9', ..] | [b'$', b'0'..=b'9', ..] => {
                 let token = &text[at..at + word()];
-                let is_junk = |byte: u8| !byte.is_ascii_digit() && (rest[0] == b'$' || !matches!(byte, b'e' | b'E'));
+                let is_junk = |byte: u8| {
+                    !byte.is_ascii_digit() && (rest[0] == b'$' || !matches!(byte, b'e' | b'E'))
+                };
                 if token.bytes().skip(1).any(is_junk) {
-                    let noun = if rest[0] == b'$' { "parameter" } else { "numeric literal" };
-                    let error = error!(SYNTAX_ERROR, "trailing junk after {noun} at or near \"{token}\"");
+                    let noun = if rest[0] == b'$' {
+                        "parameter"
+                    } else {
+                        "numeric literal"
+                    };
+                    let error = error!(
+                        SYNTAX_ERROR,
+                        "trailing junk after {noun} at or near \"{token}\""
+                    );
                     return Err(error.with_position(at));
                 }
                 token.len()
@@ -34,7 +49,10 @@ pub fn check(text: &str) -> Result<()> {
             }
             [b'-', b'-', ..] => line(rest),
             [b'/', b'*', ..] => comment(rest),
-            [first, ..] if is_in_word(*first) => rest.iter().take_while(|&&it| is_in_word(it) || it == b'$').count(),
+            [first, ..] if is_in_word(*first) => rest
+                .iter()
+                .take_while(|&&it| is_in_word(it) || it == b'$')
+                .count(),
             _ => 1,
         };
     }

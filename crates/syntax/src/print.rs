@@ -105,7 +105,8 @@ impl Printer {
     }
 
     fn type_name(&mut self, ty: &TypeName) {
-        let built_in = ty.name.schema.as_deref() == Some("pg_catalog") && ty.name.database.is_none();
+        let built_in =
+            ty.name.schema.as_deref() == Some("pg_catalog") && ty.name.database.is_none();
         let mut modifiers = &ty.modifiers[..];
         let mut suffix = "";
         match (built_in, ty.name.name.as_str(), modifiers) {
@@ -116,7 +117,10 @@ impl Printer {
             }
             // Without a length, `character` and `bit` would mean a length of one.
             (true, "bpchar" | "bit", []) => self.name(&ty.name),
-            (true, name, _) if let Some((_, before, after)) = SPELLINGS.iter().find(|known| known.0 == name) => {
+            (true, name, _)
+                if let Some((_, before, after)) =
+                    SPELLINGS.iter().find(|known| known.0 == name) =>
+            {
                 self.put(before);
                 suffix = after;
             }
@@ -124,7 +128,9 @@ impl Printer {
         }
         if !modifiers.is_empty() {
             self.put("(");
-            self.separated(modifiers, ",", |printer, modifier| printer.put(&modifier.to_string()));
+            self.separated(modifiers, ",", |printer, modifier| {
+                printer.put(&modifier.to_string())
+            });
             self.put(")");
         }
         self.put(suffix);

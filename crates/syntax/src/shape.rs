@@ -33,9 +33,14 @@ pub enum Role {
 impl<'a> Shape<'a> {
     pub fn of(text: &'a str) -> Option<Self> {
         let (bytes, mut at, mut copied) = (text.as_bytes(), 0, 0);
-        let mut shape =
-            Self { text, skeleton: Vec::with_capacity(text.len()), literals: Vec::new(), has_parameters: false };
-        let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | 0x80..);
+        let mut shape = Self {
+            text,
+            skeleton: Vec::with_capacity(text.len()),
+            literals: Vec::new(),
+            has_parameters: false,
+        };
+        let is_word =
+            |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | 0x80..);
         while let Some(first) = bytes.get(at) {
             let (start, rest) = (at, &bytes[at + 1..]);
             at += 1 + match (first, rest.first()) {
@@ -46,8 +51,10 @@ impl<'a> Shape<'a> {
                 _ => 0,
             };
             shape.has_parameters |= *first == b'$';
-            let is_number =
-                first.is_ascii_digit() && bytes[start..at].iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.'));
+            let is_number = first.is_ascii_digit()
+                && bytes[start..at]
+                    .iter()
+                    .all(|byte| matches!(byte, b'0'..=b'9' | b'.'));
             if is_number || *first == b'\'' {
                 shape.skeleton.extend_from_slice(&bytes[copied..start]);
                 shape.skeleton.extend([0, u8::from(is_number)]);
@@ -66,10 +73,15 @@ impl<'a> Shape<'a> {
 
     /// Each literal that is a parameter by these roles: a string's contents or a number's text, and which it is.
     pub fn arguments(&self, roles: &[Role]) -> impl Iterator<Item = (Cow<'a, str>, bool)> {
-        self.literals.iter().zip(roles).filter_map(|(span, role)| match role {
-            Role::Kept(_) => None,
-            Role::Parameter { is_negative } => Some(self.argument(span.start - usize::from(*is_negative)..span.end)),
-        })
+        self.literals
+            .iter()
+            .zip(roles)
+            .filter_map(|(span, role)| match role {
+                Role::Kept(_) => None,
+                Role::Parameter { is_negative } => {
+                    Some(self.argument(span.start - usize::from(*is_negative)..span.end))
+                }
+            })
     }
 
     fn argument(&self, span: Range<usize>) -> (Cow<'a, str>, bool) {
@@ -82,14 +94,21 @@ impl<'a> Shape<'a> {
     }
 
     pub fn all_kept(&self) -> Vec<Role> {
-        self.literals().map(|literal| Role::Kept(literal.into())).collect()
+        self.literals()
+            .map(|literal| Role::Kept(literal.into()))
+            .collect()
     }
 
     /// In this text's statement, replaces the literals whose values cannot change its meaning: those that are compared with
     /// something in WHERE and ON, and those that are written to columns.
     pub fn parameterise(&self, statement: &mut DataStatement) -> Vec<Role> {
         // Parameters are numbered in the order of the text, so the first pass only finds out which there are.
-        let mut replacer = Replacer { shape: self, roles: self.all_kept(), is_in_condition: false, replaces: false };
+        let mut replacer = Replacer {
+            shape: self,
+            roles: self.all_kept(),
+            is_in_condition: false,
+            replaces: false,
+        };
         replacer.statement(statement);
         replacer.replaces = true;
         replacer.statement(statement);
@@ -101,7 +120,10 @@ impl<'a> Shape<'a> {
 fn quoted_length(rest: &[u8], quote: u8) -> Option<usize> {
     let mut length = 0;
     loop {
-        length += rest[length..].iter().position(|byte| *byte == quote || *byte == b'\\')? + 1;
+        length += rest[length..]
+            .iter()
+            .position(|byte| *byte == quote || *byte == b'\\')?
+            + 1;
         match (rest[length - 1], rest.get(length)) {
             (b'\\', _) => return None,
             (_, Some(next)) if *next == quote => length += 1,
@@ -123,18 +145,24 @@ impl Replacer<'_> {
             Expr::Literal(literal, position @ Position(Some(_))) => {
                 (literal, *position, position.0.unwrap_or(0) as usize)
             }
-            Expr::Cast { operand, .. } if matches!(**operand, Expr::Literal(Literal::String(_), _)) => {
+            Expr::Cast { operand, .. }
+                if matches!(**operand, Expr::Literal(Literal::String(_), _)) =>
+            {
                 return self.replace(operand);
             }
             _ => return,
         };
         let is_negative = self.shape.text.as_bytes().get(start) == Some(&b'-');
         let spans = &self.shape.literals;
-        let Ok(place) = spans.binary_search_by_key(&(start + usize::from(is_negative)), |span| span.start) else {
+        let Ok(place) =
+            spans.binary_search_by_key(&(start + usize::from(is_negative)), |span| span.start)
+        else {
             return;
         };
         let is_the_same = match (literal, self.shape.argument(start..spans[place].end)) {
-            (Literal::String(parsed), (text, true)) | (Literal::Number(parsed), (text, false)) => *parsed == text,
+            (Literal::String(parsed), (text, true)) | (Literal::Number(parsed), (text, false)) => {
+                *parsed == text
+            }
             (Literal::Integer(parsed), (text, false)) => text.parse() == Ok(*parsed),
             _ => false,
         };
@@ -142,7 +170,10 @@ impl Replacer<'_> {
             self.roles[place] = Role::Parameter { is_negative };
         }
         if is_the_same && self.replaces {
-            let number = self.roles[..=place].iter().filter(|role| matches!(role, Role::Parameter { .. })).count();
+            let number = self.roles[..=place]
+                .iter()
+                .filter(|role| matches!(role, Role::Parameter { .. }))
+                .count();
             *expr = Expr::Parameter(number as u32, position);
         }
     }
@@ -152,11 +183,15 @@ impl Replacer<'_> {
         for other in others {
             match (operand, other) {
                 (Expr::Row(operands), Expr::Row(items)) => {
-                    operands.iter().zip(items).for_each(|(operand, item)| self.compared(operand, [item]));
+                    operands
+                        .iter()
+                        .zip(items)
+                        .for_each(|(operand, item)| self.compared(operand, [item]));
                 }
-                (Expr::Column(..) | Expr::Call(_) | Expr::Operator { .. } | Expr::Cast { .. }, other) => {
-                    self.replace(other)
-                }
+                (
+                    Expr::Column(..) | Expr::Call(_) | Expr::Operator { .. } | Expr::Cast { .. },
+                    other,
+                ) => self.replace(other),
                 _ => {}
             }
         }
@@ -164,7 +199,11 @@ impl Replacer<'_> {
 
     fn assigned(&mut self, value: &mut Expr) {
         match value {
-            Expr::Operator { left: Some(left), right, .. } if matches!(**left, Expr::Column(..)) => self.replace(right),
+            Expr::Operator {
+                left: Some(left),
+                right,
+                ..
+            } if matches!(**left, Expr::Column(..)) => self.replace(right),
             _ => self.replace(value),
         }
     }
@@ -180,8 +219,11 @@ impl Visitor for Replacer<'_> {
     fn statement(&mut self, statement: &mut DataStatement) {
         match statement {
             DataStatement::Insert(insert) => {
-                if let Some(QueryBody::Values(rows)) = insert.source.as_mut().map(|it| &mut it.body) {
-                    rows.iter_mut().flatten().for_each(|value| self.replace(value));
+                if let Some(QueryBody::Values(rows)) = insert.source.as_mut().map(|it| &mut it.body)
+                {
+                    rows.iter_mut()
+                        .flatten()
+                        .for_each(|value| self.replace(value));
                 }
             }
             DataStatement::Update(update) => {
@@ -203,8 +245,14 @@ impl Visitor for Replacer<'_> {
     /// The other clauses are matched with each other by how they are written.
     fn select(&mut self, select: &mut Select) {
         self.within(true, |replacer| {
-            select.from.iter_mut().for_each(|source| replacer.source(source));
-            select.filter.iter_mut().for_each(|filter| replacer.expression(filter));
+            select
+                .from
+                .iter_mut()
+                .for_each(|source| replacer.source(source));
+            select
+                .filter
+                .iter_mut()
+                .for_each(|filter| replacer.expression(filter));
         });
     }
 
@@ -213,14 +261,20 @@ impl Visitor for Replacer<'_> {
             return;
         }
         match expr {
-            Expr::Operator { operator, left: Some(left), right }
-                if ["=", "<>", "<", "<=", ">", ">="].contains(&&*operator.name) =>
-            {
+            Expr::Operator {
+                operator,
+                left: Some(left),
+                right,
+            } if ["=", "<>", "<", "<=", ">", ">="].contains(&&*operator.name) => {
                 self.compared(left, [&mut **right]);
                 self.compared(right, [&mut **left]);
             }
-            Expr::Between { operand, low, high, .. } => self.compared(operand, [&mut **low, high]),
-            Expr::InList { operand, list, .. } if list.len() <= LIST_MAX => self.compared(operand, list),
+            Expr::Between {
+                operand, low, high, ..
+            } => self.compared(operand, [&mut **low, high]),
+            Expr::InList { operand, list, .. } if list.len() <= LIST_MAX => {
+                self.compared(operand, list)
+            }
             _ => {}
         }
         walk_expression(self, expr);

@@ -50,26 +50,53 @@ pub fn walk_expression(visitor: &mut impl Visitor, expr: &mut Expr) {
     match expr {
         Expr::Literal(..) | Expr::Parameter(..) | Expr::Column(..) | Expr::Star(..) => {}
         Expr::Default(_) | Expr::Current(..) | Expr::CurrentOf(_) => {}
-        Expr::And(list) | Expr::Or(list) | Expr::Array(list, _) | Expr::Row(list) => all(visitor, list),
-        Expr::Coalesce(list) | Expr::Greatest(list) | Expr::Least(list) | Expr::Grouping(list, _) => all(visitor, list),
-        Expr::Not(operand) | Expr::AllFields(operand) | Expr::Is { operand, .. } => visitor.expression(operand),
+        Expr::And(list) | Expr::Or(list) | Expr::Array(list, _) | Expr::Row(list) => {
+            all(visitor, list)
+        }
+        Expr::Coalesce(list)
+        | Expr::Greatest(list)
+        | Expr::Least(list)
+        | Expr::Grouping(list, _) => all(visitor, list),
+        Expr::Not(operand) | Expr::AllFields(operand) | Expr::Is { operand, .. } => {
+            visitor.expression(operand)
+        }
         Expr::Collate { operand, .. } | Expr::Field { operand, .. } => visitor.expression(operand),
-        Expr::Operator { left, right, .. } => all(visitor, left.as_deref_mut().into_iter().chain([&mut **right])),
+        Expr::Operator { left, right, .. } => all(
+            visitor,
+            left.as_deref_mut().into_iter().chain([&mut **right]),
+        ),
         Expr::Distinct { left, right, .. }
         | Expr::NullIf(left, right)
-        | Expr::QuantifiedArray { left, array: right, .. } => {
+        | Expr::QuantifiedArray {
+            left, array: right, ..
+        } => {
             all(visitor, [&mut **left, right]);
         }
-        Expr::Between { operand, low, high, .. } => all(visitor, [&mut **operand, low, high]),
-        Expr::InList { operand, list, .. } => all(visitor, [&mut **operand].into_iter().chain(list)),
+        Expr::Between {
+            operand, low, high, ..
+        } => all(visitor, [&mut **operand, low, high]),
+        Expr::InList { operand, list, .. } => {
+            all(visitor, [&mut **operand].into_iter().chain(list))
+        }
         Expr::QuantifiedQuery { left, query, .. } => {
             visitor.expression(left);
             visitor.query(query);
         }
-        Expr::Exists(query) | Expr::Subquery(query) | Expr::ArraySubquery(query) => visitor.query(query),
-        Expr::Case { operand, branches, otherwise } => {
+        Expr::Exists(query) | Expr::Subquery(query) | Expr::ArraySubquery(query) => {
+            visitor.query(query)
+        }
+        Expr::Case {
+            operand,
+            branches,
+            otherwise,
+        } => {
             all(visitor, operand.as_deref_mut());
-            all(visitor, branches.iter_mut().flat_map(|(condition, result)| [condition, result]));
+            all(
+                visitor,
+                branches
+                    .iter_mut()
+                    .flat_map(|(condition, result)| [condition, result]),
+            );
             all(visitor, otherwise.as_deref_mut());
         }
         Expr::Cast { operand, target } => {
@@ -77,12 +104,17 @@ pub fn walk_expression(visitor: &mut impl Visitor, expr: &mut Expr) {
             visitor.type_name(target);
         }
         Expr::Call(call) => walk_call(visitor, call),
-        Expr::Subscript { operand, subscripts } => {
+        Expr::Subscript {
+            operand,
+            subscripts,
+        } => {
             visitor.expression(operand);
             for subscript in subscripts {
                 match subscript {
                     Subscript::Index(index) => visitor.expression(index),
-                    Subscript::Slice { lower, upper } => all(visitor, lower.iter_mut().chain(upper)),
+                    Subscript::Slice { lower, upper } => {
+                        all(visitor, lower.iter_mut().chain(upper))
+                    }
                 }
             }
         }
@@ -91,7 +123,12 @@ pub fn walk_expression(visitor: &mut impl Visitor, expr: &mut Expr) {
 
 fn walk_call(visitor: &mut impl Visitor, call: &mut Call) {
     all(visitor, &mut call.arguments);
-    all(visitor, call.named_arguments.iter_mut().map(|(_, argument)| argument));
+    all(
+        visitor,
+        call.named_arguments
+            .iter_mut()
+            .map(|(_, argument)| argument),
+    );
     ordering(visitor, &mut call.order_by);
     all(visitor, &mut call.filter);
     if let Some(Over::Window(window)) = &mut call.over {
@@ -102,7 +139,11 @@ fn walk_call(visitor: &mut impl Visitor, call: &mut Call) {
 fn walk_window(visitor: &mut impl Visitor, window: &mut Window) {
     all(visitor, &mut window.partition_by);
     ordering(visitor, &mut window.order_by);
-    for bound in window.frame.iter_mut().flat_map(|frame| [&mut frame.start, &mut frame.end]) {
+    for bound in window
+        .frame
+        .iter_mut()
+        .flat_map(|frame| [&mut frame.start, &mut frame.end])
+    {
         if let FrameBound::Preceding(offset) | FrameBound::Following(offset) = bound {
             visitor.expression(offset);
         }
@@ -115,9 +156,18 @@ pub fn walk_statement(visitor: &mut impl Visitor, statement: &mut DataStatement)
         DataStatement::Query(query) => visitor.query(query),
         DataStatement::Insert(insert) => {
             walk_head(visitor, &mut insert.with, &mut insert.table);
-            insert.source.iter_mut().for_each(|query| visitor.query(query));
-            if let Some(OnConflict { action: ConflictAction::Update { assignments, filter }, .. }) =
-                &mut insert.on_conflict
+            insert
+                .source
+                .iter_mut()
+                .for_each(|query| visitor.query(query));
+            if let Some(OnConflict {
+                action:
+                    ConflictAction::Update {
+                        assignments,
+                        filter,
+                    },
+                ..
+            }) = &mut insert.on_conflict
             {
                 walk_assignments(visitor, assignments);
                 all(visitor, filter);
@@ -126,14 +176,20 @@ pub fn walk_statement(visitor: &mut impl Visitor, statement: &mut DataStatement)
         }
         DataStatement::Update(update) => {
             walk_head(visitor, &mut update.with, &mut update.table);
-            update.from.iter_mut().for_each(|source| visitor.source(source));
+            update
+                .from
+                .iter_mut()
+                .for_each(|source| visitor.source(source));
             walk_assignments(visitor, &mut update.assignments);
             all(visitor, &mut update.filter);
             targets(visitor, &mut update.returning);
         }
         DataStatement::Delete(delete) => {
             walk_head(visitor, &mut delete.with, &mut delete.table);
-            delete.using.iter_mut().for_each(|source| visitor.source(source));
+            delete
+                .using
+                .iter_mut()
+                .for_each(|source| visitor.source(source));
             all(visitor, &mut delete.filter);
             targets(visitor, &mut delete.returning);
         }
@@ -142,7 +198,9 @@ pub fn walk_statement(visitor: &mut impl Visitor, statement: &mut DataStatement)
 }
 
 fn walk_with(visitor: &mut impl Visitor, with: &mut Option<With>) {
-    with.iter_mut().flat_map(|with| &mut with.tables).for_each(|table| visitor.statement(&mut table.statement));
+    with.iter_mut()
+        .flat_map(|with| &mut with.tables)
+        .for_each(|table| visitor.statement(&mut table.statement));
 }
 
 fn walk_head(visitor: &mut impl Visitor, with: &mut Option<With>, table: &mut TargetTable) {
@@ -179,7 +237,9 @@ pub fn walk_query(visitor: &mut impl Visitor, query: &mut Query) {
     match &mut query.body {
         QueryBody::Select(select) => visitor.select(select),
         QueryBody::Values(rows) => all(visitor, rows.iter_mut().flatten()),
-        QueryBody::SetOperation { operands, .. } => operands.iter_mut().for_each(|operand| visitor.query(operand)),
+        QueryBody::SetOperation { operands, .. } => operands
+            .iter_mut()
+            .for_each(|operand| visitor.query(operand)),
     }
     ordering(visitor, &mut query.order_by);
     all(visitor, query.limit.iter_mut().chain(&mut query.offset));
@@ -187,15 +247,24 @@ pub fn walk_query(visitor: &mut impl Visitor, query: &mut Query) {
 
 /// Visits the children of a SELECT, FROM first.
 pub fn walk_select(visitor: &mut impl Visitor, select: &mut Select) {
-    select.from.iter_mut().for_each(|source| visitor.source(source));
+    select
+        .from
+        .iter_mut()
+        .for_each(|source| visitor.source(source));
     if let Distinct::On(keys) = &mut select.distinct {
         all(visitor, keys);
     }
     targets(visitor, &mut select.targets);
     all(visitor, &mut select.filter);
-    select.group_by.iter_mut().for_each(|entry| walk_group_by(visitor, entry));
+    select
+        .group_by
+        .iter_mut()
+        .for_each(|entry| walk_group_by(visitor, entry));
     all(visitor, &mut select.having);
-    select.windows.iter_mut().for_each(|(_, window)| walk_window(visitor, window));
+    select
+        .windows
+        .iter_mut()
+        .for_each(|(_, window)| walk_window(visitor, window));
 }
 
 fn walk_group_by(visitor: &mut impl Visitor, entry: &mut GroupBy) {
@@ -215,7 +284,10 @@ pub fn walk_source(visitor: &mut impl Visitor, source: &mut FromItem) {
         FromItem::Functions { functions, .. } => {
             for function in functions {
                 visitor.expression(&mut function.call);
-                function.columns.iter_mut().for_each(|(_, ty)| visitor.type_name(ty));
+                function
+                    .columns
+                    .iter_mut()
+                    .for_each(|(_, ty)| visitor.type_name(ty));
             }
         }
         FromItem::Join(join) => {

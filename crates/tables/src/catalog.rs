@@ -109,7 +109,9 @@ impl Table {
 
     /// The position of the column with this OID.
     pub fn position_of(&self, column: Oid) -> Option<usize> {
-        self.columns.iter().position(|candidate| candidate.oid == column)
+        self.columns
+            .iter()
+            .position(|candidate| candidate.oid == column)
     }
 
     pub fn index(&self, oid: Oid) -> Option<&Arc<Index>> {
@@ -117,24 +119,32 @@ impl Table {
     }
 
     pub fn constraint(&self, oid: Oid) -> Option<&Arc<Constraint>> {
-        self.constraints.iter().find(|constraint| constraint.oid == oid)
+        self.constraints
+            .iter()
+            .find(|constraint| constraint.oid == oid)
     }
 
     /// The primary key or unique constraint that owns this index.
     pub fn constraint_of(&self, index: Oid) -> Option<&Arc<Constraint>> {
-        self.constraints.iter().find(|constraint| constraint.index() == Some(index))
+        self.constraints
+            .iter()
+            .find(|constraint| constraint.index() == Some(index))
     }
 
     /// The index of the primary key.
     pub fn primary_key(&self) -> Option<&Arc<Index>> {
-        self.constraints.iter().find_map(|constraint| match constraint.kind {
-            ConstraintKind::PrimaryKey { index } => self.index(index),
-            _ => None,
-        })
+        self.constraints
+            .iter()
+            .find_map(|constraint| match constraint.kind {
+                ConstraintKind::PrimaryKey { index } => self.index(index),
+                _ => None,
+            })
     }
 
     pub fn foreign_keys(&self) -> impl Iterator<Item = (&Arc<Constraint>, &ForeignKey)> {
-        self.constraints.iter().filter_map(|constraint| Some((constraint, constraint.foreign_key()?)))
+        self.constraints
+            .iter()
+            .filter_map(|constraint| Some((constraint, constraint.foreign_key()?)))
     }
 
     /// Whether each column of an earlier version of the table is still at its position. A merge takes no lock, so it can
@@ -235,7 +245,9 @@ impl Catalog {
     pub fn schema_of(&self, relation: &Relation) -> Oid {
         match relation {
             Relation::Table(table) => table.schema,
-            Relation::Index(index) => self.table(index.table).map_or(PUBLIC_SCHEMA, |table| table.schema),
+            Relation::Index(index) => self
+                .table(index.table)
+                .map_or(PUBLIC_SCHEMA, |table| table.schema),
             Relation::Sequence(sequence) => sequence.schema,
             Relation::View(view) => view.schema,
         }
@@ -245,14 +257,19 @@ impl Catalog {
     pub fn query(&self, relation: Oid) -> Option<&ViewQuery> {
         match self.relation(relation)? {
             Relation::View(view) => Some(&view.query),
-            Relation::Table(table) => table.materialized.as_ref().map(|materialized| &materialized.query),
+            Relation::Table(table) => table
+                .materialized
+                .as_ref()
+                .map(|materialized| &materialized.query),
             Relation::Index(_) | Relation::Sequence(_) => None,
         }
     }
 
     /// The views and materialized views, each with its query.
     pub fn queries(&self) -> impl Iterator<Item = (Oid, &ViewQuery)> {
-        self.relations.keys().filter_map(|&oid| Some((oid, self.query(oid)?)))
+        self.relations
+            .keys()
+            .filter_map(|&oid| Some((oid, self.query(oid)?)))
     }
 
     pub fn types(&self) -> impl Iterator<Item = &UserType> {
@@ -265,7 +282,12 @@ impl Catalog {
 
     /// The user's type with this OID, or the array of one, as the type of a value.
     pub fn data_type(&self, oid: Oid) -> Option<Type> {
-        let array = || self.data_types.get(&oid.checked_sub(array_type_oid(0))?)?.array().ok();
+        let array = || {
+            self.data_types
+                .get(&oid.checked_sub(array_type_oid(0))?)?
+                .array()
+                .ok()
+        };
         self.data_types.get(&oid).cloned().or_else(array)
     }
 
@@ -291,7 +313,10 @@ impl Catalog {
     }
 
     pub fn functions_named(&self, schema: Oid, name: &str) -> &[Arc<Function>] {
-        self.function_names.get(&schema).and_then(|names| names.get(name)).map_or(&[], Vec::as_slice)
+        self.function_names
+            .get(&schema)
+            .and_then(|names| names.get(name))
+            .map_or(&[], Vec::as_slice)
     }
 
     /// The triggers of a table or view, in the order in which they fire.
@@ -320,24 +345,36 @@ impl Catalog {
         Some(match heading.kind {
             ObjectKind::Schema => Definition::Schema(Schema::clone(self.schema(oid)?)),
             ObjectKind::Table => Definition::Table(self.table(oid)?.definition.clone()),
-            ObjectKind::Column => Definition::Column(table()?.columns[table()?.position_of(oid)?].clone()),
+            ObjectKind::Column => {
+                Definition::Column(table()?.columns[table()?.position_of(oid)?].clone())
+            }
             ObjectKind::Index => Definition::Index(Index::clone(self.index(oid)?)),
-            ObjectKind::Constraint => Definition::Constraint(Constraint::clone(table()?.constraint(oid)?)),
+            ObjectKind::Constraint => {
+                Definition::Constraint(Constraint::clone(table()?.constraint(oid)?))
+            }
             ObjectKind::Trigger => {
-                let trigger = self.triggers(heading.parent).iter().find(|trigger| trigger.oid == oid)?;
+                let trigger = self
+                    .triggers(heading.parent)
+                    .iter()
+                    .find(|trigger| trigger.oid == oid)?;
                 Definition::Trigger(Trigger::clone(trigger))
             }
             ObjectKind::Sequence => Definition::Sequence(Sequence::clone(self.sequence(oid)?)),
             ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
-            ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => match self.user_type(oid)? {
-                UserType::Composite(definition) => Definition::Composite(Composite::clone(definition)),
-                UserType::Enum(definition) => Definition::Enum(Enum::clone(definition)),
-                UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
-            },
-            ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
-            ObjectKind::Comment | ObjectKind::EnumLabel | ObjectKind::Extension | ObjectKind::Setting => {
-                self.objects.live(oid)?.clone()
+            ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => {
+                match self.user_type(oid)? {
+                    UserType::Composite(definition) => {
+                        Definition::Composite(Composite::clone(definition))
+                    }
+                    UserType::Enum(definition) => Definition::Enum(Enum::clone(definition)),
+                    UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
+                }
             }
+            ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
+            ObjectKind::Comment
+            | ObjectKind::EnumLabel
+            | ObjectKind::Extension
+            | ObjectKind::Setting => self.objects.live(oid)?.clone(),
         })
     }
 }

@@ -58,7 +58,10 @@ impl Snapshot {
         let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
         let mut pages = self.stored.notes();
         while let Some(batch) = verify::next_batch(&mut pages)? {
-            self.reader.database.iter().for_each(|database| database.checker.hurry());
+            self.reader
+                .database
+                .iter()
+                .for_each(|database| database.checker.hurry());
             suspects.extend(verify::suspects(self, &batch)?);
         }
 
@@ -67,7 +70,8 @@ impl Snapshot {
         for suspect in &suspects {
             let rows = verify::guilty_rows(self, suspect)?;
             has_innocents |= rows.is_empty();
-            rows.into_iter().try_for_each(|row| describer.add_suspect(suspect, row))?;
+            rows.into_iter()
+                .try_for_each(|row| describer.add_suspect(suspect, row))?;
         }
         if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
             database.checker.review_suspects();
@@ -80,7 +84,8 @@ impl Snapshot {
         let mut conflicts = describer.conflicts;
         conflicts.extend(incomplete(&self.stored)?);
         conflicts.retain(|it| {
-            !matches!(it.kind, "update_delete" | "schema" | "incomplete") || !self.dismissed.contains(&it.row_id)
+            !matches!(it.kind, "update_delete" | "schema" | "incomplete")
+                || !self.dismissed.contains(&it.row_id)
         });
         conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
         Ok(conflicts)
@@ -89,7 +94,12 @@ impl Snapshot {
 
 impl Conflict {
     fn order(&self) -> impl Ord {
-        (&self.table_name, self.kind, &self.constraint_name, self.row_id)
+        (
+            &self.table_name,
+            self.kind,
+            &self.constraint_name,
+            self.row_id,
+        )
     }
 }
 
@@ -98,7 +108,13 @@ pub(crate) fn flawed_rows(
     stored: &siding_store::Snapshot,
     table: Option<Oid>,
 ) -> impl Iterator<Item = Result<RowKey>> + use<> {
-    let span = Span::prefixed(&[&FLAWS[..], &Vec::from_iter(table.into_iter().flat_map(Oid::to_be_bytes))].concat());
+    let span = Span::prefixed(
+        &[
+            &FLAWS[..],
+            &Vec::from_iter(table.into_iter().flat_map(Oid::to_be_bytes)),
+        ]
+        .concat(),
+    );
     flawed_rows_in(stored, &span)
 }
 
@@ -117,10 +133,16 @@ pub(crate) fn flawed_row(stored: &siding_store::Snapshot, row: RowId) -> Result<
     Ok(None)
 }
 
-fn flawed_rows_in(stored: &siding_store::Snapshot, span: &Span) -> impl Iterator<Item = Result<RowKey>> + use<> {
+fn flawed_rows_in(
+    stored: &siding_store::Snapshot,
+    span: &Span,
+) -> impl Iterator<Item = Result<RowKey>> + use<> {
     let entries = stored.entries(&span.start, Some(&span.end), Direction::Forward);
     let keys = entries.decoded(|entry, _| Ok(RowKey::from_bytes(&entry[FLAWS.len()..])));
-    keys.map(|key| key.map_err(from_store)?.ok_or_else(|| Error::corrupt("the entry of a conflict is damaged")))
+    keys.map(|key| {
+        key.map_err(from_store)?
+            .ok_or_else(|| Error::corrupt("the entry of a conflict is damaged"))
+    })
 }
 
 /// An entry for each transaction that `siding.release` has let through in part.
@@ -128,10 +150,15 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
     let (roster, mut conflicts) = (Roster::new(stored), Vec::new());
     for release in roster.releases().map_err(from_members)? {
         let need = release.need;
-        let row_id =
-            RowId::named(&[&need.scope.0.to_be_bytes(), &need.writer.0.to_be_bytes(), &need.position.to_be_bytes()]);
-        let is_dismissed =
-            stored.with_row(RowKey::new(DISMISSED_RELEASES, row_id), |_| ()).map_err(from_store)?.is_some();
+        let row_id = RowId::named(&[
+            &need.scope.0.to_be_bytes(),
+            &need.writer.0.to_be_bytes(),
+            &need.position.to_be_bytes(),
+        ]);
+        let is_dismissed = stored
+            .with_row(RowKey::new(DISMISSED_RELEASES, row_id), |_| ())
+            .map_err(from_store)?
+            .is_some();
         if is_dismissed || !stored.holdings().contains(need.scope) {
             continue;
         }

@@ -52,7 +52,12 @@ const REPORT_BYTES: usize = 256 << 10;
 
 impl Connection {
     pub(crate) fn new(database: Arc<Database>, id: Owner) -> Self {
-        Self(Arc::new(Shared { database, id, interrupt: Arc::default(), state: Mutex::default() }))
+        Self(Arc::new(Shared {
+            database,
+            id,
+            interrupt: Arc::default(),
+            state: Mutex::default(),
+        }))
     }
 
     /// A connection has one transaction at a time.
@@ -72,7 +77,9 @@ impl Connection {
     /// Releases one hold of an advisory lock of the session. False if there was none.
     pub fn unlock_advisory(&self, key: AdvisoryKey, shared: bool) -> bool {
         let mut state = self.0.state.lock();
-        let Some(count) = state.advisory.get_mut(&(key, shared)) else { return false };
+        let Some(count) = state.advisory.get_mut(&(key, shared)) else {
+            return false;
+        };
         *count -= 1;
         if *count == 0 {
             state.advisory.remove(&(key, shared));
@@ -89,7 +96,10 @@ impl Connection {
     pub fn current_value(&self, sequence: Option<Oid>) -> Option<(Oid, i64)> {
         let state = self.0.state.lock();
         let sequence = sequence.or(state.last_sequence)?;
-        state.current_values.get(&sequence).map(|value| (sequence, *value))
+        state
+            .current_values
+            .get(&sequence)
+            .map(|value| (sequence, *value))
     }
 
     /// The newest committed schema.
@@ -112,16 +122,31 @@ impl Shared {
         if state.temporary_objects.is_empty() {
             return Arc::clone(stored);
         }
-        state.catalog.take_if(|(version, _)| *version != stored.version());
-        let objects = state.temporary_objects.iter().map(|(oid, cells)| (*oid, cells));
-        Arc::clone(&state.catalog.get_or_insert_with(|| (stored.version(), Arc::new(stored.with(objects)))).1)
+        state
+            .catalog
+            .take_if(|(version, _)| *version != stored.version());
+        let objects = state
+            .temporary_objects
+            .iter()
+            .map(|(oid, cells)| (*oid, cells));
+        Arc::clone(
+            &state
+                .catalog
+                .get_or_insert_with(|| (stored.version(), Arc::new(stored.with(objects))))
+                .1,
+        )
     }
 
     /// Adds to a table's log at a new tick.
-    pub fn write(&self, table: &Arc<Table>, write: impl FnOnce(&mut TableWrites, Tick)) -> Result<Tick> {
+    pub fn write(
+        &self,
+        table: &Arc<Table>,
+        write: impl FnOnce(&mut TableWrites, Tick),
+    ) -> Result<Tick> {
         let state = &mut *self.state.lock();
         if !state.writes.contains_key(&table.oid) {
-            Arc::make_mut(&mut state.writes).insert(table.oid, Arc::new(Mutex::new(TableWrites::new(table))));
+            Arc::make_mut(&mut state.writes)
+                .insert(table.oid, Arc::new(Mutex::new(TableWrites::new(table))));
         }
         let (tick, mut log) = (state.tick, state.writes[&table.oid].lock());
         let before = log.memory_size();
@@ -143,9 +168,14 @@ impl Shared {
     }
 
     fn report_memory(&self, state: &mut State) -> Result<()> {
-        let size = state.writes.values().map(|log| log.lock().memory_size()).sum();
+        let size = state
+            .writes
+            .values()
+            .map(|log| log.lock().memory_size())
+            .sum();
         state.unreported_bytes = 0;
-        self.database.resize_pending_writes(std::mem::replace(&mut state.reported_bytes, size), size)
+        self.database
+            .resize_pending_writes(std::mem::replace(&mut state.reported_bytes, size), size)
     }
 
     fn report_freed_memory(&self, state: &mut State) {
@@ -157,19 +187,34 @@ impl Shared {
 
     pub fn roll_back(&self, tick: Tick) {
         let state = &mut *self.state.lock();
-        state.writes.values().for_each(|log| log.lock().roll_back(tick));
+        state
+            .writes
+            .values()
+            .for_each(|log| log.lock().roll_back(tick));
         self.report_freed_memory(state);
     }
 
     /// Keeps a committed transaction's changes to temporary objects. `catalog` is the schema that it left.
-    pub fn keep_temporary<'a>(&self, catalog: &Catalog, changes: impl Iterator<Item = (Oid, &'a Cells)>) {
+    pub fn keep_temporary<'a>(
+        &self,
+        catalog: &Catalog,
+        changes: impl Iterator<Item = (Oid, &'a Cells)>,
+    ) {
         let state = &mut *self.state.lock();
         for (oid, cells) in changes.filter(|(oid, _)| identity::is_temporary(*oid)) {
-            state.temporary_objects.entry(oid).or_default().extend(cells.clone());
+            state
+                .temporary_objects
+                .entry(oid)
+                .or_default()
+                .extend(cells.clone());
             state.catalog = None;
         }
-        state.temporary_objects.retain(|oid, _| catalog.definition(*oid).is_some());
-        state.temporary_sequences.retain(|oid, _| catalog.sequence(*oid).is_some());
+        state
+            .temporary_objects
+            .retain(|oid, _| catalog.definition(*oid).is_some());
+        state
+            .temporary_sequences
+            .retain(|oid, _| catalog.sequence(*oid).is_some());
     }
 
     /// Forgets the writes of a transaction that has ended, except those in temporary tables.
@@ -178,26 +223,41 @@ impl Shared {
         if state.writes.is_empty() {
             return;
         }
-        let kept = state.writes.iter().filter(|(table, _)| state.temporary_objects.contains_key(table));
+        let kept = state
+            .writes
+            .iter()
+            .filter(|(table, _)| state.temporary_objects.contains_key(table));
         let compact = |log: &Arc<Mutex<TableWrites>>| {
-            log.lock().compacted().map_or_else(|| Arc::clone(log), |log| Arc::new(Mutex::new(log)))
+            log.lock()
+                .compacted()
+                .map_or_else(|| Arc::clone(log), |log| Arc::new(Mutex::new(log)))
         };
         state.writes = Arc::new(kept.map(|(table, log)| (*table, compact(log))).collect());
         self.report_freed_memory(state);
     }
 
     fn release_advisory(&self, key: AdvisoryKey, shared: bool) {
-        self.database.locks.release(self.id, Subject::Advisory(key).into(), Mode::advisory(key, shared, true).bit);
+        self.database.locks.release(
+            self.id,
+            Subject::Advisory(key).into(),
+            Mode::advisory(key, shared, true).bit,
+        );
     }
 
     fn unlock_all_advisory(&self) {
-        self.state.lock().advisory.drain().for_each(|((key, shared), _)| self.release_advisory(key, shared));
+        self.state
+            .lock()
+            .advisory
+            .drain()
+            .for_each(|((key, shared), _)| self.release_advisory(key, shared));
     }
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         self.unlock_all_advisory();
-        self.database.resize_pending_writes(self.state.get_mut().reported_bytes, 0).ok();
+        self.database
+            .resize_pending_writes(self.state.get_mut().reported_bytes, 0)
+            .ok();
     }
 }

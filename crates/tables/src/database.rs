@@ -79,7 +79,10 @@ impl Database {
     }
 
     pub fn connect(self: &Arc<Self>) -> Connection {
-        Connection::new(Arc::clone(self), self.connections.fetch_add(1, Ordering::Relaxed))
+        Connection::new(
+            Arc::clone(self),
+            self.connections.fetch_add(1, Ordering::Relaxed),
+        )
     }
 
     /// The [ids](Connection::id) of the connections whose locks a connection is waiting for.
@@ -120,11 +123,17 @@ impl Database {
     /// Records that a connection's writes have gone from one size to another, and fails if that is too much.
     pub(crate) fn resize_pending_writes(&self, from: usize, to: usize) -> Result<()> {
         let change = to.wrapping_sub(from);
-        let total = self.pending_bytes.fetch_add(change, Ordering::Relaxed).wrapping_add(change);
+        let total = self
+            .pending_bytes
+            .fetch_add(change, Ordering::Relaxed)
+            .wrapping_add(change);
         let limit = self.pending_bytes_max.load(Ordering::Relaxed);
         if to > from && total > limit {
-            let error =
-                error!(OUT_OF_MEMORY, "uncommitted writes have reached this node's limit of {} MB", limit >> 20);
+            let error = error!(
+                OUT_OF_MEMORY,
+                "uncommitted writes have reached this node's limit of {} MB",
+                limit >> 20
+            );
             return Err(error.with_hint("Split the work into several transactions."));
         }
         Ok(())
@@ -135,7 +144,9 @@ impl Database {
     }
 
     pub(crate) fn require_schema_rights(&self) -> Result<()> {
-        let member = Roster::new(&self.store.snapshot()).local().map_err(from_members)?;
+        let member = Roster::new(&self.store.snapshot())
+            .local()
+            .map_err(from_members)?;
         if member.is_some_and(|member| !member.rights.schema) {
             bail!(
                 INSUFFICIENT_PRIVILEGE,

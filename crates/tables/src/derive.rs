@@ -38,12 +38,17 @@ pub(crate) struct StoredSchema {
 
 impl StoredSchema {
     pub fn empty() -> Self {
-        Self { catalog: Arc::new(Catalog::empty()), last_unsettled: Arc::default() }
+        Self {
+            catalog: Arc::new(Catalog::empty()),
+            last_unsettled: Arc::default(),
+        }
     }
 
     fn of(schema: &dyn siding_store::Schema) -> &Self {
         let schema: &dyn Any = schema;
-        schema.downcast_ref().expect("the store was opened with `Database::empty_schema`")
+        schema
+            .downcast_ref()
+            .expect("the store was opened with `Database::empty_schema`")
     }
 
     pub fn catalog_of(schema: &dyn siding_store::Schema) -> &Arc<Catalog> {
@@ -51,7 +56,10 @@ impl StoredSchema {
     }
 
     pub fn has_noted_unsettled(schema: &dyn siding_store::Schema, since: Instant) -> bool {
-        Self::of(schema).last_unsettled.lock().is_some_and(|last| last >= since)
+        Self::of(schema)
+            .last_unsettled
+            .lock()
+            .is_some_and(|last| last >= since)
     }
 }
 
@@ -78,30 +86,60 @@ impl siding_store::Schema for StoredSchema {
         self.derive_change(key, (&self.catalog, old), new, out);
     }
 
-    fn rederive(&self, earlier: &dyn siding_store::Schema, key: RowKey, document: &Document, out: &mut Derived<'_>) {
+    fn rederive(
+        &self,
+        earlier: &dyn siding_store::Schema,
+        key: RowKey,
+        document: &Document,
+        out: &mut Derived<'_>,
+    ) {
         self.derive_change(key, (Self::catalog_of(earlier), document), document, out);
     }
 
     fn key_columns(&self, table: TableId) -> Vec<ColumnId> {
-        self.catalog.table(table.0).map(|table| table.key_cells()).unwrap_or_default()
+        self.catalog
+            .table(table.0)
+            .map(|table| table.key_cells())
+            .unwrap_or_default()
     }
 
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn siding_store::Schema>> {
         let definitions = changed.iter().filter(|(key, _)| key.table == DEFINITIONS);
         let changes: Vec<_> = definitions
-            .filter_map(|(key, document)| Some((Oid::try_from(key.row.0).ok()?, stored::cells_of(document))))
+            .filter_map(|(key, document)| {
+                Some((Oid::try_from(key.row.0).ok()?, stored::cells_of(document)))
+            })
             .collect();
-        let evolve = || Arc::new(self.catalog.with(changes.iter().map(|(oid, cells)| (*oid, cells))));
-        (!changes.is_empty())
-            .then(|| Arc::new(Self { catalog: evolve(), last_unsettled: Arc::clone(&self.last_unsettled) }) as _)
+        let evolve = || {
+            Arc::new(
+                self.catalog
+                    .with(changes.iter().map(|(oid, cells)| (*oid, cells))),
+            )
+        };
+        (!changes.is_empty()).then(|| {
+            Arc::new(Self {
+                catalog: evolve(),
+                last_unsettled: Arc::clone(&self.last_unsettled),
+            }) as _
+        })
     }
 
     fn stale_tables(&self, earlier: &dyn siding_store::Schema) -> Vec<TableId> {
         let (earlier, now) = (Self::catalog_of(earlier), &self.catalog);
-        let tables: BTreeSet<_> = earlier.tables().chain(now.tables()).map(|table| table.oid).collect();
+        let tables: BTreeSet<_> = earlier
+            .tables()
+            .chain(now.tables())
+            .map(|table| table.oid)
+            .collect();
         let is_stale = |oid: &Oid| match (earlier.table(*oid), now.table(*oid)) {
-            (_, Some(new)) if new.layout.calls_functions() && !earlier.functions().eq(now.functions()) => true,
-            (Some(old), Some(new)) => !Arc::ptr_eq(old, new) && needs_rederiving((earlier, old), (now, new)),
+            (_, Some(new))
+                if new.layout.calls_functions() && !earlier.functions().eq(now.functions()) =>
+            {
+                true
+            }
+            (Some(old), Some(new)) => {
+                !Arc::ptr_eq(old, new) && needs_rederiving((earlier, old), (now, new))
+            }
             _ => true,
         };
         tables.into_iter().filter(is_stale).map(TableId).collect()
@@ -111,18 +149,31 @@ impl siding_store::Schema for StoredSchema {
 /// Whether the table's rows may have other entries now, or be in a conflict that they were not in. Renames and most
 /// added columns are not among such changes, so they touch no row.
 fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &Table)) -> bool {
-    let indexes = |table: &Table| table.layout.indexes.iter().map(|index| index.signature).collect::<Vec<_>>();
+    let indexes = |table: &Table| {
+        table
+            .layout
+            .indexes
+            .iter()
+            .map(|index| index.signature)
+            .collect::<Vec<_>>()
+    };
     let is_kept = |column: &Column| {
-        let kept = new.position_of(column.oid).map(|position| &new.columns[position]);
+        let kept = new
+            .position_of(column.oid)
+            .map(|position| &new.columns[position]);
         kept.is_some_and(|kept| {
-            kept.signature(&new.columns) == column.signature(&old.columns) && kept.not_null == column.not_null
+            kept.signature(&new.columns) == column.signature(&old.columns)
+                && kept.not_null == column.not_null
         })
     };
     let is_harmless = |(column, missing): (&Column, &Value)| {
-        old.position_of(column.oid).is_some() || !column.storage.retyped && (!column.not_null || !missing.is_null())
+        old.position_of(column.oid).is_some()
+            || !column.storage.retyped && (!column.not_null || !missing.is_null())
     };
     let scope_rule = |table: &Table| {
-        let columns = scopes::deciding_columns(table).iter().map(|position| table.columns[*position].oid);
+        let columns = scopes::deciding_columns(table)
+            .iter()
+            .map(|position| table.columns[*position].oid);
         (Vec::from_iter(columns), scopes::parent_table(table))
     };
     indexes(old) != indexes(new)
@@ -136,20 +187,45 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
 fn rules(catalog: &Catalog, table: &Table) -> BTreeSet<u128> {
     let checks = table.layout.checks.iter().flat_map(|check| {
         let parts = check.parts.iter().chain(&check.calling_parts);
-        parts.map(|part| stable_hash(&(signature(part, &table.columns), check.since, check.created_at)))
+        parts.map(|part| {
+            stable_hash(&(
+                signature(part, &table.columns),
+                check.since,
+                check.created_at,
+            ))
+        })
     });
-    let links = table.constraints.iter().filter_map(|constraint| catalog.link(constraint)).map(|link| {
-        let own =
-            Vec::from_iter(link.key.columns.iter().map(|position| table.columns[*position].signature(&table.columns)));
-        let since = catalog.binding_since(link.constraint);
-        stable_hash(&(link.constraint.oid, own, link.parent.index_signature(link.index.oid), since))
-    });
+    let links = table
+        .constraints
+        .iter()
+        .filter_map(|constraint| catalog.link(constraint))
+        .map(|link| {
+            let own = Vec::from_iter(
+                link.key
+                    .columns
+                    .iter()
+                    .map(|position| table.columns[*position].signature(&table.columns)),
+            );
+            let since = catalog.binding_since(link.constraint);
+            stable_hash(&(
+                link.constraint.oid,
+                own,
+                link.parent.index_signature(link.index.oid),
+                since,
+            ))
+        });
     checks.chain(links).collect()
 }
 
 impl Table {
     pub(crate) fn index_signature(&self, index: Oid) -> Option<u128> {
-        Some(self.layout.indexes[self.indexes.iter().position(|candidate| candidate.oid == index)?].signature)
+        Some(
+            self.layout.indexes[self
+                .indexes
+                .iter()
+                .position(|candidate| candidate.oid == index)?]
+            .signature,
+        )
     }
 }
 
@@ -167,7 +243,11 @@ impl<'a> Side<'a> {
         buffers: &'a mut RowBuffers,
     ) -> Option<Self> {
         let table = catalog.table(table.0).filter(|_| document.is_visible())?;
-        Some(Self { catalog, table, row: LazyRow::new(table, document, buffers) })
+        Some(Self {
+            catalog,
+            table,
+            row: LazyRow::new(table, document, buffers),
+        })
     }
 
     fn key(&mut self, place: usize, out: &mut Vec<u8>) -> Membership {
@@ -179,14 +259,21 @@ impl<'a> Side<'a> {
         let agrees = |position: &usize| {
             let column = &self.table.columns[*position];
             let cell = column.storage.cell;
-            column.generated.is_none() && self.row.document.value(cell) == other.row.document.value(cell)
+            column.generated.is_none()
+                && self.row.document.value(cell) == other.row.document.value(cell)
         };
         std::ptr::eq(self.table, other.table) && columns.iter().all(agrees)
     }
 }
 
 impl StoredSchema {
-    fn derive_change(&self, key: RowKey, old: (&Catalog, &Document), new: &Document, out: &mut Derived) {
+    fn derive_change(
+        &self,
+        key: RowKey,
+        old: (&Catalog, &Document),
+        new: &Document,
+        out: &mut Derived,
+    ) {
         if key.table < TableId::FIRST_USER {
             if out.wants_notes() && loans::has_open_plea(key, new) {
                 out.note(Note::Unsettled(key).encode(&mut Vec::new()));
@@ -195,34 +282,41 @@ impl StoredSchema {
             return;
         }
         let new = (&*self.catalog, new);
-        BUFFERS.with_borrow_mut(|Buffers { old_row, new_row, keys }| {
-            let mut change = Change {
-                key,
-                old: Side::new(key.table, old, old_row),
-                new: Side::new(key.table, new, new_row),
-                keys,
-                out,
-            };
-            change.derive_indexes();
-            let [before, after] = [&change.old, &change.new].map(|side| side.as_ref().map(|side| side.row.document));
-            sample::derive(key, before, after, change.out);
-            if change.out.wants_notes() {
-                change.note_foreign_keys();
-                change.note_unjudged();
-                if change.note_unsettled() {
-                    *self.last_unsettled.lock() = Some(Instant::now());
+        BUFFERS.with_borrow_mut(
+            |Buffers {
+                 old_row,
+                 new_row,
+                 keys,
+             }| {
+                let mut change = Change {
+                    key,
+                    old: Side::new(key.table, old, old_row),
+                    new: Side::new(key.table, new, new_row),
+                    keys,
+                    out,
+                };
+                change.derive_indexes();
+                let [before, after] = [&change.old, &change.new]
+                    .map(|side| side.as_ref().map(|side| side.row.document));
+                sample::derive(key, before, after, change.out);
+                if change.out.wants_notes() {
+                    change.note_foreign_keys();
+                    change.note_unjudged();
+                    if change.note_unsettled() {
+                        *self.last_unsettled.lock() = Some(Instant::now());
+                    }
                 }
-            }
-            let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
-                Some(side) => !flaws::in_row(&mut side.row).is_empty(),
-                None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
-            };
-            if is_flawed(&mut change.new, new) {
-                change.out.put(&keys::flaw(key), &[]);
-            } else if is_flawed(&mut change.old, old) {
-                change.out.delete(&keys::flaw(key));
-            }
-        });
+                let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
+                    Some(side) => !flaws::in_row(&mut side.row).is_empty(),
+                    None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
+                };
+                if is_flawed(&mut change.new, new) {
+                    change.out.put(&keys::flaw(key), &[]);
+                } else if is_flawed(&mut change.old, old) {
+                    change.out.delete(&keys::flaw(key));
+                }
+            },
+        );
     }
 }
 
@@ -236,30 +330,50 @@ struct Change<'a, 'b> {
 
 impl Change<'_, '_> {
     fn derive_indexes(&mut self) {
-        let (old, new) = (self.old.as_ref().map(|side| side.table), self.new.as_ref().map(|side| side.table));
+        let (old, new) = (
+            self.old.as_ref().map(|side| side.table),
+            self.new.as_ref().map(|side| side.table),
+        );
         // An index whose definition has changed counts as another one.
         let place_in = |table: Option<&Table>, signature: u128| {
-            table?.layout.indexes.iter().position(|index| index.signature == signature)
+            table?
+                .layout
+                .indexes
+                .iter()
+                .position(|index| index.signature == signature)
         };
-        for (place, index) in old.iter().flat_map(|table| table.layout.indexes.iter().enumerate()) {
+        for (place, index) in old
+            .iter()
+            .flat_map(|table| table.layout.indexes.iter().enumerate())
+        {
             if place_in(new, index.signature).is_none() {
                 self.derive_index(Some(place), None);
             }
         }
-        for (place, index) in new.iter().flat_map(|table| table.layout.indexes.iter().enumerate()) {
+        for (place, index) in new
+            .iter()
+            .flat_map(|table| table.layout.indexes.iter().enumerate())
+        {
             self.derive_index(place_in(old, index.signature), Some(place));
         }
     }
 
     fn derive_index(&mut self, old_place: Option<usize>, new_place: Option<usize>) {
-        let (old, new) = (self.old.as_mut().zip(old_place), self.new.as_mut().zip(new_place));
+        let (old, new) = (
+            self.old.as_mut().zip(old_place),
+            self.new.as_mut().zip(new_place),
+        );
         if let (Some((old, _)), Some((new, place))) = (&old, &new)
             && (std::ptr::eq(old.row.document, new.row.document)
                 || new.agrees(old, &new.table.layout.indexes[*place].inputs))
         {
             return;
         }
-        let Keys { old: old_key, new: new_key, note } = self.keys;
+        let Keys {
+            old: old_key,
+            new: new_key,
+            note,
+        } = self.keys;
         let was = old.map_or(Membership::Absent, |(side, place)| side.key(place, old_key));
         let is = new.map_or(Membership::Absent, |(side, place)| side.key(place, new_key));
         if was == is && (is == Membership::Absent || old_key == new_key) {
@@ -267,11 +381,25 @@ impl Change<'_, '_> {
         }
         if was != Membership::Absent {
             if was == Membership::Exclusive && self.out.wants_notes() {
-                let (side, place) = self.old.as_mut().zip(old_place).expect("the row was in the index");
-                let links = side.catalog.references_to(side.table.oid).iter().filter_map(|it| side.catalog.link(it));
+                let (side, place) = self
+                    .old
+                    .as_mut()
+                    .zip(old_place)
+                    .expect("the row was in the index");
+                let links = side
+                    .catalog
+                    .references_to(side.table.oid)
+                    .iter()
+                    .filter_map(|it| side.catalog.link(it));
                 for link in links.filter(|link| link.index.oid == side.table.indexes[place].oid) {
                     let referenced = link.referenced(side.row.with(&link.key.parent_columns));
-                    self.out.note(Note::Parent { constraint: link.constraint.oid, referenced }.encode(note));
+                    self.out.note(
+                        Note::Parent {
+                            constraint: link.constraint.oid,
+                            referenced,
+                        }
+                        .encode(note),
+                    );
                 }
             }
             keys::push_row_id(old_key, self.key.row);
@@ -287,25 +415,42 @@ impl Change<'_, '_> {
     }
 
     fn note_unjudged(&mut self) {
-        if self.new.as_ref().is_some_and(|new| new.table.layout.calls_functions()) {
-            self.out.note(Note::Unjudged(self.key).encode(&mut self.keys.note));
+        if self
+            .new
+            .as_ref()
+            .is_some_and(|new| new.table.layout.calls_functions())
+        {
+            self.out
+                .note(Note::Unjudged(self.key).encode(&mut self.keys.note));
         }
     }
 
     /// Tells whether it did.
     fn note_unsettled(&mut self) -> bool {
-        let Some(new) = &mut self.new else { return false };
+        let Some(new) = &mut self.new else {
+            return false;
+        };
         // A child's key and its location are two cells, and each may have been won by another write.
-        let parent = |side: &Side| side.row.document.location().and_then(|location| location.parent);
+        let parent = |side: &Side| {
+            side.row
+                .document
+                .location()
+                .and_then(|location| location.parent)
+        };
         let has_come_apart = |old: &Side| {
             std::ptr::eq(old.table, new.table)
-                && new.agrees(old, scopes::deciding_columns(new.table)) != (parent(old) == parent(new))
+                && new.agrees(old, scopes::deciding_columns(new.table))
+                    != (parent(old) == parent(new))
         };
-        let is_unsettled = new.table.scope_key.is_some() && self.old.as_ref().is_some_and(has_come_apart)
+        let is_unsettled = new.table.scope_key.is_some()
+            && self.old.as_ref().is_some_and(has_come_apart)
             || scopes::is_misplaced(&mut new.row)
-            || upkeep::unfilled(new.table, new.row.document).next().is_some();
+            || upkeep::unfilled(new.table, new.row.document)
+                .next()
+                .is_some();
         if is_unsettled {
-            self.out.note(Note::Unsettled(self.key).encode(&mut self.keys.note));
+            self.out
+                .note(Note::Unsettled(self.key).encode(&mut self.keys.note));
         }
         is_unsettled
     }
@@ -314,14 +459,30 @@ impl Change<'_, '_> {
         let Some(new) = &mut self.new else { return };
         let Keys { new: key, note, .. } = self.keys;
         for constraint in &new.table.constraints {
-            let Some(link) = new.catalog.link(constraint) else { continue };
+            let Some(link) = new.catalog.link(constraint) else {
+                continue;
+            };
             // Even a write of the same value ends a row's exemption from a key that is NOT VALID.
-            if !self.old.as_ref().is_some_and(|old| constraint.validated && new.agrees(old, &link.key.columns))
+            if !self
+                .old
+                .as_ref()
+                .is_some_and(|old| constraint.validated && new.agrees(old, &link.key.columns))
                 && link.parent_key(new.row.with(&link.key.columns), key) != Reference::None
             {
-                let followed = link.decides_scope().then(|| new.row.document.location()?.parent).flatten();
+                let followed = link
+                    .decides_scope()
+                    .then(|| new.row.document.location()?.parent)
+                    .flatten();
                 let follows = followed.map(|parent| digest(parent.row));
-                self.out.note(Note::Child { constraint: constraint.oid, key, row: self.key.row, follows }.encode(note));
+                self.out.note(
+                    Note::Child {
+                        constraint: constraint.oid,
+                        key,
+                        row: self.key.row,
+                        follows,
+                    }
+                    .encode(note),
+                );
             }
         }
     }

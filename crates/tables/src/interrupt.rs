@@ -34,7 +34,11 @@ fn since_epoch(instant: Instant) -> u64 {
 
 impl Default for Interrupt {
     fn default() -> Self {
-        Self { attention_at: AtomicU64::new(NEVER), state: Mutex::default(), waited: Mutex::default() }
+        Self {
+            attention_at: AtomicU64::new(NEVER),
+            state: Mutex::default(),
+            waited: Mutex::default(),
+        }
     }
 }
 
@@ -61,7 +65,8 @@ impl Interrupt {
         let mut state = self.state.lock();
         (state.deadline, state.lock_timeout) = (deadline, lock_timeout);
         if state.raised.is_none() {
-            self.attention_at.store(deadline.map_or(NEVER, since_epoch), Ordering::Relaxed);
+            self.attention_at
+                .store(deadline.map_or(NEVER, since_epoch), Ordering::Relaxed);
         }
     }
 
@@ -79,9 +84,14 @@ impl Interrupt {
     pub(crate) fn wait_for_lock(&self, since: Instant) -> Result<()> {
         let mut state = self.state.lock();
         state.check()?;
-        let gives_up = state.lock_timeout.and_then(|timeout| since.checked_add(timeout));
+        let gives_up = state
+            .lock_timeout
+            .and_then(|timeout| since.checked_add(timeout));
         if gives_up.is_some_and(|at| at <= Instant::now()) {
-            bail!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+            bail!(
+                LOCK_NOT_AVAILABLE,
+                "canceling statement due to lock timeout"
+            );
         }
         let wakes = gives_up.into_iter().chain(state.deadline).min();
         state.sleeper = Some(thread::current());
@@ -99,8 +109,14 @@ impl State {
         if let Some(error) = &self.raised {
             return Err(error.clone());
         }
-        if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
-            bail!(QUERY_CANCELED, "canceling statement due to statement timeout");
+        if self
+            .deadline
+            .is_some_and(|deadline| deadline <= Instant::now())
+        {
+            bail!(
+                QUERY_CANCELED,
+                "canceling statement due to statement timeout"
+            );
         }
         Ok(())
     }

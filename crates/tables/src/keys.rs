@@ -33,7 +33,8 @@ pub(crate) fn flaw(key: RowKey) -> [u8; 4 + RowKey::LEN] {
 #[inline]
 pub(crate) fn split(entry: &[u8]) -> Result<(&[u8], RowId)> {
     let parts = entry.split_last_chunk::<ROW_ID_LEN>();
-    let (key, row) = parts.ok_or_else(|| siding_values::Error::corrupt("an index entry is too short"))?;
+    let (key, row) =
+        parts.ok_or_else(|| siding_values::Error::corrupt("an index entry is too short"))?;
     Ok((key, RowId(u128::from_be_bytes(*row))))
 }
 
@@ -54,7 +55,10 @@ pub(crate) enum Membership {
 
 impl IndexKey {
     pub fn order(&self) -> Order {
-        Order { descending: self.descending, nulls_first: self.nulls_first }
+        Order {
+            descending: self.descending,
+            nulls_first: self.nulls_first,
+        }
     }
 
     pub fn data_type<'a>(&'a self, table: &'a Table) -> &'a Type {
@@ -76,7 +80,11 @@ impl Index {
     /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so an expression that does
     /// counts as NULL.
     pub(crate) fn key(&self, row: &[Value], out: &mut Vec<u8>) -> Membership {
-        if self.predicate.as_ref().is_some_and(|predicate| predicate.bound.test(row, &NoSession) != Ok(true)) {
+        if self
+            .predicate
+            .as_ref()
+            .is_some_and(|predicate| predicate.bound.test(row, &NoSession) != Ok(true))
+        {
             return Membership::Absent;
         }
         out.clear();
@@ -89,16 +97,29 @@ impl Index {
         for part in &self.keys {
             match part.source {
                 KeySource::Column(position) => encode(&row[position], part.order()),
-                KeySource::Expression(..) => encode(&part.value(row).unwrap_or_default(), part.order()),
+                KeySource::Expression(..) => {
+                    encode(&part.value(row).unwrap_or_default(), part.order())
+                }
             }
         }
-        if self.unique && (!has_null || self.nulls_not_distinct) { Membership::Exclusive } else { Membership::Shared }
+        if self.unique && (!has_null || self.nulls_not_distinct) {
+            Membership::Exclusive
+        } else {
+            Membership::Shared
+        }
     }
 
     /// Fails where [`Self::key`] would have to overlook an error, as a local write must.
     pub(crate) fn evaluate(&self, row: &[Value]) -> Result<()> {
-        if self.predicate.as_ref().map_or(Ok(true), |predicate| predicate.bound.test(row, &NoSession))? {
-            self.keys.iter().filter(|part| part.position().is_none()).try_for_each(|part| part.value(row).map(drop))?;
+        if self
+            .predicate
+            .as_ref()
+            .map_or(Ok(true), |predicate| predicate.bound.test(row, &NoSession))?
+        {
+            self.keys
+                .iter()
+                .filter(|part| part.position().is_none())
+                .try_for_each(|part| part.value(row).map(drop))?;
         }
         Ok(())
     }
@@ -107,7 +128,10 @@ impl Index {
     pub(crate) fn prefix<'a>(&self, values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
         let mut prefix = Vec::with_capacity(48);
         prefix.extend_from_slice(&self.oid.to_be_bytes());
-        values.into_iter().zip(&self.keys).for_each(|(value, part)| key::encode(value, part.order(), &mut prefix));
+        values
+            .into_iter()
+            .zip(&self.keys)
+            .for_each(|(value, part)| key::encode(value, part.order(), &mut prefix));
         prefix
     }
 }
@@ -136,7 +160,11 @@ pub(crate) struct Span {
 
 impl Span {
     pub fn prefixed(prefix: &[u8]) -> Self {
-        let mut span = Self { start: prefix.to_vec(), end: prefix.to_vec(), is_one_key: false };
+        let mut span = Self {
+            start: prefix.to_vec(),
+            end: prefix.to_vec(),
+            is_one_key: false,
+        };
         pass(&mut span.end);
         span
     }
@@ -157,31 +185,64 @@ impl Span {
 /// Turns a prefix into the first key after all that start with it.
 fn pass(prefix: &mut Vec<u8>) {
     while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
-    *prefix.last_mut().expect("keys start with an OID, which is below 2^31") += 1;
+    *prefix
+        .last_mut()
+        .expect("keys start with an OID, which is below 2^31") += 1;
 }
 
 impl KeyRange {
     pub fn equal(equal: Vec<Value>) -> Self {
-        Self { equal, lower: Bound::Unbounded, upper: Bound::Unbounded, not_null: false }
+        Self {
+            equal,
+            lower: Bound::Unbounded,
+            upper: Bound::Unbounded,
+            not_null: false,
+        }
     }
 
     /// Replaces a span with this range's, in the memory that it has.
-    pub(crate) fn write_span(&self, index: &Index, Span { start, end, is_one_key }: &mut Span) {
+    pub(crate) fn write_span(
+        &self,
+        index: &Index,
+        Span {
+            start,
+            end,
+            is_one_key,
+        }: &mut Span,
+    ) {
         start.clear();
         start.reserve(32);
         start.extend_from_slice(&index.oid.to_be_bytes());
-        self.equal.iter().zip(&index.keys).for_each(|(value, part)| key::encode(value, part.order(), start));
+        self.equal
+            .iter()
+            .zip(&index.keys)
+            .for_each(|(value, part)| key::encode(value, part.order(), start));
         end.clone_from(start);
         *is_one_key = self.equal.len() == index.keys.len();
-        let is_bounded = self.not_null || !matches!((&self.lower, &self.upper), (Bound::Unbounded, Bound::Unbounded));
-        let Some(order) = index.keys.get(self.equal.len()).filter(|_| is_bounded).map(IndexKey::order) else {
+        let is_bounded = self.not_null
+            || !matches!(
+                (&self.lower, &self.upper),
+                (Bound::Unbounded, Bound::Unbounded)
+            );
+        let Some(order) = index
+            .keys
+            .get(self.equal.len())
+            .filter(|_| is_bounded)
+            .map(IndexKey::order)
+        else {
             return pass(end);
         };
-        let (first, last) = if order.descending { (&self.upper, &self.lower) } else { (&self.lower, &self.upper) };
-        if [first, last]
-            .iter()
-            .any(|bound| matches!(bound, Bound::Included(Value::Null) | Bound::Excluded(Value::Null)))
-        {
+        let (first, last) = if order.descending {
+            (&self.upper, &self.lower)
+        } else {
+            (&self.lower, &self.upper)
+        };
+        if [first, last].iter().any(|bound| {
+            matches!(
+                bound,
+                Bound::Included(Value::Null) | Bound::Excluded(Value::Null)
+            )
+        }) {
             return end.clear();
         }
         // A NULL's first byte is the lowest or the highest.
@@ -190,7 +251,10 @@ impl KeyRange {
                 Bound::Included(value) | Bound::Excluded(value) => key::encode(value, order, key),
                 Bound::Unbounded => key.push(open),
             }
-            if matches!((bound, is_start), (Bound::Excluded(_), true) | (Bound::Included(_), false)) {
+            if matches!(
+                (bound, is_start),
+                (Bound::Excluded(_), true) | (Bound::Included(_), false)
+            ) {
                 pass(key);
             }
         }
@@ -205,15 +269,32 @@ pub(crate) struct KeyDecoder {
 
 impl KeyDecoder {
     /// `None` unless the index at `place` has all of the `wanted` columns, in a form that can be read back.
-    pub fn new(table: &Table, place: usize, wanted: impl Iterator<Item = usize> + Clone) -> Option<Self> {
+    pub fn new(
+        table: &Table,
+        place: usize,
+        wanted: impl Iterator<Item = usize> + Clone,
+    ) -> Option<Self> {
         let keys = &table.indexes[place].keys;
-        let part_of = |position| keys.iter().position(|part| part.position() == Some(position));
-        let count = wanted.clone().try_fold(0, |count, position| Some(count.max(part_of(position)? + 1)))?;
-        let part = |part: &IndexKey| {
-            let position = part.position().filter(|position| wanted.clone().any(|wanted| wanted == *position));
-            Some((key::Readable::of(part.data_type(table))?, part.order(), position))
+        let part_of = |position| {
+            keys.iter()
+                .position(|part| part.position() == Some(position))
         };
-        Some(Self { parts: keys[..count].iter().map(part).collect::<Option<_>>()? })
+        let count = wanted
+            .clone()
+            .try_fold(0, |count, position| Some(count.max(part_of(position)? + 1)))?;
+        let part = |part: &IndexKey| {
+            let position = part
+                .position()
+                .filter(|position| wanted.clone().any(|wanted| wanted == *position));
+            Some((
+                key::Readable::of(part.data_type(table))?,
+                part.order(),
+                position,
+            ))
+        };
+        Some(Self {
+            parts: keys[..count].iter().map(part).collect::<Option<_>>()?,
+        })
     }
 
     /// `key` is without the index's OID. False if it cannot be read after all.
@@ -221,7 +302,9 @@ impl KeyDecoder {
     pub fn decode(&self, mut key: &[u8], row: &mut [Value]) -> bool {
         self.parts.iter().all(|(readable, order, position)| {
             let value = readable.decode(&mut key, *order);
-            value.map(|value| position.map(|position| row[position] = value)).is_some()
+            value
+                .map(|value| position.map(|position| row[position] = value))
+                .is_some()
         })
     }
 }
@@ -229,7 +312,9 @@ impl KeyDecoder {
 /// Whether equal values of the two types have equal keys.
 pub(crate) fn share_keys(left: &Type, right: &Type) -> bool {
     let (left, right) = (left.base(), right.base());
-    let is_text = |ty: &Type| ty.category() == Category::String && !ty.is(&Type::BPCHAR) && !ty.is(&Type::CITEXT);
+    let is_text = |ty: &Type| {
+        ty.category() == Category::String && !ty.is(&Type::BPCHAR) && !ty.is(&Type::CITEXT)
+    };
     left.is(right) || left.is_integer() && right.is_integer() || is_text(left) && is_text(right)
 }
 
@@ -258,7 +343,12 @@ impl Link<'_> {
     /// Replaces `out` with the key in the parent's index that a child row points to.
     pub fn parent_key(&self, child: &[Value], out: &mut Vec<u8>) -> Reference {
         out.clear();
-        let nulls = self.key.columns.iter().filter(|position| child[**position].is_null()).count();
+        let nulls = self
+            .key
+            .columns
+            .iter()
+            .filter(|position| child[**position].is_null())
+            .count();
         if nulls > 0 {
             return if self.key.match_full && nulls < self.key.columns.len() {
                 Reference::Impossible
@@ -269,13 +359,19 @@ impl Link<'_> {
         out.extend_from_slice(&self.index.oid.to_be_bytes());
         for part in &self.index.keys {
             let position = self.key.columns[self.pair_of(part)];
-            let (value, from, to) =
-                (&child[position], &self.child.columns[position].data_type, part.data_type(self.parent));
+            let (value, from, to) = (
+                &child[position],
+                &self.child.columns[position].data_type,
+                part.data_type(self.parent),
+            );
             if share_keys(from, to) {
                 key::encode(value, part.order(), out);
-            } else if let Ok(value) =
-                value.clone().cast(from, &to.base().without_typmod(), Coercion::Assignment, &NoSession)
-            {
+            } else if let Ok(value) = value.clone().cast(
+                from,
+                &to.base().without_typmod(),
+                Coercion::Assignment,
+                &NoSession,
+            ) {
                 key::encode(&value, part.order(), out);
             } else {
                 out.clear();
@@ -287,42 +383,78 @@ impl Link<'_> {
 
     /// Whether the child takes its scope from the parent.
     pub fn decides_scope(&self) -> bool {
-        let deciding = self.child.scope_key.as_ref().and_then(|constraint| constraint.foreign_key());
-        deciding.is_some_and(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
+        let deciding = self
+            .child
+            .scope_key
+            .as_ref()
+            .and_then(|constraint| constraint.foreign_key());
+        deciding
+            .is_some_and(|key| (key.parent, &key.columns) == (self.key.parent, &self.key.columns))
     }
 
     /// The values of a parent row that children point to, pairwise with the foreign key's columns.
     pub fn referenced(&self, parent: &[Value]) -> Vec<Value> {
-        self.key.parent_columns.iter().map(|position| parent[*position].clone()).collect()
+        self.key
+            .parent_columns
+            .iter()
+            .map(|position| parent[*position].clone())
+            .collect()
     }
 
     /// The key in the parent's index of a row with these [referenced](Self::referenced) values.
     pub fn key_of(&self, referenced: &[Value]) -> Vec<u8> {
-        self.index.prefix(self.index.keys.iter().map(|part| &referenced[self.pair_of(part)]))
+        self.index.prefix(
+            self.index
+                .keys
+                .iter()
+                .map(|part| &referenced[self.pair_of(part)]),
+        )
     }
 
     fn pair_of(&self, part: &IndexKey) -> usize {
-        let pair = self.key.parent_columns.iter().position(|column| Some(*column) == part.position());
+        let pair = self
+            .key
+            .parent_columns
+            .iter()
+            .position(|column| Some(*column) == part.position());
         pair.expect("the catalog keeps only foreign keys that fit their index")
     }
 
     /// The range of one of the child's indexes that holds all the children of a parent, if an index helps.
     pub fn child_range(&self, referenced: &[Value]) -> Option<(Oid, KeyRange)> {
         let value = |part: &IndexKey| {
-            let pair = self.key.columns.iter().position(|column| Some(*column) == part.position())?;
+            let pair = self
+                .key
+                .columns
+                .iter()
+                .position(|column| Some(*column) == part.position())?;
             let parent_type = &self.parent.columns[self.key.parent_columns[pair]].data_type;
             share_keys(part.data_type(self.child), parent_type).then(|| referenced[pair].clone())
         };
-        let whole = self.child.indexes.iter().filter(|index| index.predicate.is_none());
-        let ranges = whole.map(|index| (index.oid, KeyRange::equal(index.keys.iter().map_while(value).collect())));
-        ranges.filter(|(_, range)| !range.equal.is_empty()).max_by_key(|(_, range)| range.equal.len())
+        let whole = self
+            .child
+            .indexes
+            .iter()
+            .filter(|index| index.predicate.is_none());
+        let ranges = whole.map(|index| {
+            (
+                index.oid,
+                KeyRange::equal(index.keys.iter().map_while(value).collect()),
+            )
+        });
+        ranges
+            .filter(|(_, range)| !range.equal.is_empty())
+            .max_by_key(|(_, range)| range.equal.len())
     }
 }
 
 impl Catalog {
     /// The foreign key with this OID, if it still exists.
     pub(crate) fn link_by_oid(&self, constraint: Oid) -> Option<Link<'_>> {
-        self.link(self.table(self.objects.any(constraint)?.heading().parent)?.constraint(constraint)?)
+        self.link(
+            self.table(self.objects.any(constraint)?.heading().parent)?
+                .constraint(constraint)?,
+        )
     }
 
     /// `None` if the constraint is not a foreign key.

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use siding_store::{ColumnId, Document, Record};
 use siding_values::cell::Shortcut;
 use siding_values::{
-    Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell, may_be_relative_time,
+    Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
+    may_be_relative_time,
 };
 use smallvec::SmallVec;
 
@@ -45,53 +46,91 @@ impl Layout {
         checks: Vec<RowCheck>,
         cells_ever: impl Iterator<Item = (ColumnId, &'a str)>,
     ) -> Self {
-        let stored = columns.iter().enumerate().filter(|(_, column)| column.generated.is_none());
-        let mut cells: Vec<_> = stored.map(|(position, column)| (column.storage.cell, position)).collect();
+        let stored = columns
+            .iter()
+            .enumerate()
+            .filter(|(_, column)| column.generated.is_none());
+        let mut cells: Vec<_> = stored
+            .map(|(position, column)| (column.storage.cell, position))
+            .collect();
         cells.sort_unstable();
-        let retired = cells_ever.filter(|(cell, _)| cells.binary_search_by_key(cell, |(cell, _)| *cell).is_err());
-        let mut retired: Vec<_> = retired.map(|(cell, name)| (cell, name.to_owned())).collect();
+        let retired = cells_ever
+            .filter(|(cell, _)| cells.binary_search_by_key(cell, |(cell, _)| *cell).is_err());
+        let mut retired: Vec<_> = retired
+            .map(|(cell, name)| (cell, name.to_owned()))
+            .collect();
         retired.sort_unstable();
         Self {
             cells,
             retired,
-            missing: columns.iter().map(|column| column.read(&column.storage.missing)).collect(),
-            indexes: indexes.iter().map(|index| IndexLayout::new(index, columns)).collect(),
+            missing: columns
+                .iter()
+                .map(|column| column.read(&column.storage.missing))
+                .collect(),
+            indexes: indexes
+                .iter()
+                .map(|index| IndexLayout::new(index, columns))
+                .collect(),
             checks,
         }
     }
 
     /// Whether a check calls a user's function.
     pub fn calls_functions(&self) -> bool {
-        self.checks.iter().any(|check| !check.calling_parts.is_empty())
+        self.checks
+            .iter()
+            .any(|check| !check.calling_parts.is_empty())
     }
 
     /// The name of the column that a cell no longer belongs to.
     pub fn retired_name(&self, cell: ColumnId) -> Option<&str> {
-        self.retired.binary_search_by_key(&cell, |(cell, _)| *cell).ok().map(|place| &*self.retired[place].1)
+        self.retired
+            .binary_search_by_key(&cell, |(cell, _)| *cell)
+            .ok()
+            .map(|place| &*self.retired[place].1)
     }
 }
 
 /// Whether an expression gives the same result on every node, with no session to ask.
 pub(crate) fn depends_on_row_alone(expression: &Expr) -> bool {
-    let needs_session =
-        &mut |node: &Expr| matches!(&node.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
+    let needs_session = &mut |node: &Expr| matches!(&node.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
     expression.volatility() == Volatility::Immutable && !expression.any(needs_session)
 }
 
 impl IndexLayout {
     fn new(index: &Index, columns: &[Column]) -> Self {
         let parts = index.keys.iter().map(|key| match &key.source {
-            KeySource::Column(position) => Expr::column(*position, columns[*position].data_type.clone()),
+            KeySource::Column(position) => {
+                Expr::column(*position, columns[*position].data_type.clone())
+            }
             KeySource::Expression(expression, _) => expression.bound.clone(),
         });
-        let expressions: Vec<_> =
-            parts.chain(index.predicate.iter().map(|predicate| predicate.bound.clone())).collect();
+        let expressions: Vec<_> = parts
+            .chain(
+                index
+                    .predicate
+                    .iter()
+                    .map(|predicate| predicate.bound.clone()),
+            )
+            .collect();
         let mut inputs: Vec<_> = expressions.iter().flat_map(Expr::columns).collect();
         inputs.sort_unstable();
         inputs.dedup();
-        let parts: Vec<_> = expressions.iter().map(|expression| signature(expression, columns)).collect();
+        let parts: Vec<_> = expressions
+            .iter()
+            .map(|expression| signature(expression, columns))
+            .collect();
         let orders: Vec<_> = index.keys.iter().map(|key| key.order()).collect();
-        Self { inputs, signature: stable_hash(&(index.oid, parts, orders, index.unique, index.nulls_not_distinct)) }
+        Self {
+            inputs,
+            signature: stable_hash(&(
+                index.oid,
+                parts,
+                orders,
+                index.unique,
+                index.nulls_not_distinct,
+            )),
+        }
     }
 }
 
@@ -111,7 +150,9 @@ impl Storage {
 impl Column {
     /// Stands for what this column reads in a document.
     pub(crate) fn signature(&self, columns: &[Column]) -> u128 {
-        let own = |column: &Column| stable_hash(&(&column.data_type, &column.storage, column.storage.retyped));
+        let own = |column: &Column| {
+            stable_hash(&(&column.data_type, &column.storage, column.storage.retyped))
+        };
         let generated = self.generated.as_ref().map(|generated| {
             let mut expression = generated.bound.clone();
             expression.map_columns(|position| own(&columns[position]) as usize);
@@ -124,16 +165,26 @@ impl Column {
     #[inline]
     pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
         let base = self.data_type.base();
-        let value = cell::decode(bytes, &self.data_type).or_else(|error| parse_text(bytes, base).ok_or(error))?;
+        let value = cell::decode(bytes, &self.data_type)
+            .or_else(|error| parse_text(bytes, base).ok_or(error))?;
         if !self.storage.retyped || base.typmod() < 0 {
             return Ok(value);
         }
-        value.cast(&base.without_typmod(), base, Coercion::Assignment, &NoSession)
+        value.cast(
+            &base.without_typmod(),
+            base,
+            Coercion::Assignment,
+            &NoSession,
+        )
     }
 
     #[inline]
     pub(crate) fn read(&self, bytes: &[u8]) -> Value {
-        if bytes.is_empty() { Value::Null } else { self.try_read(bytes).unwrap_or_default() }
+        if bytes.is_empty() {
+            Value::Null
+        } else {
+            self.try_read(bytes).unwrap_or_default()
+        }
     }
 }
 
@@ -141,9 +192,9 @@ impl Column {
 #[cold]
 fn parse_text(bytes: &[u8], data_type: &Type) -> Option<Value> {
     let (value, _) = cell::decode_untyped(bytes).ok()?;
-    let text = value
-        .as_str()
-        .filter(|text| data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !may_be_relative_time(text))?;
+    let text = value.as_str().filter(|text| {
+        data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !may_be_relative_time(text)
+    })?;
     Value::from_text(text, data_type, &NoSession).ok()
 }
 
@@ -155,7 +206,8 @@ pub(crate) trait CellSource {
 
 impl CellSource for Document {
     fn visit_cells(&self, _: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
-        self.columns().for_each(|cell| visit(cell.column, &cell.value));
+        self.columns()
+            .for_each(|cell| visit(cell.column, &cell.value));
         Ok(())
     }
 }
@@ -193,17 +245,43 @@ struct Generated {
 
 impl Decoder {
     pub fn new(table: &Arc<Table>, wanted: &[usize]) -> Self {
-        let inputs = |position: &usize| table.columns[*position].generated.as_ref().map(|it| it.bound.columns());
+        let inputs = |position: &usize| {
+            table.columns[*position]
+                .generated
+                .as_ref()
+                .map(|it| it.bound.columns())
+        };
         let hidden: Vec<_> = wanted.iter().filter_map(inputs).collect();
-        let is_needed = |position: &usize| wanted.contains(position) || hidden.iter().any(|it| it.contains(position));
-        let stored = table.layout.cells.iter().copied().filter(|(_, position)| is_needed(position)).collect();
-        let generated = (!hidden.is_empty())
-            .then(|| Box::new(Generated { wanted: wanted.to_vec(), row: vec![Value::Null; table.columns.len()] }));
-        Self { table: Arc::clone(table), stored, generated, shortcuts: Vec::new(), rows: 0 }
+        let is_needed = |position: &usize| {
+            wanted.contains(position) || hidden.iter().any(|it| it.contains(position))
+        };
+        let stored = table
+            .layout
+            .cells
+            .iter()
+            .copied()
+            .filter(|(_, position)| is_needed(position))
+            .collect();
+        let generated = (!hidden.is_empty()).then(|| {
+            Box::new(Generated {
+                wanted: wanted.to_vec(),
+                row: vec![Value::Null; table.columns.len()],
+            })
+        });
+        Self {
+            table: Arc::clone(table),
+            stored,
+            generated,
+            shortcuts: Vec::new(),
+            rows: 0,
+        }
     }
 
     pub fn all(table: &Arc<Table>) -> Self {
-        Self::new(table, &(0..table.columns.len()).collect::<SmallVec<[_; 32]>>())
+        Self::new(
+            table,
+            &(0..table.columns.len()).collect::<SmallVec<[_; 32]>>(),
+        )
     }
 
     pub fn is_for(&self, table: &Arc<Table>) -> bool {
@@ -217,7 +295,9 @@ impl Decoder {
 
     /// The positions of the wanted columns, unless one is generated.
     pub fn stored_columns(&self) -> Option<impl Iterator<Item = usize> + Clone> {
-        self.generated.is_none().then(|| self.stored.iter().map(|(_, position)| *position))
+        self.generated
+            .is_none()
+            .then(|| self.stored.iter().map(|(_, position)| *position))
     }
 
     /// Writes the wanted columns to their positions in `row`.
@@ -229,7 +309,10 @@ impl Decoder {
         decode_stored(&self.table, &self.stored, source, &mut generated.row)?;
         for &position in &generated.wanted {
             row[position] = match &self.table.columns[position].generated {
-                Some(expression) => expression.bound.eval(&generated.row, &NoSession).unwrap_or_default(),
+                Some(expression) => expression
+                    .bound
+                    .eval(&generated.row, &NoSession)
+                    .unwrap_or_default(),
                 None => generated.row[position].clone(),
             };
         }
@@ -269,8 +352,13 @@ impl Decoder {
     fn warm_up(&mut self) {
         self.rows += 1;
         if self.rows == FEW_ROWS && self.generated.is_none() {
-            let columns = self.stored.iter().map(|(_, position)| &self.table.columns[*position]);
-            self.shortcuts = columns.map(|column| Shortcut::new(&column.data_type)).collect();
+            let columns = self
+                .stored
+                .iter()
+                .map(|(_, position)| &self.table.columns[*position]);
+            self.shortcuts = columns
+                .map(|column| Shortcut::new(&column.data_type))
+                .collect();
         }
     }
 
@@ -294,13 +382,17 @@ fn decode_stored(
     source: &impl CellSource,
     row: &mut [Value],
 ) -> Result<()> {
-    let Some(&(last, _)) = stored.last() else { return Ok(()) };
+    let Some(&(last, _)) = stored.last() else {
+        return Ok(());
+    };
     for &(_, position) in stored {
         row[position] = table.layout.missing[position].clone();
     }
     source.visit_cells(last, &mut |cell, bytes| {
-        if let Some(&(_, position)) =
-            stored.iter().find(|(wanted, _)| *wanted >= cell).filter(|(wanted, _)| *wanted == cell)
+        if let Some(&(_, position)) = stored
+            .iter()
+            .find(|(wanted, _)| *wanted >= cell)
+            .filter(|(wanted, _)| *wanted == cell)
         {
             row[position] = table.columns[position].read(bytes);
         }
@@ -327,7 +419,11 @@ impl<'a> LazyRow<'a> {
         }
         buffers.is_decoded.clear();
         buffers.is_decoded.resize(table.columns.len(), false);
-        Self { table, document, buffers }
+        Self {
+            table,
+            document,
+            buffers,
+        }
     }
 
     /// A row in which these columns are right.
@@ -338,11 +434,15 @@ impl<'a> LazyRow<'a> {
                 continue;
             }
             let column = &self.table.columns[position];
-            self.buffers.values[position] = match (&column.generated, self.document.value(column.storage.cell)) {
-                (Some(it), _) => it.bound.eval(self.with(&it.bound.columns()), &NoSession).unwrap_or_default(),
-                (None, Some(bytes)) => column.read(bytes),
-                (None, None) => self.table.layout.missing[position].clone(),
-            };
+            self.buffers.values[position] =
+                match (&column.generated, self.document.value(column.storage.cell)) {
+                    (Some(it), _) => it
+                        .bound
+                        .eval(self.with(&it.bound.columns()), &NoSession)
+                        .unwrap_or_default(),
+                    (None, Some(bytes)) => column.read(bytes),
+                    (None, None) => self.table.layout.missing[position].clone(),
+                };
         }
         &self.buffers.values
     }

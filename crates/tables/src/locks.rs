@@ -97,17 +97,26 @@ const SPARE_CAPACITY: usize = 256;
 
 impl Default for Locks {
     fn default() -> Self {
-        Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect(), waiters: Mutex::default() }
+        Self {
+            shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
+            waiters: Mutex::default(),
+        }
     }
 }
 
 impl Entry {
     fn bits_of(&self, owner: Owner) -> u8 {
-        self.holders.iter().find(|(holder, _)| *holder == owner).map_or(0, |(_, bits)| *bits)
+        self.holders
+            .iter()
+            .find(|(holder, _)| *holder == owner)
+            .map_or(0, |(_, bits)| *bits)
     }
 
     fn in_the_way(&self, owner: Owner, mode: Mode) -> impl Iterator<Item = Owner> {
-        let others = self.holders.iter().filter(move |(holder, bits)| *holder != owner && bits & mode.conflicts != 0);
+        let others = self
+            .holders
+            .iter()
+            .filter(move |(holder, bits)| *holder != owner && bits & mode.conflicts != 0);
         others.map(|(holder, _)| *holder)
     }
 
@@ -125,9 +134,18 @@ impl Locks {
     }
 
     /// Takes a lock. With an `interrupt` it waits, until that says to stop or the wait would be a deadlock.
-    pub fn acquire(&self, owner: Owner, target: Target, mut mode: Mode, wait: Option<&Interrupt>) -> Result<Grant> {
+    pub fn acquire(
+        &self,
+        owner: Owner,
+        target: Target,
+        mut mode: Mode,
+        wait: Option<&Interrupt>,
+    ) -> Result<Grant> {
         let mut shard = self.shard(target).lock();
-        let entry = shard.entry(target).or_insert_with(|| Entry { key: mode.key.map(Box::new), ..Entry::default() });
+        let entry = shard.entry(target).or_insert_with(|| Entry {
+            key: mode.key.map(Box::new),
+            ..Entry::default()
+        });
         let held = entry.bits_of(owner);
         if held & mode.bit != 0 {
             return Ok(Grant::AlreadyHeld);
@@ -142,7 +160,13 @@ impl Locks {
         mode.queues &= held == 0;
         entry.waiting += 1;
         let mut waiters = self.waiters.lock();
-        waiters.push(Waiter { owner, target, mode, thread: thread::current(), holders: Vec::new() });
+        waiters.push(Waiter {
+            owner,
+            target,
+            mode,
+            thread: thread::current(),
+            holders: Vec::new(),
+        });
         refresh(&mut waiters, target, entry);
         let deadlocked = wait.is_some() && resolve_cycles(&mut waiters, owner);
         drop((waiters, shard));
@@ -171,7 +195,10 @@ impl Locks {
     /// Grants a queued request if its turn has come.
     fn try_grant(&self, owner: Owner, target: Target) -> bool {
         self.change(target, |entry, waiters| {
-            let place = waiters.iter().position(|waiter| waiter.owner == owner).expect("it has queued");
+            let place = waiters
+                .iter()
+                .position(|waiter| waiter.owner == owner)
+                .expect("it has queued");
             let ready = blockers(waiters, place, true).next().is_none();
             if ready {
                 entry.grant(owner, waiters[place].mode);
@@ -182,9 +209,15 @@ impl Locks {
     }
 
     /// Changes an entry that has waiters, and wakes those whose turn it then is.
-    fn change<T>(&self, target: Target, change: impl FnOnce(&mut Entry, &mut Vec<Waiter>) -> T) -> T {
+    fn change<T>(
+        &self,
+        target: Target,
+        change: impl FnOnce(&mut Entry, &mut Vec<Waiter>) -> T,
+    ) -> T {
         let mut shard = self.shard(target).lock();
-        let entry = shard.get_mut(&target).expect("an entry lives while someone waits for it");
+        let entry = shard
+            .get_mut(&target)
+            .expect("an entry lives while someone waits for it");
         let mut waiters = self.waiters.lock();
         let result = change(entry, &mut waiters);
         refresh(&mut waiters, target, entry);
@@ -198,12 +231,17 @@ impl Locks {
     pub fn blockers_of(&self, owner: Owner) -> Vec<Owner> {
         let waiters = self.waiters.lock();
         let place = waiters.iter().position(|waiter| waiter.owner == owner);
-        place.into_iter().flat_map(|place| blockers(&waiters, place, true)).collect()
+        place
+            .into_iter()
+            .flat_map(|place| blockers(&waiters, place, true))
+            .collect()
     }
 
     pub fn release(&self, owner: Owner, target: Target, bit: u8) {
         let mut shard = self.shard(target).lock();
-        let Some(entry) = shard.get_mut(&target) else { return };
+        let Some(entry) = shard.get_mut(&target) else {
+            return;
+        };
         entry.holders.retain(|(holder, bits)| {
             if *holder == owner {
                 *bits &= !bit;
@@ -232,7 +270,9 @@ fn refresh(waiters: &mut [Waiter], target: Target, entry: &Entry) {
         let waiter = &mut waiters[place];
         if waiter.target == target {
             waiter.holders.clear();
-            waiter.holders.extend(entry.in_the_way(waiter.owner, waiter.mode));
+            waiter
+                .holders
+                .extend(entry.in_the_way(waiter.owner, waiter.mode));
             if blockers(waiters, place, true).next().is_none() {
                 waiters[place].thread.unpark();
             }
@@ -243,10 +283,19 @@ fn refresh(waiters: &mut [Waiter], target: Target, entry: &Entry) {
 /// Whom a waiter waits for: holders, and if `with_queue` the conflicting requests before it.
 fn blockers(waiters: &[Waiter], place: usize, with_queue: bool) -> impl Iterator<Item = Owner> {
     let waiter = &waiters[place];
-    let ahead = &waiters[..if with_queue && waiter.mode.queues { place } else { 0 }];
-    let ahead =
-        ahead.iter().filter(|other| other.target == waiter.target && other.mode.bit & waiter.mode.conflicts != 0);
-    waiter.holders.iter().copied().chain(ahead.map(|other| other.owner))
+    let ahead = &waiters[..if with_queue && waiter.mode.queues {
+        place
+    } else {
+        0
+    }];
+    let ahead = ahead.iter().filter(|other| {
+        other.target == waiter.target && other.mode.bit & waiter.mode.conflicts != 0
+    });
+    waiter
+        .holders
+        .iter()
+        .copied()
+        .chain(ahead.map(|other| other.owner))
 }
 
 /// True if `newcomer` is in a deadlock. A cycle that exists only through the order of queues is broken by giving that
@@ -257,7 +306,11 @@ fn resolve_cycles(waiters: &mut [Waiter], newcomer: Owner) -> bool {
     }
     if waits_for_itself(waiters, newcomer, false) {
         // It is about to leave, and must not be taken for part of another cycle meanwhile.
-        waiters.last_mut().expect("the newcomer has queued").holders.clear();
+        waiters
+            .last_mut()
+            .expect("the newcomer has queued")
+            .holders
+            .clear();
         return true;
     }
     for waiter in waiters {
@@ -271,7 +324,9 @@ fn waits_for_itself(waiters: &[Waiter], start: Owner, with_queue: bool) -> bool 
     let mut seen = HashSet::default();
     let mut unvisited = vec![start];
     while let Some(owner) = unvisited.pop() {
-        let Some(place) = waiters.iter().position(|waiter| waiter.owner == owner) else { continue };
+        let Some(place) = waiters.iter().position(|waiter| waiter.owner == owner) else {
+            continue;
+        };
         for blocker in blockers(waiters, place, with_queue) {
             if blocker == start {
                 return true;

@@ -37,13 +37,21 @@ fn candidate_hash(row: RowId) -> Option<u32> {
         bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         bits ^ bits >> 31
     };
-    Some(stir(stir((row.0 >> 64) as u64) ^ row.0 as u64) as u32).filter(|hash| *hash <= u32::MAX / ONE_IN)
+    Some(stir(stir((row.0 >> 64) as u64) ^ row.0 as u64) as u32)
+        .filter(|hash| *hash <= u32::MAX / ONE_IN)
 }
 
 /// Says how a row's entry changes. Each side is given if it is a visible row of a table that exists.
 #[inline]
-pub(crate) fn derive(key: RowKey, old: Option<&Document>, new: Option<&Document>, out: &mut Derived) {
-    let Some(hash) = candidate_hash(key.row) else { return };
+pub(crate) fn derive(
+    key: RowKey,
+    old: Option<&Document>,
+    new: Option<&Document>,
+    out: &mut Derived,
+) {
+    let Some(hash) = candidate_hash(key.row) else {
+        return;
+    };
     let digest = |document: &Document| {
         let mut hasher = blake3::Hasher::new();
         for cell in document.columns() {
@@ -52,9 +60,18 @@ pub(crate) fn derive(key: RowKey, old: Option<&Document>, new: Option<&Document>
                 .update(&(cell.value.len() as u64).to_le_bytes())
                 .update(&cell.value);
         }
-        *hasher.finalize().as_bytes().first_chunk::<8>().expect("a hash has 32 bytes")
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk::<8>()
+            .expect("a hash has 32 bytes")
     };
-    let entry = [&key.table.0.to_be_bytes()[..], &hash.to_be_bytes(), &key.row.0.to_be_bytes()].concat();
+    let entry = [
+        &key.table.0.to_be_bytes()[..],
+        &hash.to_be_bytes(),
+        &key.row.0.to_be_bytes(),
+    ]
+    .concat();
     match (old.map(digest), new.map(digest)) {
         (old, Some(new)) if old != Some(new) => out.put(&entry, &new),
         (Some(_), None) => out.delete(&entry),
@@ -89,20 +106,37 @@ pub struct ColumnSample {
 impl Sample {
     pub fn column(&self, position: usize) -> Option<&ColumnSample> {
         let gather = || {
-            let mut values = self.rows.iter().map(|row| row.values[position].clone()).collect::<Option<Vec<_>>>()?;
+            let mut values = self
+                .rows
+                .iter()
+                .map(|row| row.values[position].clone())
+                .collect::<Option<Vec<_>>>()?;
             values.sort();
             let present = &values[..values.partition_point(|value| !value.is_null())];
             let runs = || present.chunk_by(|left, right| left == right);
             let (different, single) = (runs().count(), runs().filter(|run| run.len() == 1).count());
-            Some(ColumnSample { nulls: values.len() - present.len(), different, single, values })
+            Some(ColumnSample {
+                nulls: values.len() - present.len(),
+                different,
+                single,
+                values,
+            })
         };
-        (self.rows.len() >= ROWS_MIN).then(|| self.columns[position].get_or_init(gather).as_ref())?
+        (self.rows.len() >= ROWS_MIN)
+            .then(|| self.columns[position].get_or_init(gather).as_ref())?
     }
 
     /// Reads only the rows that `earlier` lacks, and gives that itself if it is the same.
-    fn read(snapshot: &Snapshot, table: &Arc<Table>, earlier: Option<Arc<Self>>) -> Result<Arc<Self>> {
+    fn read(
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        earlier: Option<Arc<Self>>,
+    ) -> Result<Arc<Self>> {
         let known = earlier.as_ref().map_or(&[][..], |earlier| &earlier.rows);
-        let (mut entries, mut decoder) = (snapshot.stored.entry_reader(table.oid.to_be_bytes()), Decoder::all(table));
+        let (mut entries, mut decoder) = (
+            snapshot.stored.entry_reader(table.oid.to_be_bytes()),
+            Decoder::all(table),
+        );
         let (mut rows, mut next_known) = (Vec::new(), 0);
         while rows.len() < ROWS_MAX
             && let Some((entry, digest)) = entries.advance().map_err(from_store)?
@@ -110,18 +144,38 @@ impl Sample {
             let id = keys::split(entry)?.1;
             let place = known[next_known..].iter().position(|row| row.id == id);
             next_known += place.map_or(0, |place| place + 1);
-            if let Some(row) = place.map(|_| &known[next_known - 1]).filter(|row| *row.digest == *digest) {
-                rows.push(Arc::clone(row));
-            } else if let Some(values) =
-                snapshot.stored.with_row(table.key(id), |record| decoder.row(&record)).map_err(from_store)?
+            if let Some(row) = place
+                .map(|_| &known[next_known - 1])
+                .filter(|row| *row.digest == *digest)
             {
-                let values = values?.into_iter().map(|value| (value.memory_size() <= VALUE_BYTES_MAX).then_some(value));
-                rows.push(Arc::new(Row { id, digest: digest.into(), values: values.collect() }));
+                rows.push(Arc::clone(row));
+            } else if let Some(values) = snapshot
+                .stored
+                .with_row(table.key(id), |record| decoder.row(&record))
+                .map_err(from_store)?
+            {
+                let values = values?
+                    .into_iter()
+                    .map(|value| (value.memory_size() <= VALUE_BYTES_MAX).then_some(value));
+                rows.push(Arc::new(Row {
+                    id,
+                    digest: digest.into(),
+                    values: values.collect(),
+                }));
             }
         }
-        let is_same = rows.iter().map(Arc::as_ptr).eq(known.iter().map(Arc::as_ptr));
+        let is_same = rows
+            .iter()
+            .map(Arc::as_ptr)
+            .eq(known.iter().map(Arc::as_ptr));
         let columns = table.columns.iter().map(|_| OnceLock::new()).collect();
-        Ok(earlier.filter(|_| is_same).unwrap_or_else(|| Arc::new(Self { table: Arc::clone(table), rows, columns })))
+        Ok(earlier.filter(|_| is_same).unwrap_or_else(|| {
+            Arc::new(Self {
+                table: Arc::clone(table),
+                rows,
+                columns,
+            })
+        }))
     }
 }
 
@@ -134,12 +188,24 @@ type Known = (Option<u64>, Arc<Sample>);
 impl Snapshot {
     /// Of the committed rows, if there are enough of them. It is the same on nodes with the same data.
     pub fn sample(&self, table: &Arc<Table>) -> Result<Option<Arc<Sample>>> {
-        let is_large = self.stored.row_count(TableId(table.oid)) >= u64::from(ONE_IN) * ROWS_MIN as u64;
-        let Some(database) = self.reader.database.as_ref().filter(|_| is_large) else { return Ok(None) };
-        let (samples, edition) = (&database.samples.0, self.stored.edition(table.oid.to_be_bytes()));
-        let known = samples.lock().get(&table.oid).filter(|(_, sample)| Arc::ptr_eq(&sample.table, table)).cloned();
+        let is_large =
+            self.stored.row_count(TableId(table.oid)) >= u64::from(ONE_IN) * ROWS_MIN as u64;
+        let Some(database) = self.reader.database.as_ref().filter(|_| is_large) else {
+            return Ok(None);
+        };
+        let (samples, edition) = (
+            &database.samples.0,
+            self.stored.edition(table.oid.to_be_bytes()),
+        );
+        let known = samples
+            .lock()
+            .get(&table.oid)
+            .filter(|(_, sample)| Arc::ptr_eq(&sample.table, table))
+            .cloned();
         let sample = match known {
-            Some((known, sample)) if known.is_some() && known == edition => return Ok(Some(sample)),
+            Some((known, sample)) if known.is_some() && known == edition => {
+                return Ok(Some(sample));
+            }
             known => Sample::read(self, table, known.map(|(_, sample)| sample))?,
         };
         let mut samples = samples.lock();

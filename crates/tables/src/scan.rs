@@ -58,21 +58,39 @@ impl Scan {
     /// Starts on all rows, in the order of their ids.
     pub fn start_whole(&mut self) {
         self.snapshot.remember(&self.table, None);
-        let own = self.log.as_ref().and_then(|log| log.lock().rows(None, self.snapshot.tick).next().cloned());
-        self.rows.iter_mut().for_each(|rows| rows.seek(&[], None, Direction::Forward));
-        self.source = Source::Table(TableScan { has_stored: self.has_stored_rows, waiting: None, own });
+        let own = self
+            .log
+            .as_ref()
+            .and_then(|log| log.lock().rows(None, self.snapshot.tick).next().cloned());
+        self.rows
+            .iter_mut()
+            .for_each(|rows| rows.seek(&[], None, Direction::Forward));
+        self.source = Source::Table(TableScan {
+            has_stored: self.has_stored_rows,
+            waiting: None,
+            own,
+        });
     }
 
     /// Starts on the row with this `_row_id`, if there is one.
     pub fn start_row(&mut self, row: RowId) -> Result<()> {
-        self.snapshot.remember(&self.table, Some(&Span::prefixed(&keys::flaw(self.table.key(row)))));
-        self.source = Source::One(self.snapshot.version(&self.table, row)?.map(|version| (row, version)));
+        self.snapshot.remember(
+            &self.table,
+            Some(&Span::prefixed(&keys::flaw(self.table.key(row)))),
+        );
+        self.source = Source::One(
+            self.snapshot
+                .version(&self.table, row)?
+                .map(|version| (row, version)),
+        );
         Ok(())
     }
 
     /// Starts on the rows in a range of an index, in its order (then by row id) or the reverse.
     pub fn start_range(&mut self, index: Oid, range: &KeyRange, backwards: bool) -> Result<()> {
-        self.start_span(index, backwards, false, |table, place, span| range.write_span(&table.indexes[place], span))
+        self.start_span(index, backwards, false, |table, place, span| {
+            range.write_span(&table.indexes[place], span)
+        })
     }
 
     /// Starts on the rows that have this whole key of an index, for a constraint.
@@ -105,7 +123,9 @@ impl Scan {
         }
         self.source = Source::Index;
         scan.start(backwards);
-        self.log.as_ref().map_or(Ok(()), |log| scan.find_own(log, &self.table, self.snapshot.tick, None))
+        self.log.as_ref().map_or(Ok(()), |log| {
+            scan.find_own(log, &self.table, self.snapshot.tick, None)
+        })
     }
 
     /// Takes all that is left of the scan, to be dealt out in portions. `None` if the transaction has a part in it.
@@ -113,10 +133,22 @@ impl Scan {
         let (stored, table) = (&self.snapshot.stored, &self.table);
         match (&self.source, self.index.as_deref_mut()) {
             _ if self.log.is_some() || !self.has_stored_rows => None,
-            (Source::Table(_), _) => Some(self.rows.take().unwrap_or_else(|| stored.row_reader(TableId(table.oid)))),
-            (Source::Index, Some(IndexScan { stored: Entries::Stored(reader), place, .. })) => {
-                Some(std::mem::replace(reader, stored.entry_reader(table.indexes[*place].oid.to_be_bytes())))
-            }
+            (Source::Table(_), _) => Some(
+                self.rows
+                    .take()
+                    .unwrap_or_else(|| stored.row_reader(TableId(table.oid))),
+            ),
+            (
+                Source::Index,
+                Some(IndexScan {
+                    stored: Entries::Stored(reader),
+                    place,
+                    ..
+                }),
+            ) => Some(std::mem::replace(
+                reader,
+                stored.entry_reader(table.indexes[*place].oid.to_be_bytes()),
+            )),
             _ => None,
         }
     }
@@ -125,7 +157,13 @@ impl Scan {
     pub fn take_up(&mut self, portion: Portion) {
         self.decoder.renew();
         match (&self.source, self.index.as_deref_mut()) {
-            (Source::Index, Some(IndexScan { stored: Entries::Stored(reader), .. })) => reader.take_up(portion),
+            (
+                Source::Index,
+                Some(IndexScan {
+                    stored: Entries::Stored(reader),
+                    ..
+                }),
+            ) => reader.take_up(portion),
             _ => self
                 .rows
                 .get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)))
@@ -136,7 +174,11 @@ impl Scan {
     /// Writes the wanted columns of a row that another scan of the same snapshot has given.
     #[inline]
     pub fn read(&mut self, id: RowId, row: &mut [Value]) -> Result<()> {
-        match self.log.as_ref().and_then(|log| log.lock().get(id, self.snapshot.tick).cloned()) {
+        match self
+            .log
+            .as_ref()
+            .and_then(|log| log.lock().get(id, self.snapshot.tick).cloned())
+        {
             Some(write) => self.decoder.decode(&write.version, row),
             None => self.fetch(id, row).map(drop),
         }
@@ -150,60 +192,95 @@ impl Scan {
         match &mut self.source {
             Source::Table(_) => self.next_in_table(row),
             Source::Index => self.next_in_index(row),
-            Source::One(one) => {
-                one.take().map(|(id, version)| self.decoder.decode(&version, row).map(|()| id)).transpose()
-            }
+            Source::One(one) => one
+                .take()
+                .map(|(id, version)| self.decoder.decode(&version, row).map(|()| id))
+                .transpose(),
         }
     }
 
     #[inline]
     fn next_in_table(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
-        let (Source::Table(scan), decoder) = (&mut self.source, &mut self.decoder) else { return Ok(None) };
+        let (Source::Table(scan), decoder) = (&mut self.source, &mut self.decoder) else {
+            return Ok(None);
+        };
         loop {
             let own_next = scan.own.as_ref().map(|own| own.row);
             let is_first = |id: RowId| own_next.is_none_or(|own| id < own);
             if scan.waiting.is_none() && scan.has_stored {
-                let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
+                let rows = self.rows.get_or_insert_with(|| {
+                    self.snapshot.stored.row_reader(TableId(self.table.oid))
+                });
                 match rows.next_row().map_err(from_store)? {
-                    Some((id, record)) if is_first(id) => return decoder.decode_record(record, row).map(|()| Some(id)),
-                    Some((id, record)) => scan.waiting = Some((id, RowVersion::stored(record.0.into()))),
+                    Some((id, record)) if is_first(id) => {
+                        return decoder.decode_record(record, row).map(|()| Some(id));
+                    }
+                    Some((id, record)) => {
+                        scan.waiting = Some((id, RowVersion::stored(record.0.into())))
+                    }
                     None => scan.has_stored = false,
                 }
             }
             if let Some((id, version)) = scan.waiting.take_if(|(id, _)| is_first(*id)) {
                 return decoder.decode(&version, row).map(|()| Some(id));
             }
-            let Some((write, log)) = scan.own.take().zip(self.log.as_ref()) else { return Ok(None) };
-            scan.own = log.lock().rows(Some(write.row), self.snapshot.tick).next().cloned();
+            let Some((write, log)) = scan.own.take().zip(self.log.as_ref()) else {
+                return Ok(None);
+            };
+            scan.own = log
+                .lock()
+                .rows(Some(write.row), self.snapshot.tick)
+                .next()
+                .cloned();
             scan.waiting.take_if(|(id, _)| *id == write.row);
             if !write.deleted {
-                return decoder.decode(&write.version, row).map(|()| Some(write.row));
+                return decoder
+                    .decode(&write.version, row)
+                    .map(|()| Some(write.row));
             }
         }
     }
 
     #[inline]
     fn next_in_index(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
-        let (Some(scan), tick) = (&mut self.index, self.snapshot.tick) else { return Ok(None) };
+        let (Some(scan), tick) = (&mut self.index, self.snapshot.tick) else {
+            return Ok(None);
+        };
         let Some(log) = &self.log else {
-            let Some(entry) = scan.stored.next(scan.backwards)? else { return Ok(None) };
+            let Some(entry) = scan.stored.next(scan.backwards)? else {
+                return Ok(None);
+            };
             let (key, id) = keys::split(entry)?;
-            let is_read = scan.key_decoder.as_ref().is_some_and(|decoder| decoder.decode(key, row));
-            return if is_read { Ok(Some(id)) } else { self.fetch(id, row) };
+            let is_read = scan
+                .key_decoder
+                .as_ref()
+                .is_some_and(|decoder| decoder.decode(key, row));
+            return if is_read {
+                Ok(Some(id))
+            } else {
+                self.fetch(id, row)
+            };
         };
         while scan.waiting.is_empty() {
-            let Some(entry) = scan.stored.next(scan.backwards)? else { break };
+            let Some(entry) = scan.stored.next(scan.backwards)? else {
+                break;
+            };
             if log.lock().get(keys::split(entry)?.1, tick).is_none() {
                 scan.waiting.extend_from_slice(entry);
             }
         }
-        let is_first = scan.own.as_ref().is_none_or(|(own, _)| (*scan.waiting < own[OID_LEN..]) != scan.backwards);
+        let is_first = scan
+            .own
+            .as_ref()
+            .is_none_or(|(own, _)| (*scan.waiting < own[OID_LEN..]) != scan.backwards);
         if is_first && !scan.waiting.is_empty() {
             let id = keys::split(&scan.waiting)?.1;
             scan.waiting.clear();
             return self.fetch(id, row);
         }
-        let Some((entry, version)) = scan.own.take() else { return Ok(None) };
+        let Some((entry, version)) = scan.own.take() else {
+            return Ok(None);
+        };
         scan.find_own(log, &self.table, tick, Some(&entry))?;
         self.decoder.decode(&version, row)?;
         Ok(Some(keys::split(&entry)?.1))
@@ -215,11 +292,18 @@ impl Scan {
             return Ok(Some(id));
         }
         self.keys_read += 1;
-        let rows = self.rows.get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
-        let found = rows.with_row(id, |record| self.decoder.decode_record(record, row)).map_err(from_store)?;
+        let rows = self
+            .rows
+            .get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
+        let found = rows
+            .with_row(id, |record| self.decoder.decode_record(record, row))
+            .map_err(from_store)?;
         found.ok_or_else(|| {
-            error!(INDEX_CORRUPTED, "an index of \"{}\" lists a row that does not exist", self.table.name)
-                .with_hint("SELECT * FROM siding.check() shows the extent of the damage.")
+            error!(
+                INDEX_CORRUPTED,
+                "an index of \"{}\" lists a row that does not exist", self.table.name
+            )
+            .with_hint("SELECT * FROM siding.check() shows the extent of the damage.")
         })??;
         Ok(Some(id))
     }
@@ -227,7 +311,10 @@ impl Scan {
 
 impl Drop for Scan {
     fn drop(&mut self) {
-        self.snapshot.reader.keys_read.fetch_add(self.keys_read, Ordering::Relaxed);
+        self.snapshot
+            .reader
+            .keys_read
+            .fetch_add(self.keys_read, Ordering::Relaxed);
         if let Some(scan) = self.index.take().filter(|scan| scan.is_check)
             && let Entries::Stored(reader) = scan.stored
         {
@@ -269,40 +356,76 @@ impl Entries {
     #[inline]
     fn next(&mut self, backwards: bool) -> Result<Option<&[u8]>> {
         Ok(match self {
-            Self::Stored(reader) => reader.advance().map_err(from_store)?.map(|(entry, _)| entry),
-            Self::Built(entries, rest) => {
-                if backwards { rest.next_back() } else { rest.next() }.map(|place| &entries[place][OID_LEN..])
+            Self::Stored(reader) => reader
+                .advance()
+                .map_err(from_store)?
+                .map(|(entry, _)| entry),
+            Self::Built(entries, rest) => if backwards {
+                rest.next_back()
+            } else {
+                rest.next()
             }
+            .map(|place| &entries[place][OID_LEN..]),
             Self::None => None,
         })
     }
 }
 
 impl IndexScan {
-    fn new(snapshot: &Snapshot, table: &Arc<Table>, index: Oid, decoder: &Decoder, is_check: bool) -> Result<Self> {
-        let place = table.indexes.iter().position(|candidate| candidate.oid == index).ok_or_else(|| vanished(index))?;
+    fn new(
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        index: Oid,
+        decoder: &Decoder,
+        is_check: bool,
+    ) -> Result<Self> {
+        let place = table
+            .indexes
+            .iter()
+            .position(|candidate| candidate.oid == index)
+            .ok_or_else(|| vanished(index))?;
         let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(index);
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
         } else if stored_signature() == Some(table.layout.indexes[place].signature) {
             let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
-            Entries::Stored(spare.unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))))
+            Entries::Stored(
+                spare
+                    .unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))),
+            )
         } else {
             Entries::Built(snapshot.reader.built.get(snapshot, table, place)?, 0..0)
         };
-        let key_decoder = decoder.stored_columns().and_then(|wanted| KeyDecoder::new(table, place, wanted));
+        let key_decoder = decoder
+            .stored_columns()
+            .and_then(|wanted| KeyDecoder::new(table, place, wanted));
         let (span, waiting, own) = Default::default();
-        Ok(Self { place, is_check, key_decoder, span, backwards: false, stored, waiting, own })
+        Ok(Self {
+            place,
+            is_check,
+            key_decoder,
+            span,
+            backwards: false,
+            stored,
+            waiting,
+            own,
+        })
     }
 
     fn start(&mut self, backwards: bool) {
-        let Span { start, end, is_one_key } = &self.span;
+        let Span {
+            start,
+            end,
+            is_one_key,
+        } = &self.span;
         self.backwards = backwards;
         self.waiting.clear();
         match &mut self.stored {
             Entries::Stored(reader) => {
-                let (start, end) =
-                    (&start[OID_LEN..], (start[..OID_LEN] == end[..OID_LEN.min(end.len())]).then(|| &end[OID_LEN..]));
+                let (start, end) = (
+                    &start[OID_LEN..],
+                    (start[..OID_LEN] == end[..OID_LEN.min(end.len())]).then(|| &end[OID_LEN..]),
+                );
                 match backwards {
                     false if *is_one_key => reader.seek_key(start, end, self.is_check),
                     false => reader.seek(start, end, Direction::Forward),
@@ -325,11 +448,20 @@ impl IndexScan {
         tick: Tick,
         last: Option<&[u8]>,
     ) -> Result<()> {
-        let mut bounds = (Bound::Included(&self.span.start[..]), Bound::Excluded(&self.span.end[..]));
+        let mut bounds = (
+            Bound::Included(&self.span.start[..]),
+            Bound::Excluded(&self.span.end[..]),
+        );
         if let Some(last) = last {
-            *if self.backwards { &mut bounds.1 } else { &mut bounds.0 } = Bound::Excluded(last);
+            *if self.backwards {
+                &mut bounds.1
+            } else {
+                &mut bounds.0
+            } = Bound::Excluded(last);
         }
-        self.own = log.lock().entry((table, self.place), bounds, self.backwards, tick)?;
+        self.own = log
+            .lock()
+            .entry((table, self.place), bounds, self.backwards, tick)?;
         Ok(())
     }
 }
@@ -354,22 +486,33 @@ impl BuiltIndexes {
         self.0.lock().clear();
     }
 
-    fn get(&self, snapshot: &Snapshot, table: &Arc<Table>, place: usize) -> Result<Arc<SortedEntries>> {
+    fn get(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        place: usize,
+    ) -> Result<Arc<SortedEntries>> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
         // Whoever changes an index has locked the table, so once the store agrees about its schema, only merges count.
         let is_current = |built: &Built| {
             built.from.sequence() == stored.sequence()
-                || built.from.last_merge() == stored.last_merge() && Arc::ptr_eq(built.from.schema(), stored.schema())
+                || built.from.last_merge() == stored.last_merge()
+                    && Arc::ptr_eq(built.from.schema(), stored.schema())
         };
-        let is_wanted = |built: &Built| built.signature == signature && built.is_pinned == snapshot.is_pinned;
+        let is_wanted =
+            |built: &Built| built.signature == signature && built.is_pinned == snapshot.is_pinned;
         all.retain(|built| !is_wanted(built) || is_current(built));
         if let Some(built) = all.iter().find(|built| is_wanted(built)) {
             return Ok(Arc::clone(&built.entries));
         }
 
         let mut decoder = Decoder::new(table, &table.layout.indexes[place].inputs);
-        let (mut rows, mut row, mut key) = (stored.rows(TableId(table.oid)), table.empty_row(), Vec::new());
+        let (mut rows, mut row, mut key) = (
+            stored.rows(TableId(table.oid)),
+            table.empty_row(),
+            Vec::new(),
+        );
         let mut entries = SortedEntries::new();
         while let Some((id, record)) = rows.advance().map_err(from_store)? {
             snapshot.reader.interrupt.check()?;

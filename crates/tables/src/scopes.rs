@@ -19,9 +19,11 @@ pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
     match &table.scope {
         ScopeRule::Global => &[],
         ScopeRule::Column(position) => std::slice::from_ref(position),
-        ScopeRule::Parent(_) => {
-            table.scope_key.as_ref().and_then(|it| it.foreign_key()).map_or(&[], |key| &key.columns)
-        }
+        ScopeRule::Parent(_) => table
+            .scope_key
+            .as_ref()
+            .and_then(|it| it.foreign_key())
+            .map_or(&[], |key| &key.columns),
     }
 }
 
@@ -38,7 +40,14 @@ pub(crate) fn scope_of(value: &Value, data_type: &Type) -> ScopeId {
         last.take_if(|(known, oid, _)| {
             *oid != data_type.oid() || !known.is_identical(value) || matches!(value, Value::Enum(_))
         });
-        last.get_or_insert_with(|| (value.clone(), data_type.oid(), ScopeId::named(&name_of(value, data_type)))).2
+        last.get_or_insert_with(|| {
+            (
+                value.clone(),
+                data_type.oid(),
+                ScopeId::named(&name_of(value, data_type)),
+            )
+        })
+        .2
     })
 }
 
@@ -66,24 +75,28 @@ pub(crate) fn held_location(
             INSUFFICIENT_PRIVILEGE,
             "permission denied for table {table}: this node does not hold scope \"{name}\""
         );
-        return Err(error.with_hint("Write the row on a node that holds its scope, such as a depot."));
+        return Err(
+            error.with_hint("Write the row on a node that holds its scope, such as a depot.")
+        );
     }
     Ok(Location::of(scope))
 }
 
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
 pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
-    let (table, Some(location)) = (row.table, row.document.location()) else { return false };
+    let (table, Some(location)) = (row.table, row.document.location()) else {
+        return false;
+    };
     match table.scope {
         // The rule has gone with its column. The rows stay where they are, rather than go to every node.
         ScopeRule::Global => false,
         ScopeRule::Column(position) => {
             let value = &row.with(&[position])[position];
-            !value.is_null() && location != Location::of(scope_of(value, &table.columns[position].data_type))
+            !value.is_null()
+                && location != Location::of(scope_of(value, &table.columns[position].data_type))
         }
-        ScopeRule::Parent(_) => {
-            parent_table(table).is_some_and(|parent| location.parent.map(|row| row.table.0) != Some(parent))
-        }
+        ScopeRule::Parent(_) => parent_table(table)
+            .is_some_and(|parent| location.parent.map(|row| row.table.0) != Some(parent)),
     }
 }
 
@@ -91,17 +104,31 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
 pub(crate) fn validate(catalog: &Catalog, table: &Table) -> Result<()> {
     let name = &table.name;
     if table.is_temporary() {
-        bail!(WRONG_OBJECT_TYPE, "temporary table \"{name}\" is not replicated, so it cannot have a scope");
+        bail!(
+            WRONG_OBJECT_TYPE,
+            "temporary table \"{name}\" is not replicated, so it cannot have a scope"
+        );
     }
-    if lineage(catalog, table).skip(1).any(|ancestor| ancestor.oid == table.oid) {
-        let error = error!(INVALID_TABLE_DEFINITION, "table \"{name}\" cannot take its scope from itself");
-        return Err(error.with_hint("A chain of scope parents must end in a table with a scope column."));
+    if lineage(catalog, table)
+        .skip(1)
+        .any(|ancestor| ancestor.oid == table.oid)
+    {
+        let error = error!(
+            INVALID_TABLE_DEFINITION,
+            "table \"{name}\" cannot take its scope from itself"
+        );
+        return Err(
+            error.with_hint("A chain of scope parents must end in a table with a scope column.")
+        );
     }
     Ok(())
 }
 
 /// The table, the one that it takes its scope from, and so on. It ends even if they form a cycle.
-pub(crate) fn lineage<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterator<Item = &'a Table> {
+pub(crate) fn lineage<'a>(
+    catalog: &'a Catalog,
+    table: &'a Table,
+) -> impl Iterator<Item = &'a Table> {
     let parent = |table: &&Table| Some(&**catalog.table(parent_table(table)?)?);
     std::iter::successors(Some(table), parent).take(catalog.tables().count() + 1)
 }
@@ -110,11 +137,20 @@ pub(crate) fn lineage<'a>(catalog: &'a Catalog, table: &'a Table) -> impl Iterat
 /// there, and lives on as a conversion of itself, which overwrites no edit that is still on its way.
 ///
 /// None if the row follows a parent already. Another node could then be keeping it where it is, and would show it empty.
-pub(crate) fn withdrawal(seen: &Document, to: ScopeId, is_copied: impl Fn(ColumnId) -> bool) -> Document {
+pub(crate) fn withdrawal(
+    seen: &Document,
+    to: ScopeId,
+    is_copied: impl Fn(ColumnId) -> bool,
+) -> Document {
     let leaves = seen.location() == Some(Location::GLOBAL) && to != ScopeId::GLOBAL;
     let mut cells = Vec::new();
     for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
-        cells.push(Cell { scope: ScopeId::GLOBAL, erased: true, value: CellValue::new(), ..cell.clone() });
+        cells.push(Cell {
+            scope: ScopeId::GLOBAL,
+            erased: true,
+            value: CellValue::new(),
+            ..cell.clone()
+        });
         cells.extend(is_copied(cell.column).then(|| Cell {
             scope: to,
             version: cell.version.converted(),
@@ -136,7 +172,8 @@ pub(crate) fn still_needed(table: &Table, object: &str) -> Error {
 pub(crate) fn parent_gone(table: &Table) -> Error {
     let error = error!(
         OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "cannot find the scope of a row of table \"{}\" because the key of its scope parent was dropped", table.name
+        "cannot find the scope of a row of table \"{}\" because the key of its scope parent was dropped",
+        table.name
     );
     error.with_hint("Add the foreign key again, or give the table another scope rule.")
 }
@@ -157,28 +194,53 @@ const DEPTH_MAX: usize = 32;
 
 impl<'a> Locator<'a> {
     pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, known: KnownParents) -> Self {
-        Self { catalog, snapshot, known, rescoped: Vec::new(), decoder: None, depth: 0 }
+        Self {
+            catalog,
+            snapshot,
+            known,
+            rescoped: Vec::new(),
+            decoder: None,
+            depth: 0,
+        }
     }
 
     /// Where a version of a row belongs. `seen` is the document that it is based on.
-    pub fn locate(&mut self, table: &Arc<Table>, version: &RowVersion, seen: &Document) -> Result<Location> {
+    pub fn locate(
+        &mut self,
+        table: &Arc<Table>,
+        version: &RowVersion,
+        seen: &Document,
+    ) -> Result<Location> {
         let stored = seen.location().unwrap_or(Location::GLOBAL);
         if self.rescoped.contains(&table.oid) {
             return self.by_rule(table, version, stored);
         }
-        let Some(change) = version.change(ColumnId::LOCATION) else { return Ok(stored) };
+        let Some(change) = version.change(ColumnId::LOCATION) else {
+            return Ok(stored);
+        };
         match Location::decode(change) {
             Some(location) => Ok(location),
             None => {
-                let found = self.under_parent(table, version)?.ok_or_else(|| parent_gone(table))?;
+                let found = self
+                    .under_parent(table, version)?
+                    .ok_or_else(|| parent_gone(table))?;
                 // Where the parent is the same, following it is up to the store.
-                Ok(if found.parent == stored.parent { stored } else { found })
+                Ok(if found.parent == stored.parent {
+                    stored
+                } else {
+                    found
+                })
             }
         }
     }
 
     /// Where the table's rule puts a row. One that a merge has left without a parent stays where it is `stored`.
-    pub fn by_rule(&mut self, table: &Arc<Table>, row: &impl CellSource, stored: Location) -> Result<Location> {
+    pub fn by_rule(
+        &mut self,
+        table: &Arc<Table>,
+        row: &impl CellSource,
+        stored: Location,
+    ) -> Result<Location> {
         if let ScopeRule::Column(position) = table.scope {
             let value = &Decoder::new(table, &[position]).row(row)?[position];
             return if value.is_null() {
@@ -194,8 +256,18 @@ impl<'a> Locator<'a> {
     }
 
     /// `None` if the table's rule names no parent.
-    pub fn under_parent(&mut self, table: &Arc<Table>, version: &impl CellSource) -> Result<Option<Location>> {
-        let Some(link) = table.scope_key.as_ref().and_then(|key| self.catalog.link(key)) else { return Ok(None) };
+    pub fn under_parent(
+        &mut self,
+        table: &Arc<Table>,
+        version: &impl CellSource,
+    ) -> Result<Option<Location>> {
+        let Some(link) = table
+            .scope_key
+            .as_ref()
+            .and_then(|key| self.catalog.link(key))
+        else {
+            return Ok(None);
+        };
         let decoder = match &mut self.decoder {
             Some(decoder) if decoder.is_for(link.child) => decoder,
             other => other.insert(Decoder::new(link.child, &link.key.columns)),
@@ -205,8 +277,15 @@ impl<'a> Locator<'a> {
         if let Some(Some(location)) = self.known.get(&key) {
             return Ok(Some(*location));
         }
-        let parent = if has_key && self.depth < DEPTH_MAX { self.snapshot.parent(&link, &key)? } else { None };
-        let location = self.under(link.parent, parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?)?;
+        let parent = if has_key && self.depth < DEPTH_MAX {
+            self.snapshot.parent(&link, &key)?
+        } else {
+            None
+        };
+        let location = self.under(
+            link.parent,
+            parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?,
+        )?;
         if self.known.len() > REMEMBERED_MAX {
             self.known.clear();
         }
@@ -216,10 +295,16 @@ impl<'a> Locator<'a> {
 
     /// The location of this row's children.
     pub fn under(&mut self, table: &Arc<Table>, row: RowId) -> Result<Location> {
-        let version = self.snapshot.version(table, row)?.ok_or_else(|| concurrent("delete"))?;
+        let version = self
+            .snapshot
+            .version(table, row)?
+            .ok_or_else(|| concurrent("delete"))?;
         self.depth += 1;
         let own = self.locate(table, &version, &version.seen()?);
         self.depth -= 1;
-        Ok(Location { scope: own?.scope, parent: Some(table.key(row)) })
+        Ok(Location {
+            scope: own?.scope,
+            parent: Some(table.key(row)),
+        })
     }
 }

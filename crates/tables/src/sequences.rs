@@ -83,12 +83,17 @@ pub(crate) struct Subject<'a> {
 impl Sequences {
     pub fn new(store: &Store) -> Self {
         let started_alone = AtomicBool::new(!Roster::new(&store.snapshot()).is_larger_than(1));
-        Self { running: Mutex::default(), waiting: Mutex::default(), started_alone }
+        Self {
+            running: Mutex::default(),
+            waiting: Mutex::default(),
+            started_alone,
+        }
     }
 
     /// A node that is set up for peers does not count as alone if its folder is a copy.
     pub fn look_for_copying(&self, store: &Store, expects_peers: bool) -> Result<()> {
-        if self.started_alone.load(Ordering::Relaxed) && copies::was_copied(store)? && expects_peers {
+        if self.started_alone.load(Ordering::Relaxed) && copies::was_copied(store)? && expects_peers
+        {
             self.started_alone.store(false, Ordering::Relaxed);
         }
         Ok(())
@@ -97,7 +102,9 @@ impl Sequences {
     /// For a sequence that is being created. One that was rolled back may have had its OID.
     pub fn start_afresh(&self, subject: Subject) -> Result<()> {
         let running = Running::fresh(subject)?;
-        self.running.lock().insert(subject.sequence.oid, Arc::new(Mutex::new(running)));
+        self.running
+            .lock()
+            .insert(subject.sequence.oid, Arc::new(Mutex::new(running)));
         Ok(())
     }
 
@@ -109,7 +116,12 @@ impl Sequences {
             Some(running) => running,
             None => {
                 let loaded = Running::load(subject, self.started_alone.load(Ordering::Relaxed))?;
-                Arc::clone(self.running.lock().entry(oid).or_insert_with(|| Arc::new(Mutex::new(loaded))))
+                Arc::clone(
+                    self.running
+                        .lock()
+                        .entry(oid)
+                        .or_insert_with(|| Arc::new(Mutex::new(loaded))),
+                )
             }
         };
         let mut running = running.lock();
@@ -121,7 +133,9 @@ impl Sequences {
     pub fn next(&self, subject: Subject) -> Result<(i64, Option<String>)> {
         loop {
             if let Some((value, warning)) = self.with(subject, |running| running.next(subject))? {
-                warning.iter().for_each(|warning| tracing::warn!("{warning}"));
+                warning
+                    .iter()
+                    .for_each(|warning| tracing::warn!("{warning}"));
                 return Ok((value, warning));
             }
             std::thread::sleep(LOAN_POLL);
@@ -136,8 +150,15 @@ impl Sequences {
 
     /// Answers the plea in this row, if this node can.
     pub fn lend(&self, store: &Store, catalog: &Catalog, key: RowKey) -> Result<()> {
-        let Some(sequence) = catalog.sequence(loans::sequence_of(key)) else { return Ok(()) };
-        let subject = Subject { store, catalog, sequence, restart: None };
+        let Some(sequence) = catalog.sequence(loans::sequence_of(key)) else {
+            return Ok(());
+        };
+        let subject = Subject {
+            store,
+            catalog,
+            sequence,
+            restart: None,
+        };
         self.with(subject, |running| running.lend(subject, key))
     }
 
@@ -145,12 +166,21 @@ impl Sequences {
     pub fn provide(store: &Store, catalog: &Catalog) -> Result<()> {
         let snapshot = store.snapshot();
         let own = Roster::new(&snapshot).local().map_err(from_members)?;
-        let Some(own) = own.filter(|own| own.slot.is_none()) else { return Ok(()) };
+        let Some(own) = own.filter(|own| own.slot.is_none()) else {
+            return Ok(());
+        };
         let mut draft = store.draft(&snapshot);
         draft.skip_gate();
         for sequence in catalog.sequences() {
-            let (subject, key) =
-                (Subject { store, catalog, sequence, restart: None }, loans::key(sequence.oid, own.seat));
+            let (subject, key) = (
+                Subject {
+                    store,
+                    catalog,
+                    sequence,
+                    restart: None,
+                },
+                loans::key(sequence.oid, own.seat),
+            );
             let (seen, lanes) = (snapshot.document(key).map_err(from_store)?, subject.lanes());
             if seen.is_empty() && subject.has_loans(&lanes) {
                 loans::plead(&mut draft, (key, &seen), &own, lanes.share(None), 0)?;
@@ -194,7 +224,9 @@ impl Sequences {
 
     /// A copy of the sequence as it stands, for a RESTART.
     pub fn fork(&self, subject: Subject) -> Result<Restart> {
-        self.with(subject, |running| Ok(Restart(Arc::new(Mutex::new(running.clone())))))
+        self.with(subject, |running| {
+            Ok(Restart(Arc::new(Mutex::new(running.clone()))))
+        })
     }
 
     /// Adds these restarts to a draft, and puts them in force if `commit` says that it has committed it.
@@ -211,24 +243,34 @@ impl Sequences {
         let mut held = Vec::new();
         for (oid, running, Restart(copy)) in &shared {
             let (running, mut copy) = (running.lock(), copy.lock().clone());
-            (copy.taken, copy.turns) = (copy.taken.max(running.taken), copy.turns.max(running.turns));
+            (copy.taken, copy.turns) =
+                (copy.taken.max(running.taken), copy.turns.max(running.turns));
             copy.turn();
             // What was taken since the restart has no mark yet.
             (copy.marked_until, copy.counter.has_news) = (0, false);
             copy.put(**oid, 0, &mut draft);
             if let Some(anchor) = copy.counter.anchor {
-                write(&store.snapshot(), &mut draft, anchor_key(**oid), ScopeId::GLOBAL, &anchor)?;
+                write(
+                    &store.snapshot(),
+                    &mut draft,
+                    anchor_key(**oid),
+                    ScopeId::GLOBAL,
+                    &anchor,
+                )?;
             }
             held.push((running, copy));
         }
         if commit(draft) {
-            held.into_iter().for_each(|(mut running, copy)| *running = copy);
+            held.into_iter()
+                .for_each(|(mut running, copy)| *running = copy);
         }
         Ok(())
     }
 
     pub fn position(&self, subject: Subject) -> Result<(i64, bool)> {
-        self.with(subject, |running| Ok((running.counter.last, running.counter.is_called)))
+        self.with(subject, |running| {
+            Ok((running.counter.last, running.counter.is_called))
+        })
     }
 
     /// Adds the anchors and marks that are due to a commit that used these sequences, and writes rows in `scope`.
@@ -245,8 +287,13 @@ impl Sequences {
         if scope.is_some() {
             used.append(&mut self.waiting.lock());
         }
-        for oid in used.into_iter().filter(|oid| catalog.sequence(*oid).is_some() && !restarts.contains_key(oid)) {
-            let Some(running) = self.running.lock().get(&oid).cloned() else { continue };
+        for oid in used
+            .into_iter()
+            .filter(|oid| catalog.sequence(*oid).is_some() && !restarts.contains_key(oid))
+        {
+            let Some(running) = self.running.lock().get(&oid).cloned() else {
+                continue;
+            };
             let running = running.lock();
             let needs_mark = running.needs_mark();
             let Some(scope) = scope.or(running.counter.has_news.then_some(ScopeId::GLOBAL)) else {
@@ -258,8 +305,17 @@ impl Sequences {
                 if let Some(anchor) = anchor.filter(|_| running.counter.has_news) {
                     write(&snapshot, draft, anchor_key(oid), ScopeId::GLOBAL, &anchor)?;
                 }
-                let marked_until = if needs_mark { running.mark(oid, scope, &snapshot, draft)? } else { 0 };
-                news.push(Told { sequence: oid, anchor, marked_until, turns: running.turns });
+                let marked_until = if needs_mark {
+                    running.mark(oid, scope, &snapshot, draft)?
+                } else {
+                    0
+                };
+                news.push(Told {
+                    sequence: oid,
+                    anchor,
+                    marked_until,
+                    turns: running.turns,
+                });
             }
         }
         Ok(News(news))
@@ -267,8 +323,20 @@ impl Sequences {
 
     /// Records what became of a commit's news.
     pub fn settle(&self, news: News, is_committed: bool) {
-        for Told { sequence: oid, anchor, marked_until, turns } in news.0 {
-            let Some(running) = self.running.lock().get(&oid).cloned().filter(|_| is_committed) else {
+        for Told {
+            sequence: oid,
+            anchor,
+            marked_until,
+            turns,
+        } in news.0
+        {
+            let Some(running) = self
+                .running
+                .lock()
+                .get(&oid)
+                .cloned()
+                .filter(|_| is_committed)
+            else {
                 self.waiting.lock().insert(oid);
                 continue;
             };
@@ -282,12 +350,22 @@ impl Sequences {
 
     /// Saves every counter where it stands, so that the next run leaves no gap.
     pub fn save_exactly(&self, store: &Store) -> Result<()> {
-        let all: BTreeMap<_, _> =
-            self.running.lock().iter().map(|(oid, running)| (*oid, Arc::clone(running))).collect();
+        let all: BTreeMap<_, _> = self
+            .running
+            .lock()
+            .iter()
+            .map(|(oid, running)| (*oid, Arc::clone(running)))
+            .collect();
         // Held until the write is done, or a value could be taken and saved, and then that save be overwritten.
-        let mut held: Vec<_> = all.iter().map(|(oid, running)| (*oid, running.lock())).collect();
+        let mut held: Vec<_> = all
+            .iter()
+            .map(|(oid, running)| (*oid, running.lock()))
+            .collect();
         let mut draft = store.draft(&store.snapshot());
-        for (oid, running) in held.iter_mut().filter(|(_, running)| running.saved_until > running.taken) {
+        for (oid, running) in held
+            .iter_mut()
+            .filter(|(_, running)| running.saved_until > running.taken)
+        {
             running.saved_until = running.taken;
             running.put(*oid, 0, &mut draft);
         }
@@ -305,7 +383,11 @@ impl Subject<'_> {
             .flat_map(|table| &table.columns)
             .filter(|column| column.data_type.base().is_integer());
         columns.filter(move |column| {
-            sequence.owner == Some(column.oid) || column.default.as_ref().is_some_and(|it| it.contains(&mention))
+            sequence.owner == Some(column.oid)
+                || column
+                    .default
+                    .as_ref()
+                    .is_some_and(|it| it.contains(&mention))
         })
     }
 
@@ -319,7 +401,10 @@ impl Subject<'_> {
             data_type if data_type.is(&Type::INT4) => i32::MAX.into(),
             _ => i64::MAX,
         };
-        Lanes::new(self.sequence, self.columns().map(max).min().unwrap_or(i64::MAX))
+        Lanes::new(
+            self.sequence,
+            self.columns().map(max).min().unwrap_or(i64::MAX),
+        )
     }
 }
 
@@ -333,10 +418,27 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// A peer may have written anything, and what makes no sense counts as nothing.
 fn read<T: DeserializeOwned>(snapshot: &Snapshot, key: RowKey) -> Result<Option<T>> {
-    Ok(snapshot.document(key).map_err(from_store)?.value(ColumnId::FIRST_USER).and_then(|bytes| decode(bytes).ok()))
+    Ok(snapshot
+        .document(key)
+        .map_err(from_store)?
+        .value(ColumnId::FIRST_USER)
+        .and_then(|bytes| decode(bytes).ok()))
 }
 
-fn write(snapshot: &Snapshot, draft: &mut Draft, key: RowKey, scope: ScopeId, value: &impl Serialize) -> Result<()> {
+fn write(
+    snapshot: &Snapshot,
+    draft: &mut Draft,
+    key: RowKey,
+    scope: ScopeId,
+    value: &impl Serialize,
+) -> Result<()> {
     let seen = snapshot.document(key).map_err(from_store)?;
-    draft.update(key, &seen, Location::of(scope), [(ColumnId::FIRST_USER, to_bytes(value))]).map_err(from_store)
+    draft
+        .update(
+            key,
+            &seen,
+            Location::of(scope),
+            [(ColumnId::FIRST_USER, to_bytes(value))],
+        )
+        .map_err(from_store)
 }

@@ -37,9 +37,14 @@ impl Footprint {
 
     /// `entry` is one that the row had before or has after the write.
     pub fn write(&mut self, table: Oid, entry: Option<&[u8]>) {
-        let known = self.writes.entry(table).or_insert_with(|| Some(BTreeSet::new()));
+        let known = self
+            .writes
+            .entry(table)
+            .or_insert_with(|| Some(BTreeSet::new()));
         match (known.as_mut(), entry) {
-            (Some(entries), Some(entry)) if entries.len() < DETAIL_MAX => drop(entries.insert(entry.to_vec())),
+            (Some(entries), Some(entry)) if entries.len() < DETAIL_MAX => {
+                drop(entries.insert(entry.to_vec()))
+            }
             _ => *known = None,
         }
     }
@@ -47,18 +52,28 @@ impl Footprint {
     /// Whether the transaction has looked where an entry with this key would be.
     pub fn has_read(&self, table: Oid, key: &[u8]) -> bool {
         let covers = |span: &Span| *span.start <= *key && *key < *span.end;
-        self.reads.get(&table).is_some_and(|spans| spans.as_ref().is_none_or(|spans| spans.iter().any(covers)))
+        self.reads
+            .get(&table)
+            .is_some_and(|spans| spans.as_ref().is_none_or(|spans| spans.iter().any(covers)))
     }
 
     fn reads_writes_of(&self, other: &Self) -> bool {
-        other.writes.iter().any(|(table, entries)| match (self.reads.get(table), entries) {
-            (None, _) => false,
-            (Some(Some(spans)), Some(entries)) => spans.iter().filter(|span| !span.is_empty()).any(|span| {
-                let bounds = (Bound::Included(&span.start[..]), Bound::Excluded(&span.end[..]));
-                entries.range::<[u8], _>(bounds).next().is_some()
-            }),
-            _ => true,
-        })
+        other
+            .writes
+            .iter()
+            .any(|(table, entries)| match (self.reads.get(table), entries) {
+                (None, _) => false,
+                (Some(Some(spans)), Some(entries)) => {
+                    spans.iter().filter(|span| !span.is_empty()).any(|span| {
+                        let bounds = (
+                            Bound::Included(&span.start[..]),
+                            Bound::Excluded(&span.end[..]),
+                        );
+                        entries.range::<[u8], _>(bounds).next().is_some()
+                    })
+                }
+                _ => true,
+            })
     }
 }
 
@@ -103,13 +118,20 @@ impl History {
         state.now += 1;
         let start = state.now;
         state.running.insert(start);
-        Participant { history: Arc::clone(self), start, footprint: Mutex::default() }
+        Participant {
+            history: Arc::clone(self),
+            start,
+            footprint: Mutex::default(),
+        }
     }
 }
 
 pub(crate) fn failure() -> Error {
-    error!(SERIALIZATION_FAILURE, "could not serialize access due to read/write dependencies among transactions")
-        .with_hint("The transaction might succeed if retried.")
+    error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access due to read/write dependencies among transactions"
+    )
+    .with_hint("The transaction might succeed if retried.")
 }
 
 impl State {
@@ -121,28 +143,48 @@ impl State {
     fn check(&self, start: Moment, footprint: &Footprint) -> Result<Option<Moment>> {
         // One that only read can take its place at its start, unless it saw the end of the chain.
         let heads_chain = |start, end, footprint: &Footprint, last_end| {
-            last_end <= if footprint.writes.is_empty() { start } else { end }
+            last_end
+                <= if footprint.writes.is_empty() {
+                    start
+                } else {
+                    end
+                }
         };
         let mut first_end = None;
-        for next in self.concurrent(start).filter(|other| footprint.reads_writes_of(&other.footprint)) {
-            if next.overlooked.is_some_and(|last_end| heads_chain(start, IN_FLIGHT, footprint, last_end)) {
+        for next in self
+            .concurrent(start)
+            .filter(|other| footprint.reads_writes_of(&other.footprint))
+        {
+            if next
+                .overlooked
+                .is_some_and(|last_end| heads_chain(start, IN_FLIGHT, footprint, last_end))
+            {
                 return Err(failure());
             }
             let end = next.end.min(self.now);
             first_end = Some(first_end.map_or(end, |first: Moment| first.min(end)));
         }
         let is_head = |other: &Committed| {
-            first_end.is_some_and(|last_end| heads_chain(other.start, other.end, &other.footprint, last_end))
-                && other.footprint.reads_writes_of(footprint)
+            first_end.is_some_and(|last_end| {
+                heads_chain(other.start, other.end, &other.footprint, last_end)
+            }) && other.footprint.reads_writes_of(footprint)
         };
-        if self.concurrent(start).any(is_head) { Err(failure()) } else { Ok(first_end) }
+        if self.concurrent(start).any(is_head) {
+            Err(failure())
+        } else {
+            Ok(first_end)
+        }
     }
 }
 
 impl Participant {
     /// Fails if it is already certain that the transaction cannot commit.
     pub fn check(&self) -> Result<()> {
-        self.history.0.lock().check(self.start, &self.footprint.lock()).map(drop)
+        self.history
+            .0
+            .lock()
+            .check(self.start, &self.footprint.lock())
+            .map(drop)
     }
 
     /// Runs `write` unless the transaction must be refused.
@@ -152,12 +194,21 @@ impl Participant {
         let overlooked = state.check(self.start, &footprint)?;
         // This one may overtake those that are still being written.
         let now = state.now;
-        for other in state.committed.iter_mut().filter(|other| other.end == IN_FLIGHT) {
+        for other in state
+            .committed
+            .iter_mut()
+            .filter(|other| other.end == IN_FLIGHT)
+        {
             if other.footprint.reads_writes_of(&footprint) {
                 other.overlooked.get_or_insert(now);
             }
         }
-        state.committed.push(Committed { start: self.start, end: IN_FLIGHT, footprint, overlooked });
+        state.committed.push(Committed {
+            start: self.start,
+            end: IN_FLIGHT,
+            footprint,
+            overlooked,
+        });
         drop(state);
 
         // Even after an error the writes may be visible, so they are remembered either way.
@@ -165,7 +216,11 @@ impl Participant {
         let mut state = self.history.0.lock();
         state.now += 1;
         let now = state.now;
-        state.committed.iter_mut().filter(|it| it.start == self.start).for_each(|committed| committed.end = now);
+        state
+            .committed
+            .iter_mut()
+            .filter(|it| it.start == self.start)
+            .for_each(|committed| committed.end = now);
         written
     }
 }

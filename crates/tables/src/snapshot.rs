@@ -66,7 +66,11 @@ impl Snapshot {
         interrupt: &Arc<Interrupt>,
         interpreter: Option<Arc<dyn Interpreter>>,
     ) -> Self {
-        let reader = Arc::new(Reader { interpreter, interrupt: Arc::clone(interrupt), ..Reader::default() });
+        let reader = Arc::new(Reader {
+            interpreter,
+            interrupt: Arc::clone(interrupt),
+            ..Reader::default()
+        });
         Self {
             stored,
             is_pinned: false,
@@ -88,7 +92,9 @@ impl Snapshot {
     /// How many rows a table has, if that is known without reading them.
     pub fn count(&self, table: &Table) -> Option<u64> {
         self.remember(table, None);
-        self.log(table).is_none().then(|| self.stored.row_count(TableId(table.oid)))
+        self.log(table)
+            .is_none()
+            .then(|| self.stored.row_count(TableId(table.oid)))
     }
 
     /// The rows in a range of an index, in its order (then by row id) or the reverse.
@@ -125,26 +131,44 @@ impl Snapshot {
 
     /// The size to plan for: the committed rows, unless the transaction has itself written more.
     pub fn rough_rows(&self, table: &Table) -> u64 {
-        self.committed_rows(table).max(self.log(table).map_or(0, |log| log.lock().rows_written() as u64))
+        self.committed_rows(table).max(
+            self.log(table)
+                .map_or(0, |log| log.lock().rows_written() as u64),
+        )
     }
 
     /// `siding.check()`: every disagreement between rows, indexes and fingerprints.
     pub fn check(&self) -> Result<Vec<Disagreement>> {
-        let (database, catalog) = (self.reader.database.as_ref().expect("clients' snapshots have one"), self.catalog());
+        let (database, catalog) = (
+            self.reader
+                .database
+                .as_ref()
+                .expect("clients' snapshots have one"),
+            self.catalog(),
+        );
         let mut found = Vec::new();
         let report = |disagreement: siding_store::Disagreement| {
             let entry = disagreement.entry();
-            let oid = entry.and_then(|entry| entry.first_chunk().copied()).map(Oid::from_be_bytes);
-            let relation = oid.or(disagreement.row().map(|key| key.table.0)).and_then(|oid| catalog.relation(oid));
+            let oid = entry
+                .and_then(|entry| entry.first_chunk().copied())
+                .map(Oid::from_be_bytes);
+            let relation = oid
+                .or(disagreement.row().map(|key| key.table.0))
+                .and_then(|oid| catalog.relation(oid));
             found.push(Disagreement {
-                object: relation.map_or("store", |relation| relation.name()).to_owned(),
+                object: relation
+                    .map_or("store", |relation| relation.name())
+                    .to_owned(),
                 row_id: entry
                     .and_then(|entry| Some(keys::split(entry).ok()?.1))
                     .or(disagreement.row().map(|key| key.row)),
                 problem: disagreement.to_string(),
             });
         };
-        database.store().check(&self.stored, report).map_err(from_store)?;
+        database
+            .store()
+            .check(&self.stored, report)
+            .map_err(from_store)?;
         Ok(found)
     }
 
@@ -166,7 +190,9 @@ impl Snapshot {
 
     pub(crate) fn take_spare(&self, index: Oid) -> Option<Box<siding_store::Reader>> {
         let mut spares = self.reader.spare_readers.lock();
-        let place = spares.iter().rposition(|spare| spare.is_for(&self.stored, index.to_be_bytes()))?;
+        let place = spares
+            .iter()
+            .rposition(|spare| spare.is_for(&self.stored, index.to_be_bytes()))?;
         spares.remove(place)
     }
 
@@ -181,7 +207,9 @@ impl Snapshot {
     /// False if it is known that no stored row of the table shows.
     pub(crate) fn has_stored_rows(&self, table: &Table) -> bool {
         self.stored.row_count(TableId(table.oid)) > 0
-            && self.log(table).is_none_or(|log| log.lock().truncation(self.tick).is_none())
+            && self
+                .log(table)
+                .is_none_or(|log| log.lock().truncation(self.tick).is_none())
     }
 
     /// The transaction's own last write of a row.
@@ -193,15 +221,23 @@ impl Snapshot {
         match self.own_write(table, row) {
             Some(write) => Ok((!write.deleted).then_some(write.version)),
             None if !self.has_stored_rows(table) => Ok(None),
-            None => {
-                self.stored.with_row(table.key(row), |record| RowVersion::stored(record.0.into())).map_err(from_store)
-            }
+            None => self
+                .stored
+                .with_row(table.key(row), |record| RowVersion::stored(record.0.into()))
+                .map_err(from_store),
         }
     }
 
     /// A row with the wanted columns, and NULL for the others.
-    pub(crate) fn row(&self, table: &Arc<Table>, row: RowId, columns: &[usize]) -> Result<Option<Vec<Value>>> {
-        self.version(table, row)?.map(|version| Decoder::new(table, columns).row(&version)).transpose()
+    pub(crate) fn row(
+        &self,
+        table: &Arc<Table>,
+        row: RowId,
+        columns: &[usize],
+    ) -> Result<Option<Vec<Value>>> {
+        self.version(table, row)?
+            .map(|version| Decoder::new(table, columns).row(&version))
+            .transpose()
     }
 
     /// The rows that have this whole key of an index.
@@ -218,7 +254,9 @@ impl Snapshot {
 
     /// The first row that has the key which a child points to.
     pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
-        self.rows_with_key(link.parent, link.index.oid, key)?.next().transpose()
+        self.rows_with_key(link.parent, link.index.oid, key)?
+            .next()
+            .transpose()
     }
 
     /// The rows that point to a parent with these referenced values.
@@ -229,7 +267,9 @@ impl Snapshot {
     ) -> Result<impl Iterator<Item = Result<RowId>> + use<'a>> {
         let wanted = link.key_of(referenced);
         let mut scan = match link.child_range(referenced) {
-            Some((index, range)) => self.scan_index(link.child, index, &range, false, &link.key.columns)?,
+            Some((index, range)) => {
+                self.scan_index(link.child, index, &range, false, &link.key.columns)?
+            }
             None => self.scan(link.child, &link.key.columns)?,
         };
         let (mut row, mut key) = (link.child.empty_row(), Vec::new());

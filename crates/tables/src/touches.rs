@@ -36,7 +36,10 @@ impl Touches {
         let state = &mut *self.0.lock();
         state.now += 1;
         state.watchers.insert(state.now);
-        Watcher { touches: Arc::clone(self), start: state.now }
+        Watcher {
+            touches: Arc::clone(self),
+            start: state.now,
+        }
     }
 
     /// To be called after the commit, while the rows are still locked.
@@ -46,7 +49,9 @@ impl Touches {
         }
         let state = &mut *self.0.lock();
         if !state.watchers.is_empty() {
-            state.rows.extend(rows.into_iter().map(|row| (row, state.now)));
+            state
+                .rows
+                .extend(rows.into_iter().map(|row| (row, state.now)));
         }
     }
 }
@@ -54,7 +59,12 @@ impl Touches {
 impl Watcher {
     /// Whether the row was touched since the transaction began.
     pub fn has_missed(&self, row: RowId) -> bool {
-        self.touches.0.lock().rows.get(&row).is_some_and(|moment| *moment >= self.start)
+        self.touches
+            .0
+            .lock()
+            .rows
+            .get(&row)
+            .is_some_and(|moment| *moment >= self.start)
     }
 }
 
@@ -64,7 +74,9 @@ impl Drop for Watcher {
         state.watchers.remove(&self.start);
         match state.watchers.first() {
             None => state.rows = HashMap::default(),
-            Some(&oldest) if oldest > self.start => state.rows.retain(|_, moment| *moment >= oldest),
+            Some(&oldest) if oldest > self.start => {
+                state.rows.retain(|_, moment| *moment >= oldest)
+            }
             Some(_) => {}
         }
     }

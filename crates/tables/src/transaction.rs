@@ -110,11 +110,27 @@ pub struct Savepoint {
 
 impl Transaction {
     pub(crate) fn new(connection: Connection, isolation: Isolation) -> Self {
-        let (database, interrupt) = (Some(Arc::clone(&connection.0.database)), Arc::clone(connection.interrupt()));
+        let (database, interrupt) = (
+            Some(Arc::clone(&connection.0.database)),
+            Arc::clone(connection.interrupt()),
+        );
         let interpreter = connection.0.database.checker.interpreter();
-        let reader = Arc::new(Reader { database, interpreter, interrupt, ..Reader::default() });
+        let reader = Arc::new(Reader {
+            database,
+            interpreter,
+            interrupt,
+            ..Reader::default()
+        });
         let start = connection.0.state.lock().tick;
-        Self { connection, reader, state: Mutex::new(State { start, isolation, ..State::default() }) }
+        Self {
+            connection,
+            reader,
+            state: Mutex::new(State {
+                start,
+                isolation,
+                ..State::default()
+            }),
+        }
     }
 
     /// Rolls back unless the transaction is over, and becomes the connection's next one. A procedure commits while its
@@ -123,7 +139,11 @@ impl Transaction {
         self.roll_back();
         self.reader.built.clear();
         let start = self.connection.0.state.lock().tick;
-        *self.state.lock() = State { start, isolation, ..State::default() };
+        *self.state.lock() = State {
+            start,
+            isolation,
+            ..State::default()
+        };
     }
 
     fn start(&self) -> Tick {
@@ -146,7 +166,10 @@ impl Transaction {
     pub fn set_isolation(&self, isolation: Isolation) -> Result<()> {
         let mut state = self.state.lock();
         if state.has_read && state.isolation != isolation {
-            bail!(ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            );
         }
         state.isolation = isolation;
         Ok(())
@@ -159,22 +182,41 @@ impl Transaction {
         if state.definitions.is_empty() {
             return committed;
         }
-        state.catalog.take_if(|(version, _)| *version != committed.version());
-        let changes = state.definitions.iter().map(|(_, oid, cells)| (*oid, cells));
-        Arc::clone(&state.catalog.get_or_insert_with(|| (committed.version(), Arc::new(committed.with(changes)))).1)
+        state
+            .catalog
+            .take_if(|(version, _)| *version != committed.version());
+        let changes = state
+            .definitions
+            .iter()
+            .map(|(_, oid, cells)| (*oid, cells));
+        Arc::clone(
+            &state
+                .catalog
+                .get_or_insert_with(|| (committed.version(), Arc::new(committed.with(changes))))
+                .1,
+        )
     }
 
     /// What a statement that starts now reads: this transaction's writes so far, and none that follow.
     pub fn snapshot(&self) -> Snapshot {
         let state = &mut *self.state.lock();
-        if !std::mem::replace(&mut state.has_read, true) && state.isolation != Isolation::ReadCommitted {
+        if !std::mem::replace(&mut state.has_read, true)
+            && state.isolation != Isolation::ReadCommitted
+        {
             let is_serializable = state.isolation == Isolation::Serializable;
             state.participant = is_serializable.then(|| Arc::new(self.database().history.join()));
             state.watcher = Some(self.database().touches.watch());
             state.pinned = Some(self.database().store().snapshot());
         }
-        let stored = state.pinned.clone().unwrap_or_else(|| self.database().store().snapshot());
-        let dismissed = state.dismissed.iter().map(|(_, dismissal)| dismissal.key.row).collect();
+        let stored = state
+            .pinned
+            .clone()
+            .unwrap_or_else(|| self.database().store().snapshot());
+        let dismissed = state
+            .dismissed
+            .iter()
+            .map(|(_, dismissal)| dismissal.key.row)
+            .collect();
         Snapshot {
             is_pinned: state.pinned.is_some(),
             participant: state.participant.clone(),
@@ -186,14 +228,20 @@ impl Transaction {
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
     fn latest(&self) -> Snapshot {
         let stored = self.database().store().snapshot();
-        self.state.lock().first_checked.get_or_insert_with(|| stored.clone());
+        self.state
+            .lock()
+            .first_checked
+            .get_or_insert_with(|| stored.clone());
         self.overlay(stored)
     }
 
     /// The transaction's own view, if that can be older than [`Self::latest`].
     fn pinned(&self) -> Option<Snapshot> {
         let stored = self.state.lock().pinned.clone()?;
-        Some(Snapshot { is_pinned: true, ..self.overlay(stored) })
+        Some(Snapshot {
+            is_pinned: true,
+            ..self.overlay(stored)
+        })
     }
 
     fn overlay(&self, stored: siding_store::Snapshot) -> Snapshot {
@@ -217,7 +265,11 @@ impl Transaction {
 
     pub fn savepoint(&self) -> Savepoint {
         let state = self.state.lock();
-        Savepoint { tick: self.connection.0.state.lock().tick, locks: state.locks.len(), timing: state.timing.clone() }
+        Savepoint {
+            tick: self.connection.0.state.lock().tick,
+            locks: state.locks.len(),
+            timing: state.timing.clone(),
+        }
     }
 
     /// Undoes writes, schema changes and locks. The savepoint stays good; later ones do not.
@@ -256,7 +308,11 @@ impl Transaction {
         }
         self.connection.0.end_transaction();
         let mut state = self.state.lock();
-        *state = State { is_over: true, isolation: state.isolation, ..State::default() };
+        *state = State {
+            is_over: true,
+            isolation: state.isolation,
+            ..State::default()
+        };
     }
 
     /// Ends the transaction and undoes it, as dropping it does.

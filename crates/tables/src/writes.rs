@@ -41,7 +41,11 @@ pub(crate) struct RowVersion {
 }
 
 /// Appends a cell to a list of changes. `write` appends its value.
-pub(crate) fn push_change(changes: &mut Vec<u8>, column: ColumnId, write: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn push_change(
+    changes: &mut Vec<u8>,
+    column: ColumnId,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
     changes.extend_from_slice(&column.0.to_le_bytes());
     changes.extend_from_slice(&[0; 4]);
     let start = changes.len();
@@ -62,7 +66,10 @@ pub(crate) fn read_changes(mut changes: &[u8]) -> impl Iterator<Item = (ColumnId
 
 impl RowVersion {
     pub fn stored(record: Arc<[u8]>) -> Self {
-        Self { base: Some(record), changes: None }
+        Self {
+            base: Some(record),
+            changes: None,
+        }
     }
 
     pub fn changes(&self) -> impl Iterator<Item = (ColumnId, &[u8])> {
@@ -77,21 +84,32 @@ impl RowVersion {
                 push_change(changes, column, |out| out.extend_from_slice(value));
             }
         }
-        Self { base: self.base.clone(), changes: (!changes.is_empty()).then(|| changes[..].into()) }
+        Self {
+            base: self.base.clone(),
+            changes: (!changes.is_empty()).then(|| changes[..].into()),
+        }
     }
 
     /// The value of a cell that the transaction has written.
     pub fn change(&self, column: ColumnId) -> Option<&[u8]> {
-        self.changes().find(|(changed, _)| *changed == column).map(|(_, value)| value)
+        self.changes()
+            .find(|(changed, _)| *changed == column)
+            .map(|(_, value)| value)
     }
 
     /// The document that the transaction saw, which is empty for a new row.
     pub fn seen(&self) -> Result<Document> {
-        self.base.as_ref().map_or(Ok(Document::default()), |base| Record(base).document().map_err(from_store))
+        self.base.as_ref().map_or(Ok(Document::default()), |base| {
+            Record(base).document().map_err(from_store)
+        })
     }
 
     fn memory_size(&self) -> usize {
-        [&self.base, &self.changes].into_iter().flatten().map(|bytes| 16 + bytes.len()).sum()
+        [&self.base, &self.changes]
+            .into_iter()
+            .flatten()
+            .map(|bytes| 16 + bytes.len())
+            .sum()
     }
 }
 
@@ -100,7 +118,8 @@ impl CellSource for RowVersion {
         if let Some(base) = &self.base {
             Record(base).visit_cells(last, visit)?;
         }
-        self.changes().for_each(|(column, value)| visit(column, value));
+        self.changes()
+            .for_each(|(column, value)| visit(column, value));
         Ok(())
     }
 }
@@ -147,7 +166,15 @@ const WRITE_OVERHEAD: usize = 320;
 impl TableWrites {
     pub fn new(table: &Arc<Table>) -> Self {
         let (log, latest, truncations, indexes) = Default::default();
-        Self { table: Arc::clone(table), log, latest, truncations, indexes, memory_size: 0, compacted_len: 0 }
+        Self {
+            table: Arc::clone(table),
+            log,
+            latest,
+            truncations,
+            indexes,
+            memory_size: 0,
+            compacted_len: 0,
+        }
     }
 
     pub fn memory_size(&self) -> usize {
@@ -157,7 +184,13 @@ impl TableWrites {
     pub fn push(&mut self, row: RowId, tick: Tick, version: RowVersion, deleted: bool) {
         let place = u32::try_from(self.log.len()).expect("memory runs out first");
         self.memory_size += WRITE_OVERHEAD + version.memory_size();
-        self.log.push(Write { row, tick, version, deleted, previous: self.latest.insert(row, place) });
+        self.log.push(Write {
+            row,
+            tick,
+            version,
+            deleted,
+            previous: self.latest.insert(row, place),
+        });
     }
 
     pub fn truncate(&mut self, tick: Tick) {
@@ -174,12 +207,17 @@ impl TableWrites {
                 None => self.latest.remove(&write.row),
             };
         }
-        self.indexes.iter_mut().for_each(|index| index.covered = index.covered.min(self.log.len()));
+        self.indexes
+            .iter_mut()
+            .for_each(|index| index.covered = index.covered.min(self.log.len()));
     }
 
     /// The last TRUNCATE before `tick`.
     pub fn truncation(&self, tick: Tick) -> Option<Tick> {
-        self.truncations.iter().copied().rfind(|truncation| *truncation < tick)
+        self.truncations
+            .iter()
+            .copied()
+            .rfind(|truncation| *truncation < tick)
     }
 
     /// The last write of a row that a statement at `tick` sees.
@@ -192,12 +230,17 @@ impl TableWrites {
         while write.tick >= tick {
             write = &self.log[write.previous? as usize];
         }
-        self.truncation(tick).is_none_or(|truncation| truncation < write.tick).then_some(write)
+        self.truncation(tick)
+            .is_none_or(|truncation| truncation < write.tick)
+            .then_some(write)
     }
 
     /// [`Self::get`] for each row after `after`, in the order of their ids.
     pub fn rows(&self, after: Option<RowId>, tick: Tick) -> impl Iterator<Item = &Write> {
-        let rest = self.latest.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let rest = self.latest.range((
+            after.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        ));
         rest.filter_map(move |(_, place)| self.visible(*place, tick))
     }
 
@@ -239,7 +282,11 @@ impl TableWrites {
         let layout = &table.layout.indexes[place];
         let decoder = || Decoder::new(table, &layout.inputs);
         let row = || vec![Value::Null; table.columns.len()];
-        let Some(slot) = self.indexes.iter().position(|index| index.signature == layout.signature) else {
+        let Some(slot) = self
+            .indexes
+            .iter()
+            .position(|index| index.signature == layout.signature)
+        else {
             let (signature, entries) = (layout.signature, BTreeSet::new());
             self.indexes.push(IndexEntries {
                 signature,
@@ -260,7 +307,14 @@ impl TableWrites {
 
     fn find_entry(
         &self,
-        IndexEntries { covered, entries, decoder, row, key, .. }: &mut IndexEntries,
+        IndexEntries {
+            covered,
+            entries,
+            decoder,
+            row,
+            key,
+            ..
+        }: &mut IndexEntries,
         index: &Index,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
         backwards: bool,
@@ -280,7 +334,11 @@ impl TableWrites {
         *covered = self.log.len();
 
         let mut range = entries.range::<[u8], _>(bounds);
-        while let Some(entry) = if backwards { range.next_back() } else { range.next() } {
+        while let Some(entry) = if backwards {
+            range.next_back()
+        } else {
+            range.next()
+        } {
             if let Some(write) = self.get(keys::split(entry)?.1, tick)
                 && entry_of(write, key)?
                 && **entry == **key

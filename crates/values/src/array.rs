@@ -33,7 +33,10 @@ impl Dimension {
 
     /// The dimension from one subscript to another, which are 32-bit integers.
     pub(crate) fn spanning(lower: i64, upper: i64) -> Self {
-        Self { lower: lower as i32, length: (upper - lower + 1).max(0) as usize }
+        Self {
+            lower: lower as i32,
+            length: (upper - lower + 1).max(0) as usize,
+        }
     }
 }
 
@@ -56,32 +59,64 @@ impl Array {
     }
 
     fn starting_at(lower: i32, elements: Vec<Value>) -> Self {
-        let dimension = (!elements.is_empty()).then_some(Dimension { lower, length: elements.len() });
-        Self { dimensions: dimension.into_iter().collect(), elements, ..Self::default() }
+        let dimension = (!elements.is_empty()).then_some(Dimension {
+            lower,
+            length: elements.len(),
+        });
+        Self {
+            dimensions: dimension.into_iter().collect(),
+            elements,
+            ..Self::default()
+        }
     }
 
     /// The number of elements in an array of these dimensions, if such an array is allowed.
     pub(crate) fn size(dimensions: &[Dimension]) -> Result<usize> {
         if dimensions.len() > MAX_DIMENSIONS {
             let count = dimensions.len();
-            bail!(PROGRAM_LIMIT_EXCEEDED, "number of array dimensions ({count}) exceeds the maximum allowed (6)");
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "number of array dimensions ({count}) exceeds the maximum allowed (6)"
+            );
         }
         let first = usize::from(!dimensions.is_empty());
-        let size = dimensions.iter().fold(first, |size, dimension| size.saturating_mul(dimension.length));
-        if size > MAX_ELEMENTS || dimensions.iter().any(|dimension| dimension.length > MAX_ELEMENTS) {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "array size exceeds the maximum allowed ({MAX_ELEMENTS})");
+        let size = dimensions.iter().fold(first, |size, dimension| {
+            size.saturating_mul(dimension.length)
+        });
+        if size > MAX_ELEMENTS
+            || dimensions
+                .iter()
+                .any(|dimension| dimension.length > MAX_ELEMENTS)
+        {
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "array size exceeds the maximum allowed ({MAX_ELEMENTS})"
+            );
         }
-        if let Some(dimension) = dimensions.iter().find(|dimension| dimension.upper() >= i32::MAX.into()) {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "array lower bound is too large: {}", dimension.lower);
+        if let Some(dimension) = dimensions
+            .iter()
+            .find(|dimension| dimension.upper() >= i32::MAX.into())
+        {
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "array lower bound is too large: {}",
+                dimension.lower
+            );
         }
         Ok(size)
     }
 
     pub fn with_dimensions(dimensions: &[Dimension], elements: Vec<Value>) -> Result<Self> {
         match Self::size(dimensions)? {
-            size if size != elements.len() => Err(bad_subscript("array dimensions do not match its elements")),
+            size if size != elements.len() => {
+                Err(bad_subscript("array dimensions do not match its elements"))
+            }
             0 => Ok(Self::default()),
-            _ => Ok(Self { dimensions: dimensions.into(), elements, ..Self::default() }),
+            _ => Ok(Self {
+                dimensions: dimensions.into(),
+                elements,
+                ..Self::default()
+            }),
         }
     }
 
@@ -90,14 +125,28 @@ impl Array {
         let shape = |row| Value::as_array(row).map_or(&[][..], Self::dimensions);
         let inner = rows.first().map(shape).unwrap_or_default();
         if rows.iter().any(|row| shape(row) != inner) {
-            return Err(bad_subscript("multidimensional arrays must have array expressions with matching dimensions"));
+            return Err(bad_subscript(
+                "multidimensional arrays must have array expressions with matching dimensions",
+            ));
         }
         if inner.is_empty() {
             return Ok(Self::default());
         }
-        let dimensions = [&[Dimension { lower: 1, length: rows.len() }], inner].concat();
+        let dimensions = [
+            &[Dimension {
+                lower: 1,
+                length: rows.len(),
+            }],
+            inner,
+        ]
+        .concat();
         Self::size(&dimensions)?;
-        let elements = rows.iter().filter_map(Value::as_array).flat_map(Self::elements).cloned().collect();
+        let elements = rows
+            .iter()
+            .filter_map(Value::as_array)
+            .flat_map(Self::elements)
+            .cloned()
+            .collect();
         Self::with_dimensions(&dimensions, elements)
     }
 
@@ -133,34 +182,52 @@ impl Array {
         if subscripts.len() != self.dimensions.len() || subscripts.is_empty() {
             return None;
         }
-        self.dimensions.iter().zip(subscripts).try_fold(0, |position, (dimension, subscript)| {
-            let offset = usize::try_from(subscript - i64::from(dimension.lower)).ok()?;
-            (offset < dimension.length).then_some(position * dimension.length + offset)
-        })
+        self.dimensions
+            .iter()
+            .zip(subscripts)
+            .try_fold(0, |position, (dimension, subscript)| {
+                let offset = usize::try_from(subscript - i64::from(dimension.lower)).ok()?;
+                (offset < dimension.length).then_some(position * dimension.length + offset)
+            })
     }
 
     pub(crate) fn get(&self, subscripts: &[i64]) -> Option<&Value> {
-        self.position(subscripts).map(|position| &self.elements[position])
+        self.position(subscripts)
+            .map(|position| &self.elements[position])
     }
 
     /// The positions of the elements of a part that lies within the array, in row order.
     fn positions(&self, part: &[Dimension]) -> Vec<usize> {
-        self.dimensions.iter().zip(part).fold(vec![0], |outer, (dimension, part)| {
-            let first = part.lower.abs_diff(dimension.lower) as usize;
-            let offsets = first..first + part.length;
-            outer
-                .iter()
-                .flat_map(|outer| offsets.clone().map(move |offset| outer * dimension.length + offset))
-                .collect()
-        })
+        self.dimensions
+            .iter()
+            .zip(part)
+            .fold(vec![0], |outer, (dimension, part)| {
+                let first = part.lower.abs_diff(dimension.lower) as usize;
+                let offsets = first..first + part.length;
+                outer
+                    .iter()
+                    .flat_map(|outer| {
+                        offsets
+                            .clone()
+                            .map(move |offset| outer * dimension.length + offset)
+                    })
+                    .collect()
+            })
     }
 
     /// The part that the bounds name, whether or not it lies within the array.
     fn part(&self, bounds: &[Bounds]) -> Vec<(i64, i64)> {
-        let ends = self.dimensions.iter().enumerate().map(|(index, dimension)| {
-            let (lower, upper) = bounds.get(index).copied().unwrap_or_default();
-            (lower.unwrap_or(dimension.lower.into()), upper.unwrap_or(dimension.upper()))
-        });
+        let ends = self
+            .dimensions
+            .iter()
+            .enumerate()
+            .map(|(index, dimension)| {
+                let (lower, upper) = bounds.get(index).copied().unwrap_or_default();
+                (
+                    lower.unwrap_or(dimension.lower.into()),
+                    upper.unwrap_or(dimension.upper()),
+                )
+            });
         ends.collect()
     }
 
@@ -168,11 +235,20 @@ impl Array {
         let clip = |((lower, upper), own): ((i64, i64), &Dimension)| {
             Dimension::spanning(lower.max(own.lower.into()), upper.min(own.upper()))
         };
-        let mut part: Vec<_> = self.part(bounds).into_iter().zip(&self.dimensions).map(clip).collect();
+        let mut part: Vec<_> = self
+            .part(bounds)
+            .into_iter()
+            .zip(&self.dimensions)
+            .map(clip)
+            .collect();
         if bounds.len() > part.len() || Self::size(&part)? == 0 {
             return Ok(Self::default());
         }
-        let elements = self.positions(&part).into_iter().map(|position| self.elements[position].clone()).collect();
+        let elements = self
+            .positions(&part)
+            .into_iter()
+            .map(|position| self.elements[position].clone())
+            .collect();
         part.iter_mut().for_each(|dimension| dimension.lower = 1);
         Self::with_dimensions(&part, elements)
     }
@@ -180,15 +256,24 @@ impl Array {
     /// Replaces a slice. An empty or one-dimensional array grows to hold it, with NULLs in any gap.
     pub(crate) fn assign(&mut self, bounds: &[Bounds], source: &[Value]) -> Result<()> {
         let ends = match self.dimensions.len() {
-            0 => bounds.iter().map(|(lower, upper)| lower.zip(*upper)).collect::<Option<_>>(),
-            count if bounds.len() > count => return Err(bad_subscript("wrong number of array subscripts")),
+            0 => bounds
+                .iter()
+                .map(|(lower, upper)| lower.zip(*upper))
+                .collect::<Option<_>>(),
+            count if bounds.len() > count => {
+                return Err(bad_subscript("wrong number of array subscripts"));
+            }
             _ => Some(self.part(bounds)),
         };
-        let ends = ends.ok_or_else(|| bad_subscript("array slice subscript must provide both boundaries"))?;
+        let ends = ends
+            .ok_or_else(|| bad_subscript("array slice subscript must provide both boundaries"))?;
         if ends.iter().any(|(lower, upper)| upper < lower) {
             return Err(bad_subscript("upper bound cannot be less than lower bound"));
         }
-        let part: Vec<_> = ends.into_iter().map(|(lower, upper)| Dimension::spanning(lower, upper)).collect();
+        let part: Vec<_> = ends
+            .into_iter()
+            .map(|(lower, upper)| Dimension::spanning(lower, upper))
+            .collect();
         if source.len() < Self::size(&part)? {
             return Err(bad_subscript("source array too small"));
         }
@@ -204,13 +289,22 @@ impl Array {
         match &mut self.dimensions[..] {
             [] => *self = Self::with_dimensions(part, vec![Value::Null; Self::size(part)?])?,
             [own] => {
-                let grown = Dimension::spanning(own.lower.min(part[0].lower).into(), own.upper().max(part[0].upper()));
+                let grown = Dimension::spanning(
+                    own.lower.min(part[0].lower).into(),
+                    own.upper().max(part[0].upper()),
+                );
                 let size = Self::size(&[grown])?;
-                self.elements.splice(..0, vec![Value::Null; own.lower.abs_diff(grown.lower) as usize]);
+                self.elements.splice(
+                    ..0,
+                    vec![Value::Null; own.lower.abs_diff(grown.lower) as usize],
+                );
                 self.elements.resize(size, Value::Null);
                 *own = grown;
             }
-            own if own.iter().zip(part).all(|(own, part)| own.lower <= part.lower && part.upper() <= own.upper()) => {}
+            own if own
+                .iter()
+                .zip(part)
+                .all(|(own, part)| own.lower <= part.lower && part.upper() <= own.upper()) => {}
             _ => return Err(bad_subscript("array subscript out of range")),
         }
         Ok(())
@@ -220,7 +314,10 @@ impl Array {
 impl Ord for Array {
     fn cmp(&self, other: &Self) -> Ordering {
         let (left, right) = (self.dimensions.iter(), other.dimensions.iter());
-        let (length, lower) = (|dimension: &Dimension| dimension.length, |dimension: &Dimension| dimension.lower);
+        let (length, lower) = (
+            |dimension: &Dimension| dimension.length,
+            |dimension: &Dimension| dimension.lower,
+        );
         (self.elements.cmp(&other.elements))
             .then(left.len().cmp(&right.len()))
             .then_with(|| left.clone().map(length).cmp(right.clone().map(length)))

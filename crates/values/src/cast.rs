@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 
 pub(crate) use convert::{byte_of, constrain, convert, fit_float, fit_integer, single_byte};
 
-use crate::{BUILTIN_TYPES, Category, Context, Error, Result, Type, Value, Volatility, bail, error, oid};
+use crate::{
+    BUILTIN_TYPES, Category, Context, Error, Result, Type, Value, Volatility, bail, error, oid,
+};
 
 /// How strongly a cast must be asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,19 +33,40 @@ pub struct BuiltinCast {
 /// The casts between built-in types, apart from those of arrays and those through text.
 pub fn builtin_casts() -> &'static [BuiltinCast] {
     static CASTS: LazyLock<Vec<BuiltinCast>> = LazyLock::new(|| {
-        let types = || BUILTIN_TYPES.iter().filter_map(|builtin| Type::from_oid(builtin.oid));
+        let types = || {
+            BUILTIN_TYPES
+                .iter()
+                .filter_map(|builtin| Type::from_oid(builtin.oid))
+        };
         let cast = |(from, to): (Type, Type)| {
             let coercion = declared(&from, &to).filter(|_| !from.is(&to))?;
-            Some(BuiltinCast { source: from.oid(), target: to.oid(), coercion, relabels: relabels(&from, &to) })
+            Some(BuiltinCast {
+                source: from.oid(),
+                target: to.oid(),
+                coercion,
+                relabels: relabels(&from, &to),
+            })
         };
-        types().flat_map(|from| types().map(move |to| (from.clone(), to))).filter_map(cast).collect()
+        types()
+            .flat_map(|from| types().map(move |to| (from.clone(), to)))
+            .filter_map(cast)
+            .collect()
     });
     &CASTS
 }
 
 /// The place of a type among the numbers, which convert unasked only upwards.
 fn number_rank(ty: &Type) -> Option<usize> {
-    [oid::INT2, oid::INT4, oid::INT8, oid::NUMERIC, oid::FLOAT4, oid::FLOAT8].iter().position(|&oid| oid == ty.oid())
+    [
+        oid::INT2,
+        oid::INT4,
+        oid::INT8,
+        oid::NUMERIC,
+        oid::FLOAT4,
+        oid::FLOAT8,
+    ]
+    .iter()
+    .position(|&oid| oid == ty.oid())
 }
 
 /// The table of casts.
@@ -58,17 +81,21 @@ fn declared(from: &Type, to: &Type) -> Option<Coercion> {
         (INT2 | INT4 | INT8 | OID, _) if to.is_object_name() => Implicit,
         (_, OID) if from.is_object_name() => Implicit,
         (_, INT4 | INT8) if from.is_object_name() || from.oid() == OID => Assignment,
-        (REGPROC, REGPROCEDURE) | (REGPROCEDURE, REGPROC) | (REGOPER, REGOPERATOR) | (REGOPERATOR, REGOPER) => Implicit,
-        (TEXT | VARCHAR | BPCHAR, TEXT | VARCHAR | BPCHAR | NAME) | (NAME | CHAR | PG_NODE_TREE, TEXT) => Implicit,
+        (REGPROC, REGPROCEDURE)
+        | (REGPROCEDURE, REGPROC)
+        | (REGOPER, REGOPERATOR)
+        | (REGOPERATOR, REGOPER) => Implicit,
+        (TEXT | VARCHAR | BPCHAR, TEXT | VARCHAR | BPCHAR | NAME)
+        | (NAME | CHAR | PG_NODE_TREE, TEXT) => Implicit,
         (CITEXT, TEXT | VARCHAR) => Implicit,
         (HSTORE, JSON | JSONB) => Explicit,
         (NAME | CHAR, VARCHAR | BPCHAR) | (TEXT | VARCHAR | BPCHAR, CHAR) => Assignment,
         (BOOL | INET | CIDR, TEXT | VARCHAR | BPCHAR) => Assignment,
         (BOOL | CHAR, INT4) | (INT4, BOOL | CHAR) | (XID8, XID) => Explicit,
         (DATE, TIMESTAMP) | (DATE | TIMESTAMP, TIMESTAMPTZ) | (TIME, TIMETZ | INTERVAL) => Implicit,
-        (TIMESTAMP | TIMESTAMPTZ, DATE | TIME) | (TIMESTAMPTZ, TIMESTAMP | TIMETZ) | (TIMETZ | INTERVAL, TIME) => {
-            Assignment
-        }
+        (TIMESTAMP | TIMESTAMPTZ, DATE | TIME)
+        | (TIMESTAMPTZ, TIMESTAMP | TIMETZ)
+        | (TIMETZ | INTERVAL, TIME) => Assignment,
         (CIDR, INET) | (BIT, VARBIT) | (VARBIT, BIT) => Implicit,
         (INET, CIDR) | (JSON, JSONB) | (JSONB, JSON) => Assignment,
         (INT4 | INT8, BIT) | (BIT, INT4 | INT8) => Explicit,
@@ -110,12 +137,16 @@ pub(crate) fn relabels(from: &Type, to: &Type) -> bool {
         return from.is(to) && from.typmod() == to.typmod();
     }
     match (from.oid(), to.oid()) {
-        (INT2, INT4) | (INT2 | INT4 | OID, INT8) | (TEXT | VARCHAR | NAME | PG_NODE_TREE, TEXT | VARCHAR) => true,
+        (INT2, INT4)
+        | (INT2 | INT4 | OID, INT8)
+        | (TEXT | VARCHAR | NAME | PG_NODE_TREE, TEXT | VARCHAR) => true,
         (CIDR, INET) | (BIT, VARBIT) | (VARBIT, BIT) => true,
         _ if from.is_object_name() || from.oid() == OID => to.is_object_name() || to.oid() == OID,
         (_, RECORD) => to.fields().is_none() || from == to,
         _ => match (from.element(), to.element()) {
-            (Some(from_element), Some(to_element)) if !from.is(to) => relabels(&from_element, &to_element),
+            (Some(from_element), Some(to_element)) if !from.is(to) => {
+                relabels(&from_element, &to_element)
+            }
             _ => from.is(to),
         },
     }
@@ -141,7 +172,11 @@ pub(crate) fn volatility(from: &Type, to: &Type) -> Volatility {
         (TIMESTAMPTZ, _) | (_, TIMESTAMPTZ | TIMETZ) => true,
         _ => (is_text(from) && text_varies(to)) || (is_text(to) && text_varies(from)),
     };
-    if stable { Volatility::Stable } else { Volatility::Immutable }
+    if stable {
+        Volatility::Stable
+    } else {
+        Volatility::Immutable
+    }
 }
 
 pub(crate) fn cannot_cast(from: &Type, to: &Type) -> Error {
@@ -151,30 +186,56 @@ pub(crate) fn cannot_cast(from: &Type, to: &Type) -> Error {
 /// The type that `UNION`, `VALUES`, `CASE` and their like choose; `construct` names one of them for the error.
 pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &str) -> Result<Type> {
     let types: Vec<&Type> = types.into_iter().collect();
-    let Some(&first) = types.iter().find(|ty| !ty.is_unknown()) else { return Ok(Type::TEXT) };
+    let Some(&first) = types.iter().find(|ty| !ty.is_unknown()) else {
+        return Ok(Type::TEXT);
+    };
     if types.iter().all(|ty| ty.is(first)) {
         let same_modifier = types.iter().all(|ty| ty.typmod() == first.typmod());
-        return Ok(if same_modifier { first.clone() } else { first.without_typmod() });
+        return Ok(if same_modifier {
+            first.clone()
+        } else {
+            first.without_typmod()
+        });
     }
     let mut chosen = first.base();
-    for ty in types.iter().map(|ty| ty.base()).filter(|ty| !ty.is_unknown()) {
+    for ty in types
+        .iter()
+        .map(|ty| ty.base())
+        .filter(|ty| !ty.is_unknown())
+    {
         if ty.category() != chosen.category() && !(ty.is_record() && chosen.is_record()) {
-            bail!(DATATYPE_MISMATCH, "{construct} types {chosen} and {ty} cannot be matched");
+            bail!(
+                DATATYPE_MISMATCH,
+                "{construct} types {chosen} and {ty} cannot be matched"
+            );
         }
-        let widens = can_coerce(chosen, ty, Coercion::Implicit) && !can_coerce(ty, chosen, Coercion::Implicit);
+        let widens = can_coerce(chosen, ty, Coercion::Implicit)
+            && !can_coerce(ty, chosen, Coercion::Implicit);
         if widens && !chosen.is_preferred() {
             chosen = ty;
         }
     }
-    match types.iter().find(|ty| !can_coerce(ty, chosen, Coercion::Implicit)) {
-        Some(ty) => bail!(CANNOT_COERCE, "{construct} could not convert type {ty} to {chosen}"),
+    match types
+        .iter()
+        .find(|ty| !can_coerce(ty, chosen, Coercion::Implicit))
+    {
+        Some(ty) => bail!(
+            CANNOT_COERCE,
+            "{construct} could not convert type {ty} to {chosen}"
+        ),
         None => Ok(chosen.without_typmod()),
     }
 }
 
 impl Value {
     /// Casts at run time; 42846 if there is no cast at this level.
-    pub fn cast(self, from: &Type, to: &Type, coercion: Coercion, context: &dyn Context) -> Result<Value> {
+    pub fn cast(
+        self,
+        from: &Type,
+        to: &Type,
+        coercion: Coercion,
+        context: &dyn Context,
+    ) -> Result<Value> {
         if !can_coerce(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }

@@ -84,7 +84,11 @@ pub trait Context {
 
     /// The value of [`ExprKind::Parameter`](crate::ExprKind::Parameter).
     fn parameter(&self, index: usize) -> Result<Value> {
-        Err(crate::error!(UNDEFINED_PARAMETER, "there is no parameter ${}", index + 1))
+        Err(crate::error!(
+            UNDEFINED_PARAMETER,
+            "there is no parameter ${}",
+            index + 1
+        ))
     }
 
     /// The same without a clone, if the value is at hand.
@@ -118,7 +122,10 @@ pub trait Context {
     /// Runs a function whose body is [`Body::Host`](crate::Body::Host). One that returns a set gives it as a
     /// [`Value::Array`].
     fn call_host(&self, call: &Call) -> Result<Value> {
-        Err(Error::unsupported(format_args!("calling {} outside a session", call.function.name)))
+        Err(Error::unsupported(format_args!(
+            "calling {} outside a session",
+            call.function.name
+        )))
     }
 
     /// The session, for functions that a higher layer declares. See [`Call::host`].
@@ -128,12 +135,16 @@ pub trait Context {
 
     /// Reads a name as a value of `ty`, which is `regclass` or one of its kin.
     fn object_oid(&self, ty: &Type, _name: &str) -> Result<u32> {
-        Err(Error::unsupported(format_args!("reading a {ty} outside a session")))
+        Err(Error::unsupported(format_args!(
+            "reading a {ty} outside a session"
+        )))
     }
 
     /// The text of a value of `regclass` or one of its kin, or `None` if there is no such object.
     fn object_name(&self, ty: &Type, oid: u32) -> Option<String> {
-        Type::from_oid(oid).filter(|_| ty.is(&Type::REGTYPE)).map(|ty| ty.to_string())
+        Type::from_oid(oid)
+            .filter(|_| ty.is(&Type::REGTYPE))
+            .map(|ty| ty.to_string())
     }
 }
 

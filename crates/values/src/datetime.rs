@@ -50,7 +50,15 @@ pub(crate) const MONTH_NAMES: [&str; 12] = [
     "November",
     "December",
 ];
-pub(crate) const DAY_NAMES: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
+pub(crate) const DAY_NAMES: [&str; 7] = [
+    "Sunday",
+    "Monday",
+    "Tuesday",
+    "Wednesday",
+    "Thursday",
+    "Friday",
+    "Saturday",
+];
 
 /// A time of day with an offset from UTC.
 #[derive(Clone, Copy, Debug)]
@@ -89,12 +97,20 @@ const MARCH: i64 = 60;
 
 impl Civil {
     pub fn of(days: i64) -> Self {
-        let (era, day_of_era) = ((days - MARCH).div_euclid(ERA), (days - MARCH).rem_euclid(ERA));
-        let year = (day_of_era - day_of_era / 1460 + day_of_era / 36_524 - day_of_era / (ERA - 1)) / 365;
+        let (era, day_of_era) = (
+            (days - MARCH).div_euclid(ERA),
+            (days - MARCH).rem_euclid(ERA),
+        );
+        let year =
+            (day_of_era - day_of_era / 1460 + day_of_era / 36_524 - day_of_era / (ERA - 1)) / 365;
         let day_of_year = day_of_era - (365 * year + year / 4 - year / 100);
         let month = (5 * day_of_year + 2) / 153;
         let day = day_of_year - (153 * month + 2) / 5 + 1;
-        Self { year: 2000 + era * 400 + year + i64::from(month >= 10), month: (month + 2) % 12 + 1, day }
+        Self {
+            year: 2000 + era * 400 + year + i64::from(month >= 10),
+            month: (month + 2) % 12 + 1,
+            day,
+        }
     }
 
     pub fn days(self) -> i64 {
@@ -105,12 +121,19 @@ impl Civil {
     }
 
     pub fn new_year(year: i64) -> i64 {
-        Self { year, month: 1, day: 1 }.days()
+        Self {
+            year,
+            month: 1,
+            day: 1,
+        }
+        .days()
     }
 
     pub fn month_length(self) -> i64 {
         match self.month {
-            2 => 28 + i64::from(self.year % 4 == 0 && (self.year % 100 != 0 || self.year % 400 == 0)),
+            2 => {
+                28 + i64::from(self.year % 4 == 0 && (self.year % 100 != 0 || self.year % 400 == 0))
+            }
             4 | 6 | 9 | 11 => 30,
             _ => 31,
         }
@@ -127,8 +150,15 @@ impl Civil {
     /// The same day of another month, or that month's last.
     pub fn add_months(self, months: i64) -> Self {
         let months = self.year * 12 + self.month - 1 + months;
-        let moved = Self { year: months.div_euclid(12), month: months.rem_euclid(12) + 1, day: 1 };
-        Self { day: self.day.min(moved.month_length()), ..moved }
+        let moved = Self {
+            year: months.div_euclid(12),
+            month: months.rem_euclid(12) + 1,
+            day: 1,
+        };
+        Self {
+            day: self.day.min(moved.month_length()),
+            ..moved
+        }
     }
 }
 
@@ -170,14 +200,22 @@ pub(crate) fn out_of_range(what: &str) -> Error {
 }
 
 pub(crate) fn checked_date(days: i64) -> Result<i32> {
-    if (FIRST_DATE.into()..END_OF_DATES).contains(&days) { Ok(days as i32) } else { Err(out_of_range("date")) }
+    if (FIRST_DATE.into()..END_OF_DATES).contains(&days) {
+        Ok(days as i32)
+    } else {
+        Err(out_of_range("date"))
+    }
 }
 
 /// The timestamp so many days and microseconds after the epoch.
 pub(crate) fn checked_timestamp(days: i64, micros: i64) -> Result<i64> {
     let timestamp = i128::from(days) * i128::from(DAY) + i128::from(micros);
     let valid = i128::from(i64::from(FIRST_DATE) * DAY)..i128::from(END_OF_TIMESTAMPS * DAY);
-    if valid.contains(&timestamp) { Ok(timestamp as i64) } else { Err(out_of_range("timestamp")) }
+    if valid.contains(&timestamp) {
+        Ok(timestamp as i64)
+    } else {
+        Err(out_of_range("timestamp"))
+    }
 }
 
 pub(crate) fn date_to_timestamp(date: i32) -> Result<i64> {
@@ -200,18 +238,33 @@ pub(crate) fn timestamp_to_date(timestamp: i64) -> i32 {
 /// Rounds to so many digits of a second, with halves going away from zero.
 pub(crate) fn round_micros(micros: i64, precision: u32) -> i64 {
     let unit = 10i64.pow(6 - precision);
-    if is_finite(micros) { micros.saturating_add(micros.signum() * (unit / 2)) / unit * unit } else { micros }
+    if is_finite(micros) {
+        micros.saturating_add(micros.signum() * (unit / 2)) / unit * unit
+    } else {
+        micros
+    }
 }
 
 /// The present, as in [`Value::TimestampTz`](crate::Value::TimestampTz).
 pub fn timestamp_now() -> i64 {
-    timestamp_from_unix_micros(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
+    timestamp_from_unix_micros(
+        SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_micros() as i64,
+    )
 }
 
 /// Whether a text may have a word such as `today`, which reads as a different date or time whenever it is read.
 pub fn may_be_relative_time(text: &str) -> bool {
-    let has = |word: &str| text.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()));
-    ["now", "today", "tomorrow", "yesterday"].into_iter().any(has)
+    let has = |word: &str| {
+        text.as_bytes()
+            .windows(word.len())
+            .any(|part| part.eq_ignore_ascii_case(word.as_bytes()))
+    };
+    ["now", "today", "tomorrow", "yesterday"]
+        .into_iter()
+        .any(has)
 }
 
 pub fn timestamp_from_unix_micros(micros: i64) -> i64 {

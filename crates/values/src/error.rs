@@ -155,7 +155,9 @@ impl fmt::Display for Error {
 impl fmt::Debug for Error {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}: {}", self.state, self.message)?;
-        self.detail.iter().try_for_each(|detail| write!(formatter, " ({detail})"))
+        self.detail
+            .iter()
+            .try_for_each(|detail| write!(formatter, " ({detail})"))
     }
 }
 
@@ -164,6 +166,13 @@ impl std::error::Error for Error {}
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
         let full = error.kind() == std::io::ErrorKind::StorageFull;
-        Self::new(if full { SqlState::DISK_FULL } else { SqlState::IO_ERROR }, error.to_string())
+        Self::new(
+            if full {
+                SqlState::DISK_FULL
+            } else {
+                SqlState::IO_ERROR
+            },
+            error.to_string(),
+        )
     }
 }

@@ -171,15 +171,23 @@ pub enum Comparison {
 }
 
 impl Comparison {
-    pub const ALL: [Self; 6] =
-        [Self::Equal, Self::NotEqual, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual];
+    pub const ALL: [Self; 6] = [
+        Self::Equal,
+        Self::NotEqual,
+        Self::Less,
+        Self::LessOrEqual,
+        Self::Greater,
+        Self::GreaterOrEqual,
+    ];
 
     pub fn symbol(self) -> &'static str {
         ["=", "<>", "<", "<=", ">", ">="][self as usize]
     }
 
     pub fn from_symbol(symbol: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|comparison| comparison.symbol() == symbol)
+        Self::ALL
+            .into_iter()
+            .find(|comparison| comparison.symbol() == symbol)
     }
 
     /// Whether the comparison is true of operands that are ordered so.
@@ -197,11 +205,25 @@ impl Comparison {
 
     /// The comparison that says the same with its operands swapped.
     pub fn swapped(self) -> Self {
-        [Self::Equal, Self::NotEqual, Self::Greater, Self::GreaterOrEqual, Self::Less, Self::LessOrEqual][self as usize]
+        [
+            Self::Equal,
+            Self::NotEqual,
+            Self::Greater,
+            Self::GreaterOrEqual,
+            Self::Less,
+            Self::LessOrEqual,
+        ][self as usize]
     }
 
     /// The comparison that is true where this one is false.
     pub fn negated(self) -> Self {
-        [Self::NotEqual, Self::Equal, Self::GreaterOrEqual, Self::Greater, Self::LessOrEqual, Self::Less][self as usize]
+        [
+            Self::NotEqual,
+            Self::Equal,
+            Self::GreaterOrEqual,
+            Self::Greater,
+            Self::LessOrEqual,
+            Self::Less,
+        ][self as usize]
     }
 }

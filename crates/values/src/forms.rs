@@ -18,11 +18,17 @@ pub fn validate_utf8(bytes: &[u8]) -> Result<&str> {
         Ok(_) => 0,
         Err(error) => bytes[error.valid_up_to()],
     };
-    bail!(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}")
+    bail!(
+        CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}"
+    )
 }
 
 pub(crate) fn invalid_syntax(ty: impl std::fmt::Display, text: &str) -> Error {
-    error!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type {ty}: \"{text}\"")
+    error!(
+        INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type {ty}: \"{text}\""
+    )
 }
 
 /// White space as C has it, which unlike Rust counts the vertical tab.
@@ -39,7 +45,9 @@ pub(crate) struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
     fn take(&mut self, length: usize) -> Result<&'a [u8]> {
-        self.0.split_off(..length).ok_or_else(|| error!(PROTOCOL_VIOLATION, "insufficient data left in message"))
+        self.0
+            .split_off(..length)
+            .ok_or_else(|| error!(PROTOCOL_VIOLATION, "insufficient data left in message"))
     }
 
     fn rest(&mut self) -> &'a [u8] {

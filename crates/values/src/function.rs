@@ -99,12 +99,17 @@ impl Function {
     /// Whether the two have one schema, name and list of argument types.
     pub fn has_signature_of(&self, other: &Function) -> bool {
         (&self.name, &self.schema) == (&other.name, &other.schema)
-            && self.arguments.iter().map(Type::oid).eq(other.arguments.iter().map(Type::oid))
+            && self
+                .arguments
+                .iter()
+                .map(Type::oid)
+                .eq(other.arguments.iter().map(Type::oid))
     }
 }
 
 fn is_symbol(name: &str) -> bool {
-    name.bytes().all(|byte| b"+-*/<>=~!@#%^&|`?".contains(&byte))
+    name.bytes()
+        .all(|byte| b"+-*/<>=~!@#%^&|`?".contains(&byte))
 }
 
 impl PartialEq for Function {
@@ -124,15 +129,36 @@ type Stored = (u32, String, String, Vec<Type>, Type, Volatility, bool, bool);
 
 impl Serialize for Function {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.oid, &self.schema, &self.name, &self.arguments, &self.result, self.volatility, self.strict, self.variadic)
+        (
+            self.oid,
+            &self.schema,
+            &self.name,
+            &self.arguments,
+            &self.result,
+            self.volatility,
+            self.strict,
+            self.variadic,
+        )
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Function {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (oid, schema, name, arguments, result, volatility, strict, variadic) = Stored::deserialize(deserializer)?;
-        let stored = Self { volatility, strict, ..Self::host(oid, &schema, &name, arguments, result) };
-        Ok(Self { variadic, ..builtins().find(&stored).map(Arc::as_ref).cloned().unwrap_or(stored) })
+        let (oid, schema, name, arguments, result, volatility, strict, variadic) =
+            Stored::deserialize(deserializer)?;
+        let stored = Self {
+            volatility,
+            strict,
+            ..Self::host(oid, &schema, &name, arguments, result)
+        };
+        Ok(Self {
+            variadic,
+            ..builtins()
+                .find(&stored)
+                .map(Arc::as_ref)
+                .cloned()
+                .unwrap_or(stored)
+        })
     }
 }

@@ -7,19 +7,45 @@ use crate::{Error, Json, Result, Text, Value, error};
 
 /// An `hstore` of these pairs. Of two with one key, the last counts.
 pub(crate) fn from_pairs<'a>(pairs: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Value {
-    let member = |(key, value): (_, Option<&str>)| (key, value.map_or(Json::Null, |text| Json::String(text.into())));
+    let member = |(key, value): (_, Option<&str>)| {
+        (
+            key,
+            value.map_or(Json::Null, |text| Json::String(text.into())),
+        )
+    };
     Json::object(pairs.into_iter().map(member)).into()
 }
 
 pub(crate) fn pairs(store: &Json) -> impl Iterator<Item = (&str, Option<&str>)> {
-    let members: &[(Text, Json)] = if let Json::Object(members) = store { members } else { &[] };
-    members.iter().map(|(key, value)| (key.as_str(), if let Json::String(text) = value { Some(&**text) } else { None }))
+    let members: &[(Text, Json)] = if let Json::Object(members) = store {
+        members
+    } else {
+        &[]
+    };
+    members.iter().map(|(key, value)| {
+        (
+            key.as_str(),
+            if let Json::String(text) = value {
+                Some(&**text)
+            } else {
+                None
+            },
+        )
+    })
 }
 
 pub(crate) fn write(store: &Json, out: &mut Vec<u8>) {
     let quoted = |text: &str| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
-    let pair = |(key, value): (_, Option<_>)| format!("{}=>{}", quoted(key), value.map_or("NULL".into(), quoted));
-    out.extend_from_slice(pairs(store).map(pair).collect::<Vec<_>>().join(", ").as_bytes());
+    let pair = |(key, value): (_, Option<_>)| {
+        format!("{}=>{}", quoted(key), value.map_or("NULL".into(), quoted))
+    };
+    out.extend_from_slice(
+        pairs(store)
+            .map(pair)
+            .collect::<Vec<_>>()
+            .join(", ")
+            .as_bytes(),
+    );
 }
 
 pub(crate) fn parse(text: &str) -> Result<Value> {
@@ -28,13 +54,24 @@ pub(crate) fn parse(text: &str) -> Result<Value> {
         let (key, _) = word(&mut rest, '=')?;
         rest = rest.strip_prefix("=>").ok_or_else(malformed)?;
         let (value, quoted) = word(&mut rest, ',')?;
-        found.push((key, (quoted || !value.eq_ignore_ascii_case("null")).then_some(value)));
+        found.push((
+            key,
+            (quoted || !value.eq_ignore_ascii_case("null")).then_some(value),
+        ));
         if !rest.is_empty() {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
+            rest = rest
+                .strip_prefix(',')
+                .ok_or_else(malformed)?
+                .trim_start_matches(is_space);
         }
     }
     // In the text form, it is the first of two with one key that counts.
-    Ok(from_pairs(found.iter().rev().map(|(key, value)| (key.as_str(), value.as_deref()))))
+    Ok(from_pairs(
+        found
+            .iter()
+            .rev()
+            .map(|(key, value)| (key.as_str(), value.as_deref())),
+    ))
 }
 
 /// Reads a key or a value and the space around it, and says whether it was in quotes.

@@ -38,7 +38,10 @@ fn compare_keys(left: &str, right: &str) -> Ordering {
 impl Json {
     /// Sorts the keys as `jsonb` does; of two equal keys the last wins.
     pub fn object<K: Into<Text>>(members: impl IntoIterator<Item = (K, Json)>) -> Self {
-        let mut members: Vec<(Text, Json)> = members.into_iter().map(|(key, value)| (key.into(), value)).collect();
+        let mut members: Vec<(Text, Json)> = members
+            .into_iter()
+            .map(|(key, value)| (key.into(), value))
+            .collect();
         // A stored document's are in order already.
         if !members.is_sorted_by(|left, right| compare_keys(&left.0, &right.0).is_lt()) {
             members.reverse();
@@ -50,15 +53,30 @@ impl Json {
 
     /// The member of an object.
     pub fn get(&self, key: &str) -> Option<&Json> {
-        let Self::Object(members) = self else { return None };
-        members.binary_search_by(|(known, _)| compare_keys(known, key)).ok().map(|index| &members[index].1)
+        let Self::Object(members) = self else {
+            return None;
+        };
+        members
+            .binary_search_by(|(known, _)| compare_keys(known, key))
+            .ok()
+            .map(|index| &members[index].1)
     }
 
     /// The elements of an array or the values of an object.
     fn children(&self) -> impl Iterator<Item = &Json> {
-        let elements = if let Self::Array(elements) = self { &elements[..] } else { &[] };
-        let members = if let Self::Object(members) = self { &members[..] } else { &[] };
-        elements.iter().chain(members.iter().map(|(_, value)| value))
+        let elements = if let Self::Array(elements) = self {
+            &elements[..]
+        } else {
+            &[]
+        };
+        let members = if let Self::Object(members) = self {
+            &members[..]
+        } else {
+            &[]
+        };
+        elements
+            .iter()
+            .chain(members.iter().map(|(_, value)| value))
     }
 
     pub(crate) fn is_scalar(&self) -> bool {
@@ -69,7 +87,10 @@ impl Json {
         let own = match self {
             Self::String(text) => text.len(),
             Self::Number(number) => number.extra_size(),
-            Self::Object(members) => members.iter().map(|(key, _)| size_of::<Text>() + key.len()).sum(),
+            Self::Object(members) => members
+                .iter()
+                .map(|(key, _)| size_of::<Text>() + key.len())
+                .sum(),
             _ => 0,
         };
         size_of::<Self>() + own + self.children().map(Self::memory_size).sum::<usize>()
@@ -81,7 +102,9 @@ impl Json {
 
     /// Makes a value of a document that was built from others, and so may be deeper or larger than any of them.
     pub(crate) fn checked(self) -> Result<Value> {
-        check_depth(self.depth()).and(check_length(self.memory_size())).map(|()| self.into())
+        check_depth(self.depth())
+            .and(check_length(self.memory_size()))
+            .map(|()| self.into())
     }
 
     /// The place of this kind of value in the order of `jsonb`.
@@ -102,7 +125,10 @@ impl Json {
     }
 
     pub(crate) fn compare_documents(&self, other: &Self) -> Ordering {
-        other.sorts_first().cmp(&self.sorts_first()).then_with(|| self.cmp(other))
+        other
+            .sorts_first()
+            .cmp(&self.sorts_first())
+            .then_with(|| self.cmp(other))
     }
 
     /// `@>`.
@@ -115,12 +141,12 @@ impl Json {
 
     fn contains_alike(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Object(_), Self::Object(members)) => {
-                members.iter().all(|(key, wanted)| self.get(key).is_some_and(|own| own.contains_alike(wanted)))
-            }
-            (Self::Array(own), Self::Array(wanted)) => {
-                wanted.iter().all(|wanted| own.iter().any(|own| own.contains_alike(wanted)))
-            }
+            (Self::Object(_), Self::Object(members)) => members
+                .iter()
+                .all(|(key, wanted)| self.get(key).is_some_and(|own| own.contains_alike(wanted))),
+            (Self::Array(own), Self::Array(wanted)) => wanted
+                .iter()
+                .all(|wanted| own.iter().any(|own| own.contains_alike(wanted))),
             _ => self == other,
         }
     }
@@ -140,14 +166,18 @@ impl Json {
         for (index, child) in self.children().enumerate() {
             let separator = if inner.is_some() { "," } else { ", " };
             out.write_str(if index > 0 { separator } else { "" })?;
-            inner.iter().try_for_each(|&width| write!(out, "\n{:width$}", ""))?;
+            inner
+                .iter()
+                .try_for_each(|&width| write!(out, "\n{:width$}", ""))?;
             if let Some((key, _)) = keys.get(index) {
                 write_string(key, out)?;
                 out.write_str(": ")?;
             }
             child.write(inner, out)?;
         }
-        indent.iter().try_for_each(|&width| write!(out, "\n{:width$}", ""))?;
+        indent
+            .iter()
+            .try_for_each(|&width| write!(out, "\n{:width$}", ""))?;
         out.write_char(brackets[1])
     }
 }
@@ -156,7 +186,10 @@ impl Json {
 pub(crate) fn write_string(text: &str, out: &mut impl Write) -> fmt::Result {
     out.write_char('"')?;
     let mut rest = text;
-    while let Some(at) = rest.bytes().position(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+    while let Some(at) = rest
+        .bytes()
+        .position(|byte| byte < b' ' || byte == b'"' || byte == b'\\')
+    {
         out.write_str(&rest[..at])?;
         match rest.as_bytes()[at] {
             b'\n' => out.write_str("\\n"),
@@ -185,8 +218,12 @@ impl Ord for Json {
             (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
             (Self::Number(left), Self::Number(right)) => left.cmp(right),
             (Self::String(left), Self::String(right)) => left.cmp(right),
-            (Self::Array(left), Self::Array(right)) => (left.len(), left).cmp(&(right.len(), right)),
-            (Self::Object(left), Self::Object(right)) => (left.len(), left).cmp(&(right.len(), right)),
+            (Self::Array(left), Self::Array(right)) => {
+                (left.len(), left).cmp(&(right.len(), right))
+            }
+            (Self::Object(left), Self::Object(right)) => {
+                (left.len(), left).cmp(&(right.len(), right))
+            }
             _ => self.rank().cmp(&other.rank()),
         }
     }

@@ -28,14 +28,16 @@ pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
 pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
 pub use datetime::{
-    Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros, timestamp_now,
+    Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros,
+    timestamp_now,
 };
 pub use encoding::{cell, key, row};
 pub use error::{Error, ErrorFields, Result, SqlState};
 pub use expr::{Comparison, Constant, Expr, ExprKind, Subscript, Test};
 pub use forms::validate_utf8;
 pub use function::{
-    Accumulator, Aggregate, Arguments, Body, Call, Declaration, Function, Library, Rows, Volatility, builtins, resolve,
+    Accumulator, Aggregate, Arguments, Body, Call, Declaration, Function, Library, Rows,
+    Volatility, builtins, resolve,
 };
 pub use json::Json;
 pub use network::Inet;
@@ -43,7 +45,7 @@ pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};
 pub use range::Range;
 pub use types::{
-    BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field, RecordType, Type,
-    TypeName, oid,
+    BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field,
+    RecordType, Type, TypeName, oid,
 };
 pub use value::{Record, Text, Value};

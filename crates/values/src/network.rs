@@ -15,13 +15,21 @@ pub struct Inet {
 impl Inet {
     /// A single host.
     pub fn host(address: IpAddr) -> Self {
-        Self { address, prefix: if address.is_ipv4() { 32 } else { 128 } }
+        Self {
+            address,
+            prefix: if address.is_ipv4() { 32 } else { 128 },
+        }
     }
 
     /// From 4 or 16 bytes and a prefix that fits them.
     pub(crate) fn from_octets(octets: &[u8], prefix: u8) -> Option<Self> {
-        let address = <[u8; 4]>::try_from(octets).map(IpAddr::from).or(<[u8; 16]>::try_from(octets).map(IpAddr::from));
-        address.ok().map(|address| Self { address, prefix }).filter(|inet| prefix <= inet.width())
+        let address = <[u8; 4]>::try_from(octets)
+            .map(IpAddr::from)
+            .or(<[u8; 16]>::try_from(octets).map(IpAddr::from));
+        address
+            .ok()
+            .map(|address| Self { address, prefix })
+            .filter(|inet| prefix <= inet.width())
     }
 
     pub(crate) fn octets(self) -> Vec<u8> {
@@ -51,7 +59,9 @@ impl Inet {
 
     /// Ones in the bits that follow the prefix.
     pub(crate) fn host_mask(self) -> u128 {
-        u128::MAX.checked_shr(u32::from(128 - (self.width() - self.prefix))).unwrap_or(0)
+        u128::MAX
+            .checked_shr(u32::from(128 - (self.width() - self.prefix)))
+            .unwrap_or(0)
     }
 
     pub(crate) fn network(self) -> Self {
@@ -69,7 +79,9 @@ impl Inet {
         let invalid = || invalid_syntax(if is_cidr { "cidr" } else { "inet" }, text);
         let (address, prefix) = match text.split_once('/') {
             _ if text.contains('+') => return Err(invalid()),
-            Some((address, prefix)) => (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?)),
+            Some((address, prefix)) => {
+                (address, Some(prefix.parse::<u8>().map_err(|_| invalid())?))
+            }
             None => (text, None),
         };
         let inet = match address.parse::<Ipv6Addr>() {
@@ -77,17 +89,21 @@ impl Inet {
             Err(_) => Self::parse_v4(address, prefix, is_cidr),
         };
         match inet.ok_or_else(invalid)? {
-            inet if is_cidr && inet != inet.network() => {
-                Err(error!(INVALID_TEXT_REPRESENTATION, "invalid cidr value: \"{text}\"")
-                    .with_detail("Value has bits set to right of mask."))
-            }
+            inet if is_cidr && inet != inet.network() => Err(error!(
+                INVALID_TEXT_REPRESENTATION,
+                "invalid cidr value: \"{text}\""
+            )
+            .with_detail("Value has bits set to right of mask.")),
             inet => Ok(inet),
         }
     }
 
     /// A network may leave out its last octets, and then its prefix follows from its class.
     fn parse_v4(address: &str, prefix: Option<u8>, is_cidr: bool) -> Option<Self> {
-        let mut octets: Vec<u8> = address.splitn(4, '.').map(|octet| octet.parse().ok()).collect::<Option<_>>()?;
+        let mut octets: Vec<u8> = address
+            .splitn(4, '.')
+            .map(|octet| octet.parse().ok())
+            .collect::<Option<_>>()?;
         let written = octets.len() as u8 * 8;
         let prefix = match (prefix, octets[0]) {
             (Some(prefix), _) if is_cidr || prefix / 8 * 8 <= written => prefix,
@@ -109,11 +125,20 @@ impl Inet {
             }
             _ => self.address.to_string(),
         };
-        if always_prefix || self.prefix < self.width() { format!("{address}/{}", self.prefix) } else { address }
+        if always_prefix || self.prefix < self.width() {
+            format!("{address}/{}", self.prefix)
+        } else {
+            address
+        }
     }
 
     pub(crate) fn sort_key(self) -> (u8, u128, u8, u128) {
-        (self.width(), self.network().bits(), self.prefix, self.bits())
+        (
+            self.width(),
+            self.network().bits(),
+            self.prefix,
+            self.bits(),
+        )
     }
 }
 

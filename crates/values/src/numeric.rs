@@ -67,26 +67,37 @@ impl Numeric {
     pub(crate) fn from_wide(mantissa: i128, scale: u16) -> Self {
         match i64::try_from(mantissa) {
             Ok(mantissa) => Self::new(mantissa, scale),
-            Err(_) => Self(Form::Large { mantissa: Arc::new(mantissa.into()), scale }),
+            Err(_) => Self(Form::Large {
+                mantissa: Arc::new(mantissa.into()),
+                scale,
+            }),
         }
     }
 
     fn from_large(mantissa: BigInt, scale: u32) -> Result<Self> {
-        let digits = (mantissa.bits().saturating_sub(1) as f64 * std::f64::consts::LOG10_2) as i64 + 1;
+        let digits =
+            (mantissa.bits().saturating_sub(1) as f64 * std::f64::consts::LOG10_2) as i64 + 1;
         if scale > MAX_SCALE || digits - i64::from(scale) > MAX_WEIGHT {
             return Err(overflow());
         }
         let scale = scale as u16;
         Ok(match mantissa.to_i64() {
             Some(mantissa) => Self::new(mantissa, scale),
-            None => Self(Form::Large { mantissa: Arc::new(mantissa), scale }),
+            None => Self(Form::Large {
+                mantissa: Arc::new(mantissa),
+                scale,
+            }),
         })
     }
 
     /// The mantissa and scale, if the mantissa fits in 64 bits.
     #[inline]
     pub(crate) fn as_small(&self) -> Option<(i64, u16)> {
-        if let Form::Small { mantissa, scale } = self.0 { Some((mantissa, scale)) } else { None }
+        if let Form::Small { mantissa, scale } = self.0 {
+            Some((mantissa, scale))
+        } else {
+            None
+        }
     }
 
     /// The mantissa of a finite number.
@@ -111,8 +122,9 @@ impl Numeric {
             return Some((left.into(), right.into(), left_scale));
         }
         let scale = left_scale.max(right_scale);
-        let widen =
-            |mantissa: i64, own: u16| Some(i128::from(mantissa) * i128::from(10i64.checked_pow((scale - own).into())?));
+        let widen = |mantissa: i64, own: u16| {
+            Some(i128::from(mantissa) * i128::from(10i64.checked_pow((scale - own).into())?))
+        };
         Some((widen(left, left_scale)?, widen(right, right_scale)?, scale))
     }
 
@@ -148,7 +160,9 @@ impl Numeric {
     /// The decimal digits of a finite number's mantissa, with no sign.
     pub(crate) fn digits(&self) -> String {
         match self.as_small() {
-            Some((mantissa, _)) => itoa::Buffer::new().format(mantissa.unsigned_abs()).to_owned(),
+            Some((mantissa, _)) => itoa::Buffer::new()
+                .format(mantissa.unsigned_abs())
+                .to_owned(),
             None => self.mantissa().magnitude().to_string(),
         }
     }
@@ -166,7 +180,11 @@ impl Numeric {
     /// About how many bytes the digits take beyond the number itself: on the heap, or as zeros once it is printed.
     #[inline]
     pub(crate) fn extra_size(&self) -> usize {
-        let heap = if let Form::Large { mantissa, .. } = &self.0 { 48 + mantissa.bits() as usize / 3 } else { 0 };
+        let heap = if let Form::Large { mantissa, .. } = &self.0 {
+            48 + mantissa.bits() as usize / 3
+        } else {
+            0
+        };
         heap + self.scale() as usize
     }
 
@@ -177,13 +195,19 @@ impl Numeric {
             Some((mantissa, scale)) if mantissa.unsigned_abs() < 1 << 53 && scale <= 18 => {
                 mantissa as f64 / 10i64.pow(scale.into()) as f64
             }
-            _ => self.to_string().parse().expect("a numeric's text is a float's too"),
+            _ => self
+                .to_string()
+                .parse()
+                .expect("a numeric's text is a float's too"),
         }
     }
 
     /// The nearest integer, if it fits.
     pub fn to_i64(&self) -> Option<i64> {
-        self.round(0, Rounding::Nearest).ok()?.as_small().map(|(mantissa, _)| mantissa)
+        self.round(0, Rounding::Nearest)
+            .ok()?
+            .as_small()
+            .map(|(mantissa, _)| mantissa)
     }
 
     /// The float's value to so many significant digits.
@@ -196,7 +220,10 @@ impl Numeric {
     pub(crate) fn constrain(&self, precision: i32, scale: i32) -> Result<Self> {
         let rounded = self.round(scale, Rounding::Nearest)?;
         let whole_digits = precision - scale;
-        if rounded.is_nan() || rounded.is_zero() || (rounded.is_finite() && rounded.exponent() < whole_digits) {
+        if rounded.is_nan()
+            || rounded.is_zero()
+            || (rounded.is_finite() && rounded.exponent() < whole_digits)
+        {
             return Ok(rounded);
         }
         let rule = match whole_digits {
@@ -204,8 +231,11 @@ impl Numeric {
             0 => "must round to an absolute value less than 1".to_owned(),
             _ => format!("must round to an absolute value less than 10^{whole_digits}"),
         };
-        Err(error!(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
-            .with_detail(format!("A field with precision {precision}, scale {scale} {rule}.")))
+        Err(
+            error!(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").with_detail(format!(
+                "A field with precision {precision}, scale {scale} {rule}."
+            )),
+        )
     }
 
     /// Where the number falls among the special values.
@@ -229,7 +259,9 @@ impl Ord for Numeric {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         match self.as_small().zip(other.as_small()) {
-            Some(((left, left_scale), (right, right_scale))) if left_scale == right_scale => left.cmp(&right),
+            Some(((left, left_scale), (right, right_scale))) if left_scale == right_scale => {
+                left.cmp(&right)
+            }
             _ => self.compare_at_one_scale(other),
         }
     }

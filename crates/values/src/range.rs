@@ -24,7 +24,11 @@ pub(crate) type Bound = (Value, bool);
 
 impl End {
     pub fn value(&self) -> &Value {
-        if let Self::Near(value, _) = self { value } else { &Value::Null }
+        if let Self::Near(value, _) = self {
+            value
+        } else {
+            &Value::Null
+        }
     }
 
     pub fn is_inclusive(&self) -> bool {
@@ -33,7 +37,11 @@ impl End {
 
     /// The end of what lies beyond this one: `step` is 1 from an upper end, and -1 from a lower one.
     pub fn beyond(&self, step: i8) -> Self {
-        if let Self::Near(value, side) = self { Self::Near(value.clone(), side + step) } else { self.clone() }
+        if let Self::Near(value, side) = self {
+            Self::Near(value.clone(), side + step)
+        } else {
+            self.clone()
+        }
     }
 
     /// Moves an end that is just above a whole number or a day to the next one, so that ranges are always `[a,b)`.
@@ -41,7 +49,9 @@ impl End {
         let side = -i8::from(is_upper);
         Ok(match self {
             Self::Near(_, own) if own == side => self,
-            Self::Near(Value::Int(number), _) => Self::Near(fit_integer(number.checked_add(1), subtype)?, side),
+            Self::Near(Value::Int(number), _) => {
+                Self::Near(fit_integer(number.checked_add(1), subtype)?, side)
+            }
             Self::Near(Value::Date(date), _) if is_finite_date(date) => {
                 Self::Near(Value::Date(checked_date(i64::from(date) + 1)?), side)
             }
@@ -54,12 +64,16 @@ impl Range {
     pub(crate) fn new(bounds: [Bound; 2], ty: &Type) -> Result<Self> {
         let [lower, upper] = Self::ends(bounds);
         if !lower.value().is_null() && lower.value() > upper.value() {
-            bail!(DATA_EXCEPTION, "range lower bound must be less than or equal to range upper bound");
+            bail!(
+                DATA_EXCEPTION,
+                "range lower bound must be less than or equal to range upper bound"
+            );
         }
         match (Self::between(lower, upper).0, ty.subtype()) {
-            (Some([lower, upper]), Some(subtype)) => {
-                Ok(Self::between(lower.canonical(false, &subtype)?, upper.canonical(true, &subtype)?))
-            }
+            (Some([lower, upper]), Some(subtype)) => Ok(Self::between(
+                lower.canonical(false, &subtype)?,
+                upper.canonical(true, &subtype)?,
+            )),
             _ => Ok(Self::default()),
         }
     }
@@ -78,14 +92,19 @@ impl Range {
 
     /// For cells: nothing if the range is empty, or else each end's value and whether it is included.
     pub(crate) fn to_parts(&self) -> Vec<Value> {
-        self.0.iter().flatten().flat_map(|end| [end.value().clone(), end.is_inclusive().into()]).collect()
+        self.0
+            .iter()
+            .flatten()
+            .flat_map(|end| [end.value().clone(), end.is_inclusive().into()])
+            .collect()
     }
 
     pub(crate) fn from_parts(parts: &[Value]) -> Option<Self> {
         match parts {
             [] => Some(Self::default()),
             [lower, Value::Bool(has_lower), upper, Value::Bool(has_upper)] => {
-                let [lower, upper] = Self::ends([(lower.clone(), *has_lower), (upper.clone(), *has_upper)]);
+                let [lower, upper] =
+                    Self::ends([(lower.clone(), *has_lower), (upper.clone(), *has_upper)]);
                 Some(Self::between(lower, upper))
             }
             _ => None,

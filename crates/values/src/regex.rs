@@ -57,15 +57,20 @@ impl Match {
 
     /// A group, or the whole match for 0. In a pattern with no groups, 1 is the whole match too.
     pub fn part(&self, number: usize) -> Option<Range<usize>> {
-        if number <= usize::from(self.groups.is_empty()) { Some(self.whole.clone()) } else { self.group(number) }
+        if number <= usize::from(self.groups.is_empty()) {
+            Some(self.whole.clone())
+        } else {
+            self.group(number)
+        }
     }
 }
 
 impl Regex {
     pub fn cached(pattern: &str, flags: &str) -> Result<Rc<Self>> {
         CACHE.with_borrow_mut(|cache| {
-            if let Some((_, _, regex)) =
-                cache.iter().rfind(|(known, known_flags, _)| known == pattern && known_flags == flags)
+            if let Some((_, _, regex)) = cache
+                .iter()
+                .rfind(|(known, known_flags, _)| known == pattern && known_flags == flags)
             {
                 return Ok(Rc::clone(regex));
             }
@@ -80,8 +85,17 @@ impl Regex {
         let parsed = parse::parse(pattern, flags)?;
         let mut automaton = Automaton::default();
         let whole = Piece::new(&parsed.tree, &mut automaton)?;
-        let finder = parsed.tree.to_hir().and_then(|hir| meta::Regex::builder().build_from_hir(&hir).ok());
-        Ok(Self { finder, automaton, whole, groups: parsed.groups, ignores_case: parsed.ignores_case })
+        let finder = parsed
+            .tree
+            .to_hir()
+            .and_then(|hir| meta::Regex::builder().build_from_hir(&hir).ok());
+        Ok(Self {
+            finder,
+            automaton,
+            whole,
+            groups: parsed.groups,
+            ignores_case: parsed.ignores_case,
+        })
     }
 
     pub fn is_match(&self, text: &str, context: &dyn Context) -> Result<bool> {
@@ -92,7 +106,12 @@ impl Regex {
     }
 
     pub fn search<'a>(&'a self, text: &'a str, context: &'a dyn Context) -> Search<'a> {
-        Search { regex: self, text, walker: Walker::new(&self.automaton, text, context), groups: Vec::new() }
+        Search {
+            regex: self,
+            text,
+            walker: Walker::new(&self.automaton, text, context),
+            groups: Vec::new(),
+        }
     }
 }
 
@@ -101,14 +120,19 @@ impl Search<'_> {
     pub fn find(&mut self, mut from: usize) -> Result<Option<Match>> {
         let regex = self.regex;
         if let Some(finder) = &regex.finder {
-            let Some(found) = finder.search(&Input::new(self.text).range(from..)) else { return Ok(None) };
+            let Some(found) = finder.search(&Input::new(self.text).range(from..)) else {
+                return Ok(None);
+            };
             from = found.start();
         }
         self.groups = vec![None; regex.groups];
         for start in (from..=self.text.len()).filter(|start| self.text.is_char_boundary(*start)) {
             for end in self.ends(&regex.whole, start..self.text.len())? {
                 if self.divide(&regex.whole, start..end)? {
-                    return Ok(Some(Match { whole: start..end, groups: std::mem::take(&mut self.groups) }));
+                    return Ok(Some(Match {
+                        whole: start..end,
+                        groups: std::mem::take(&mut self.groups),
+                    }));
                 }
             }
         }

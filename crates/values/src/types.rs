@@ -82,7 +82,10 @@ pub struct Field {
 
 impl Field {
     pub fn new(name: impl Into<String>, ty: Type) -> Self {
-        Self { name: name.into(), ty }
+        Self {
+            name: name.into(),
+            ty,
+        }
     }
 }
 
@@ -109,16 +112,26 @@ pub enum Category {
 
 impl Type {
     const fn builtin(oid: u32) -> Self {
-        Self { oid, typmod: -1, definition: None }
+        Self {
+            oid,
+            typmod: -1,
+            definition: None,
+        }
     }
 
     fn defined(oid: u32, definition: Definition) -> Self {
-        Self { oid, typmod: -1, definition: Some(Arc::new(definition)) }
+        Self {
+            oid,
+            typmod: -1,
+            definition: Some(Arc::new(definition)),
+        }
     }
 
     /// The built-in type, or array of one, with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        builtin::find(oid).or_else(|| builtin::find_element(oid)).map(|_| Self::builtin(oid))
+        builtin::find(oid)
+            .or_else(|| builtin::find_element(oid))
+            .map(|_| Self::builtin(oid))
     }
 
     /// The built-in type with this `pg_type.typname`, such as `int4` or `_text`.
@@ -140,17 +153,31 @@ impl Type {
 
     /// A named composite type, such as the row type of a table.
     pub fn new_composite(name: TypeName, fields: Vec<Field>) -> Self {
-        Self::defined(name.oid, Definition::Record(RecordType { name: Some(name), fields }))
+        Self::defined(
+            name.oid,
+            Definition::Record(RecordType {
+                name: Some(name),
+                fields,
+            }),
+        )
     }
 
     /// An anonymous `record` with these fields.
     pub fn new_record(fields: Vec<Field>) -> Self {
-        Self::defined(oid::RECORD, Definition::Record(RecordType { name: None, fields }))
+        Self::defined(
+            oid::RECORD,
+            Definition::Record(RecordType { name: None, fields }),
+        )
     }
 
     /// The type of `ROW(...)`, with fields named `f1`, `f2` and so on.
     pub fn of_row(types: impl IntoIterator<Item = Type>) -> Self {
-        Self::new_record((1..).zip(types).map(|(number, ty)| Field::new(format!("f{number}"), ty)).collect())
+        Self::new_record(
+            (1..)
+                .zip(types)
+                .map(|(number, ty)| Field::new(format!("f{number}"), ty))
+                .collect(),
+        )
     }
 
     /// The array of this type, which keeps the modifier. An array is its own array type.
@@ -161,10 +188,20 @@ impl Type {
         let builtin = || builtin::find(self.oid).map_or(0, |builtin| builtin.array_oid);
         let oid = self.user_name().map_or_else(builtin, |name| name.array_oid);
         if oid == 0 {
-            bail!(UNDEFINED_OBJECT, "could not find array type for data type {self}");
+            bail!(
+                UNDEFINED_OBJECT,
+                "could not find array type for data type {self}"
+            );
         }
-        let definition = self.definition.is_some().then(|| Arc::new(Definition::Array(self.clone())));
-        Ok(Self { oid, typmod: self.typmod, definition })
+        let definition = self
+            .definition
+            .is_some()
+            .then(|| Arc::new(Definition::Array(self.clone())));
+        Ok(Self {
+            oid,
+            typmod: self.typmod,
+            definition,
+        })
     }
 
     pub fn oid(&self) -> u32 {
@@ -204,16 +241,28 @@ impl Type {
     }
 
     pub fn as_enum(&self) -> Option<&EnumType> {
-        if let Definition::Enum(definition) = self.definition()? { Some(definition) } else { None }
+        if let Definition::Enum(definition) = self.definition()? {
+            Some(definition)
+        } else {
+            None
+        }
     }
 
     pub fn as_domain(&self) -> Option<&DomainType> {
-        if let Definition::Domain(definition) = self.definition()? { Some(definition) } else { None }
+        if let Definition::Domain(definition) = self.definition()? {
+            Some(definition)
+        } else {
+            None
+        }
     }
 
     /// The fields of a composite, or of a `record` whose fields are known. Looks through domains.
     pub fn fields(&self) -> Option<&[Field]> {
-        if let Definition::Record(definition) = self.base().definition()? { Some(&definition.fields) } else { None }
+        if let Definition::Record(definition) = self.base().definition()? {
+            Some(&definition.fields)
+        } else {
+            None
+        }
     }
 
     /// The type under any domains.
@@ -229,9 +278,8 @@ impl Type {
             (Some(_), _) => None,
             (None, oid::INT2VECTOR) => Some(Self::INT2),
             (None, oid::OIDVECTOR) => Some(Self::OID),
-            (None, oid) => {
-                builtin::find_element(oid).map(|element| Self::builtin(element.oid).with_typmod(base.typmod))
-            }
+            (None, oid) => builtin::find_element(oid)
+                .map(|element| Self::builtin(element.oid).with_typmod(base.typmod)),
         }
     }
 
@@ -273,7 +321,10 @@ impl Type {
     /// Whether this is `regclass` or one of its kin.
     pub fn is_object_name(&self) -> bool {
         use oid::*;
-        matches!(self.oid, REGPROC | REGPROCEDURE..=REGTYPE | REGCONFIG | REGNAMESPACE | REGROLE | REGCOLLATION)
+        matches!(
+            self.oid,
+            REGPROC | REGPROCEDURE..=REGTYPE | REGCONFIG | REGNAMESPACE | REGROLE | REGCOLLATION
+        )
     }
 
     /// Whether this stands for other types in a function's signature.
@@ -281,7 +332,13 @@ impl Type {
         use oid::*;
         matches!(
             self.oid,
-            ANYELEMENT | ANYARRAY | ANYNONARRAY | ANYENUM | ANYRANGE | ANYCOMPATIBLE | ANYCOMPATIBLEARRAY
+            ANYELEMENT
+                | ANYARRAY
+                | ANYNONARRAY
+                | ANYENUM
+                | ANYRANGE
+                | ANYCOMPATIBLE
+                | ANYCOMPATIBLEARRAY
         )
     }
 
@@ -290,7 +347,10 @@ impl Type {
         match (self.element(), self.fields()) {
             (Some(element), _) => element.is_comparable(),
             (_, Some(fields)) => fields.iter().all(|field| field.ty.is_comparable()),
-            _ => !matches!(self.base().oid, oid::JSON | oid::JSONPATH | oid::VOID | oid::REFCURSOR),
+            _ => !matches!(
+                self.base().oid,
+                oid::JSON | oid::JSONPATH | oid::VOID | oid::REFCURSOR
+            ),
         }
     }
 
@@ -326,7 +386,10 @@ impl Type {
         match (self.user_name(), builtin::find(self.oid), self.element()) {
             (Some(name), ..) => name.name.clone(),
             (_, Some(builtin), _) => builtin.name.to_owned(),
-            (_, _, element) => format!("_{}", element.map(|element| element.name()).unwrap_or_default()),
+            (_, _, element) => format!(
+                "_{}",
+                element.map(|element| element.name()).unwrap_or_default()
+            ),
         }
     }
 

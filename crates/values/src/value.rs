@@ -9,7 +9,9 @@ mod order;
 
 use std::sync::Arc;
 
-pub(crate) use limits::{BoundedText, MAX_DEPTH, MAX_LENGTH, check_depth, check_length, collect_bounded};
+pub(crate) use limits::{
+    BoundedText, MAX_DEPTH, MAX_LENGTH, check_depth, check_length, collect_bounded,
+};
 pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
@@ -111,7 +113,11 @@ impl Value {
     /// An assignment, for loops over many rows.
     #[inline(always)]
     pub fn set(&mut self, value: Self) {
-        if self.is_plain() { std::mem::forget(std::mem::replace(self, value)) } else { *self = value }
+        if self.is_plain() {
+            std::mem::forget(std::mem::replace(self, value))
+        } else {
+            *self = value
+        }
     }
 
     /// The same, of a clone.
@@ -139,11 +145,19 @@ impl Value {
     }
 
     pub fn as_bool(&self) -> Option<bool> {
-        if let Self::Bool(value) = self { Some(*value) } else { None }
+        if let Self::Bool(value) = self {
+            Some(*value)
+        } else {
+            None
+        }
     }
 
     pub fn as_int(&self) -> Option<i64> {
-        if let Self::Int(value) = self { Some(*value) } else { None }
+        if let Self::Int(value) = self {
+            Some(*value)
+        } else {
+            None
+        }
     }
 
     pub fn as_float(&self) -> Option<f64> {
@@ -163,11 +177,19 @@ impl Value {
     }
 
     pub fn as_array(&self) -> Option<&Array> {
-        if let Self::Array(array) = self { Some(array) } else { None }
+        if let Self::Array(array) = self {
+            Some(array)
+        } else {
+            None
+        }
     }
 
     pub fn as_record(&self) -> Option<&Record> {
-        if let Self::Record(record) = self { Some(record) } else { None }
+        if let Self::Record(record) = self {
+            Some(record)
+        } else {
+            None
+        }
     }
 
     /// About how many bytes this takes, counting what it points to. For memory budgets.

@@ -101,13 +101,24 @@ impl Channel {
         while verdict.is_ok() && (sent < self.output.bytes.len() || self.socket.has_unsent()) {
             let rest = &self.output.bytes[sent..];
             let written = self.socket.write(&rest[..rest.len().min(2 * WRITE_SIZE)]);
-            let count = written
-                .map_err(|cause| self.lose(error!(CONNECTION_FAILURE, "could not send data to client: {cause}")))?;
+            let count = written.map_err(|cause| {
+                self.lose(error!(
+                    CONNECTION_FAILURE,
+                    "could not send data to client: {cause}"
+                ))
+            })?;
             sent += count;
             if count == 0 && (sent < self.output.bytes.len() || self.socket.has_unsent()) {
-                self.watch.iter().try_for_each(Watch::check_session).map_err(|error| self.lose(error))?;
+                self.watch
+                    .iter()
+                    .try_for_each(Watch::check_session)
+                    .map_err(|error| self.lose(error))?;
                 verdict = self.watch.iter().try_for_each(&check);
-                self.socket.wait_for_room(if verdict.is_ok() { BLOCKED_INTERVAL } else { Duration::ZERO });
+                self.socket.wait_for_room(if verdict.is_ok() {
+                    BLOCKED_INTERVAL
+                } else {
+                    Duration::ZERO
+                });
             }
         }
         self.output.bytes.drain(..sent);
@@ -123,7 +134,11 @@ impl Channel {
     }
 
     pub(crate) fn flush_if_full(&mut self) -> Result<()> {
-        if self.output.bytes.len() >= WRITE_SIZE { self.flush() } else { Ok(()) }
+        if self.output.bytes.len() >= WRITE_SIZE {
+            self.flush()
+        } else {
+            Ok(())
+        }
     }
 
     fn receive_body(&mut self, tag_size: usize, wait: Wait) -> Result<Bytes, Silence> {
@@ -133,12 +148,19 @@ impl Channel {
         if self.message_size.is_some() && length > limit && length < LARGEST_MESSAGE_SIZE {
             let tag = self.input[0];
             self.unwanted = tag_size + length;
-            let error =
-                error!(PROGRAM_LIMIT_EXCEEDED, "a message of {length} bytes is over this node's limit of {limit}");
-            return Err(Silence::TooLarge(tag, error.with_hint("The node's --max-message-mb sets the limit.")));
+            let error = error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a message of {length} bytes is over this node's limit of {limit}"
+            );
+            return Err(Silence::TooLarge(
+                tag,
+                error.with_hint("The node's --max-message-mb sets the limit."),
+            ));
         } else if !(4..=limit).contains(&length) {
             let detail = format!("It is {length} bytes, and must be from 4 to {limit}.");
-            return Err(Silence::Garbled(error!(PROTOCOL_VIOLATION, "invalid message length").with_detail(detail)));
+            return Err(Silence::Garbled(
+                error!(PROTOCOL_VIOLATION, "invalid message length").with_detail(detail),
+            ));
         }
         self.fill(tag_size + length, wait)?;
         self.input.advance(tag_size + 4);
@@ -164,7 +186,10 @@ impl Channel {
     /// Memory is taken as bytes arrive, never on the word of a length.
     fn fill(&mut self, size: usize, wait: Wait) -> Result<(), Silence> {
         while self.input.len() < size {
-            let count = self.socket.read(&mut self.read_buffer, wait).map_err(Silence::Interrupted)?;
+            let count = self
+                .socket
+                .read(&mut self.read_buffer, wait)
+                .map_err(Silence::Interrupted)?;
             self.input.extend_from_slice(&self.read_buffer[..count]);
         }
         Ok(())
@@ -192,11 +217,16 @@ impl Client for Channel {
 
     fn receive_copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let (tag, body) = match self.receive(Wait { deadline: None, wakeable: true }) {
+            let (tag, body) = match self.receive(Wait {
+                deadline: None,
+                wakeable: true,
+            }) {
                 Ok(message) => message,
                 Err(Silence::Interrupted(Interruption::Woken)) => return Ok(Some(Bytes::new())),
                 Err(Silence::Interrupted(_)) => {
-                    return Err(self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY")));
+                    return Err(
+                        self.break_with(error!(CONNECTION_FAILURE, "connection lost during COPY"))
+                    );
                 }
                 Err(Silence::Garbled(error)) => return Err(self.break_with(error)),
                 Err(Silence::TooLarge(_, error)) => return Err(error),
@@ -204,11 +234,16 @@ impl Client for Channel {
             match Request::read(tag, &body)? {
                 Request::CopyData => return Ok(Some(body)),
                 Request::CopyDone => return Ok(None),
-                Request::CopyFail(reason) => bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}"),
+                Request::CopyFail(reason) => {
+                    bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}")
+                }
                 // Drivers send these after Execute, before they know that the statement is a COPY.
                 Request::Flush | Request::Sync => {}
                 _ => {
-                    let error = error!(PROTOCOL_VIOLATION, "unexpected message type {tag:#04X} during COPY from stdin");
+                    let error = error!(
+                        PROTOCOL_VIOLATION,
+                        "unexpected message type {tag:#04X} during COPY from stdin"
+                    );
                     return Err(self.break_with(error));
                 }
             }

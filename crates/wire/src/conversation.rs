@@ -18,7 +18,11 @@ use crate::socket::{Interruption, Wait};
 pub(crate) fn converse(channel: &mut Channel, session: Session) -> Result<()> {
     channel.output.backend_key(session.cancel_key());
     channel.watch = Some(session.watch());
-    let mut conversation = Conversation { channel, session, skipping: false };
+    let mut conversation = Conversation {
+        channel,
+        session,
+        skipping: false,
+    };
     conversation.ready()?;
     while let Some((tag, body)) = conversation.next_message()? {
         conversation.answer(tag, body)?;
@@ -37,9 +41,14 @@ impl Conversation<'_> {
     /// Waits for a message, and meanwhile passes on notifications. `None` means that the client has left.
     fn next_message(&mut self) -> Result<Option<(u8, Result<Bytes>)>> {
         let limit = self.session.idle_limit();
-        let deadline = limit.as_ref().and_then(|(limit, _)| Instant::now().checked_add(*limit));
+        let deadline = limit
+            .as_ref()
+            .and_then(|(limit, _)| Instant::now().checked_add(*limit));
         loop {
-            match self.channel.receive(Wait { deadline, wakeable: true }) {
+            match self.channel.receive(Wait {
+                deadline,
+                wakeable: true,
+            }) {
                 Ok((b'X', _)) | Err(Silence::Interrupted(Interruption::Closed)) => return Ok(None),
                 Ok((tag, body)) => return Ok(Some((tag, Ok(body)))),
                 // What is left of a COPY that has failed.
@@ -62,7 +71,10 @@ impl Conversation<'_> {
             return Ok(());
         }
         let ends_exchange = matches!(tag, b'Q' | b'S' | b'F');
-        let request = body.as_ref().map_err(Error::clone).and_then(|body| Request::read(tag, body));
+        let request = body
+            .as_ref()
+            .map_err(Error::clone)
+            .and_then(|body| Request::read(tag, body));
         let request = request.inspect_err(|_| self.session.abort());
         if let Err(error) = request.and_then(|request| self.carry_out(request)) {
             if self.channel.is_broken() || error.state == SqlState::ADMIN_SHUTDOWN {
@@ -82,15 +94,33 @@ impl Conversation<'_> {
         let (session, channel) = (&mut self.session, &mut *self.channel);
         match request {
             Request::Query(sql) => session.simple_query(sql, channel)?,
-            Request::Parse { name, sql, parameter_types } => {
+            Request::Parse {
+                name,
+                sql,
+                parameter_types,
+            } => {
                 session.parse(name, sql, &parameter_types)?;
                 channel.output.complete(Complete::Parse);
             }
-            Request::Bind(Bind { portal, statement, parameter_formats, parameters, result_formats }) => {
-                session.bind(portal, statement, &parameter_formats, &parameters, &result_formats)?;
+            Request::Bind(Bind {
+                portal,
+                statement,
+                parameter_formats,
+                parameters,
+                result_formats,
+            }) => {
+                session.bind(
+                    portal,
+                    statement,
+                    &parameter_formats,
+                    &parameters,
+                    &result_formats,
+                )?;
                 channel.output.complete(Complete::Bind);
             }
-            Request::Describe(Target::Statement(name)) => session.describe_statement(name, channel)?,
+            Request::Describe(Target::Statement(name)) => {
+                session.describe_statement(name, channel)?
+            }
             Request::Describe(Target::Portal(name)) => session.describe_portal(name, channel)?,
             Request::Execute { portal, max_rows } => session.execute(portal, max_rows, channel)?,
             Request::Close(target) => {

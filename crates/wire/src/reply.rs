@@ -42,7 +42,9 @@ impl Output {
             Reply::CommandComplete(tag) => self.message(b'C', |body| put_text(body, tag)),
             Reply::EmptyQuery => self.message(b'I', |_| ()),
             Reply::PortalSuspended => self.message(b's', |_| ()),
-            Reply::Notice(notice) => self.message(b'N', |body| put_report(body, notice.severity, &notice.report)),
+            Reply::Notice(notice) => self.message(b'N', |body| {
+                put_report(body, notice.severity, &notice.report)
+            }),
             Reply::ParameterStatus { name, value } => self.message(b'S', |body| {
                 put_text(body, name);
                 put_text(body, value);
@@ -52,8 +54,12 @@ impl Output {
                 put_text(body, &notification.channel);
                 put_text(body, &notification.payload);
             }),
-            Reply::CopyIn { format, columns } => self.message(b'G', |body| put_copy_formats(body, format, columns)),
-            Reply::CopyOut { format, columns } => self.message(b'H', |body| put_copy_formats(body, format, columns)),
+            Reply::CopyIn { format, columns } => {
+                self.message(b'G', |body| put_copy_formats(body, format, columns))
+            }
+            Reply::CopyOut { format, columns } => {
+                self.message(b'H', |body| put_copy_formats(body, format, columns))
+            }
             Reply::CopyData(row) => self.message(b'd', |body| body.extend_from_slice(row)),
             Reply::CopyDone => self.message(b'c', |_| ()),
         }
@@ -100,7 +106,9 @@ impl Output {
         self.message(b'v', |body| {
             body.put_u32(3 << 16);
             body.put_u32(unknown_options.len() as u32);
-            unknown_options.iter().for_each(|option| put_text(body, option));
+            unknown_options
+                .iter()
+                .for_each(|option| put_text(body, option));
         });
     }
 
@@ -115,7 +123,8 @@ impl Output {
 
 /// A message may quote a client's bytes. A zero among them would end the string early and garble all that follows.
 fn put_text(body: &mut Vec<u8>, text: &str) {
-    text.split('\0').for_each(|part| body.extend_from_slice(part.as_bytes()));
+    text.split('\0')
+        .for_each(|part| body.extend_from_slice(part.as_bytes()));
     body.push(0);
 }
 

@@ -16,8 +16,14 @@ const GSS_CODE: u32 = 80_877_104;
 /// A packet that a connection may open with.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Opening {
-    Startup { minor_version: u16, parameters: Vec<(String, String)> },
-    Cancel { process_id: i32, secret: i32 },
+    Startup {
+        minor_version: u16,
+        parameters: Vec<(String, String)>,
+    },
+    Cancel {
+        process_id: i32,
+        secret: i32,
+    },
     Tls,
     Gss,
 }
@@ -26,7 +32,10 @@ impl Opening {
     pub(crate) fn read(body: &Bytes) -> Result<Self> {
         let mut fields = Fields::new(body);
         let opening = match fields.u32()? {
-            CANCEL_CODE => Self::Cancel { process_id: fields.i32()?, secret: fields.i32()? },
+            CANCEL_CODE => Self::Cancel {
+                process_id: fields.i32()?,
+                secret: fields.i32()?,
+            },
             TLS_CODE => Self::Tls,
             GSS_CODE => Self::Gss,
             version if version >> 16 == 3 => {
@@ -34,7 +43,10 @@ impl Opening {
                 while let Some(name) = Some(fields.text()?).filter(|name| !name.is_empty()) {
                     parameters.push((name.into(), fields.text()?.into()));
                 }
-                Self::Startup { minor_version: version as u16, parameters }
+                Self::Startup {
+                    minor_version: version as u16,
+                    parameters,
+                }
             }
             version => {
                 let (major, minor) = (version >> 16, version as u16);
@@ -59,10 +71,17 @@ pub(crate) enum Target<'a> {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Request<'a> {
     Query(&'a str),
-    Parse { name: &'a str, sql: &'a str, parameter_types: Vec<u32> },
+    Parse {
+        name: &'a str,
+        sql: &'a str,
+        parameter_types: Vec<u32>,
+    },
     Bind(Bind<'a>),
     Describe(Target<'a>),
-    Execute { portal: &'a str, max_rows: u64 },
+    Execute {
+        portal: &'a str,
+        max_rows: u64,
+    },
     Close(Target<'a>),
     Flush,
     Sync,
@@ -90,9 +109,11 @@ impl<'a> Request<'a> {
         let mut fields = Fields::new(body);
         let request = match tag {
             b'Q' => Self::Query(fields.text()?),
-            b'P' => {
-                Self::Parse { name: fields.text()?, sql: fields.text()?, parameter_types: fields.list(Fields::u32)? }
-            }
+            b'P' => Self::Parse {
+                name: fields.text()?,
+                sql: fields.text()?,
+                parameter_types: fields.list(Fields::u32)?,
+            },
             b'B' => Self::Bind(Bind {
                 portal: fields.text()?,
                 statement: fields.text()?,
@@ -101,7 +122,10 @@ impl<'a> Request<'a> {
                 result_formats: fields.list(Fields::format)?,
             }),
             b'D' => Self::Describe(fields.target()?),
-            b'E' => Self::Execute { portal: fields.text()?, max_rows: fields.i32()?.try_into().unwrap_or(0) },
+            b'E' => Self::Execute {
+                portal: fields.text()?,
+                max_rows: fields.i32()?.try_into().unwrap_or(0),
+            },
             b'C' => Self::Close(fields.target()?),
             b'H' => Self::Flush,
             b'S' => Self::Sync,
@@ -139,7 +163,9 @@ impl<'a> Fields<'a> {
     }
 
     fn take(&mut self, count: usize) -> Result<&'a [u8]> {
-        self.rest.split_off(..count).ok_or_else(|| error!(PROTOCOL_VIOLATION, "insufficient data left in message"))
+        self.rest
+            .split_off(..count)
+            .ok_or_else(|| error!(PROTOCOL_VIOLATION, "insufficient data left in message"))
     }
 
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -161,14 +187,19 @@ impl<'a> Fields<'a> {
         self.take(text.count_bytes() + 1)?;
         text.to_str().map_err(|invalid| {
             let byte = text.to_bytes()[invalid.valid_up_to()];
-            error!(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": {byte:#04x}")
+            error!(
+                CHARACTER_NOT_IN_REPERTOIRE,
+                "invalid byte sequence for encoding \"UTF8\": {byte:#04x}"
+            )
         })
     }
 
     fn value(&mut self) -> Result<Option<Bytes>> {
         match self.i32()? {
             -1 => Ok(None),
-            length => Ok(Some(self.body.slice_ref(self.take(length as u32 as usize)?))),
+            length => Ok(Some(
+                self.body.slice_ref(self.take(length as u32 as usize)?),
+            )),
         }
     }
 
@@ -184,7 +215,10 @@ impl<'a> Fields<'a> {
         match self.array()? {
             [b'S'] => Ok(Target::Statement(self.text()?)),
             [b'P'] => Ok(Target::Portal(self.text()?)),
-            [kind] => bail!(PROTOCOL_VIOLATION, "invalid DESCRIBE or CLOSE message subtype {kind}"),
+            [kind] => bail!(
+                PROTOCOL_VIOLATION,
+                "invalid DESCRIBE or CLOSE message subtype {kind}"
+            ),
         }
     }
 
@@ -194,7 +228,11 @@ impl<'a> Fields<'a> {
     }
 
     fn end<T>(self, message: T) -> Result<T> {
-        if self.rest.is_empty() { Ok(message) } else { Err(error!(PROTOCOL_VIOLATION, "invalid message format")) }
+        if self.rest.is_empty() {
+            Ok(message)
+        } else {
+            Err(error!(PROTOCOL_VIOLATION, "invalid message format"))
+        }
     }
 }
 
@@ -215,9 +253,18 @@ mod tests {
             parameters: vec![None, Some("hi".into())],
             result_formats: vec![],
         };
-        assert_eq!(Request::read(b'B', &BIND.into()), Ok(Request::Bind(expected)));
+        assert_eq!(
+            Request::read(b'B', &BIND.into()),
+            Ok(Request::Bind(expected))
+        );
         for length in 0..BIND.len() {
-            assert_eq!(Request::read(b'B', &BIND[..length].into()).unwrap_err().state.as_str(), "08P01");
+            assert_eq!(
+                Request::read(b'B', &BIND[..length].into())
+                    .unwrap_err()
+                    .state
+                    .as_str(),
+                "08P01"
+            );
         }
         assert!(Request::read(b'B', &[BIND, b"x"].concat().into()).is_err());
     }

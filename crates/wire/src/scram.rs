@@ -22,14 +22,23 @@ const PLUS: &str = "SCRAM-SHA-256-PLUS";
 
 /// The body of the message that lists the mechanisms on offer.
 pub(crate) fn mechanisms(certificate_hash: Option<&[u8]>) -> String {
-    if certificate_hash.is_some() { format!("{PLUS}\0{PLAIN}\0\0") } else { format!("{PLAIN}\0\0") }
+    if certificate_hash.is_some() {
+        format!("{PLUS}\0{PLAIN}\0\0")
+    } else {
+        format!("{PLAIN}\0\0")
+    }
 }
 
 /// A verifier that no password fits, so that an unknown login is refused just as a wrong password is.
 pub(crate) fn decoy(login: &str) -> Verifier {
     static SECRET: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
     let salt = sign(&*SECRET, login).as_ref()[..16].to_vec();
-    Verifier { iterations: 4096, salt, stored_key: rand::random(), server_key: rand::random() }
+    Verifier {
+        iterations: 4096,
+        salt,
+        stored_key: rand::random(),
+        server_key: rand::random(),
+    }
 }
 
 /// An exchange that waits for the client's proof.
@@ -57,18 +66,34 @@ impl Challenge {
             (PLAIN, "n", _) | (PLAIN, "y", None) => &[],
             // "y" says that the client saw no PLUS on offer. Since there was one, someone removed it.
             (PLAIN, "y", Some(_)) => {
-                bail!(INVALID_AUTHORIZATION_SPECIFICATION, "SCRAM channel binding negotiation error")
+                bail!(
+                    INVALID_AUTHORIZATION_SPECIFICATION,
+                    "SCRAM channel binding negotiation error"
+                )
             }
             (PLAIN | PLUS, ..) => return Err(malformed()),
-            _ => bail!(PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism"),
+            _ => bail!(
+                PROTOCOL_VIOLATION,
+                "client selected an invalid SASL authentication mechanism"
+            ),
         };
-        let nonce = client_first.strip_prefix("n=").and_then(|rest| rest.split(',').nth(1)?.strip_prefix("r="));
-        let nonces = format!("{}{}", nonce.ok_or_else(malformed)?, BASE64_STANDARD.encode(server_nonce));
+        let nonce = client_first
+            .strip_prefix("n=")
+            .and_then(|rest| rest.split(',').nth(1)?.strip_prefix("r="));
+        let nonces = format!(
+            "{}{}",
+            nonce.ok_or_else(malformed)?,
+            BASE64_STANDARD.encode(server_nonce)
+        );
         let header_and_binding = BASE64_STANDARD.encode([flag.as_bytes(), b",,", binding].concat());
         Ok(Self {
             expected: format!("c={header_and_binding},r={nonces}"),
             client_first: client_first.into(),
-            server_first: format!("r={nonces},s={},i={}", BASE64_STANDARD.encode(&verifier.salt), verifier.iterations),
+            server_first: format!(
+                "r={nonces},s={},i={}",
+                BASE64_STANDARD.encode(&verifier.salt),
+                verifier.iterations
+            ),
             verifier,
         })
     }
@@ -82,16 +107,34 @@ impl Challenge {
     pub(crate) fn verify(self, message: &[u8]) -> Result<Option<String>> {
         let message = str::from_utf8(message).map_err(|_| malformed())?;
         let (repeated, proof) = message.rsplit_once(",p=").ok_or_else(malformed)?;
-        let proof = BASE64_STANDARD.decode(proof).ok().filter(|proof| proof.len() == 32).ok_or_else(malformed)?;
+        let proof = BASE64_STANDARD
+            .decode(proof)
+            .ok()
+            .filter(|proof| proof.len() == 32)
+            .ok_or_else(malformed)?;
         if repeated != self.expected {
-            bail!(INVALID_AUTHORIZATION_SPECIFICATION, "SCRAM nonce or channel binding check failed");
+            bail!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "SCRAM nonce or channel binding check failed"
+            );
         }
         let transcript = format!("{},{},{repeated}", self.client_first, self.server_first);
         let mask = sign(&self.verifier.stored_key, &transcript);
-        let client_key: Vec<u8> = proof.iter().zip(mask.as_ref()).map(|(proof, mask)| proof ^ mask).collect();
+        let client_key: Vec<u8> = proof
+            .iter()
+            .zip(mask.as_ref())
+            .map(|(proof, mask)| proof ^ mask)
+            .collect();
         let stored_key = digest::digest(&digest::SHA256, &client_key);
-        let right = constant_time::verify_slices_are_equal(stored_key.as_ref(), &self.verifier.stored_key).is_ok();
-        Ok(right.then(|| format!("v={}", BASE64_STANDARD.encode(sign(&self.verifier.server_key, &transcript)))))
+        let right =
+            constant_time::verify_slices_are_equal(stored_key.as_ref(), &self.verifier.stored_key)
+                .is_ok();
+        Ok(right.then(|| {
+            format!(
+                "v={}",
+                BASE64_STANDARD.encode(sign(&self.verifier.server_key, &transcript))
+            )
+        }))
     }
 }
 
@@ -121,7 +164,9 @@ mod tests {
         let answer = |seen: &str| {
             let binding = BASE64_STANDARD.encode(format!("p=tls-server-end-point,,{seen}"));
             let message = format!("c={binding},r=xYWJj,p={}", BASE64_STANDARD.encode([0; 32]));
-            challenge(Some(b"ours"), PLUS, "p=tls-server-end-point,,n=,r=x").unwrap().verify(message.as_bytes())
+            challenge(Some(b"ours"), PLUS, "p=tls-server-end-point,,n=,r=x")
+                .unwrap()
+                .verify(message.as_bytes())
         };
         assert_eq!(answer("ours"), Ok(None));
         assert!(answer("theirs").is_err());

@@ -79,9 +79,18 @@ impl Server {
         engine.describe("port", listener.local_addr()?.port());
         engine.describe("ssl", if tls.is_some() { "on" } else { "off" });
         let (connections, connection_ended) = Default::default();
-        let server = Arc::new(Self { listener, engine, tls, limits, connections, connection_ended });
+        let server = Arc::new(Self {
+            listener,
+            engine,
+            tls,
+            limits,
+            connections,
+            connection_ended,
+        });
         let accepting = server.clone();
-        thread::Builder::new().name("sql-listener".into()).spawn(move || accepting.accept())?;
+        thread::Builder::new()
+            .name("sql-listener".into())
+            .spawn(move || accepting.accept())?;
         Ok(server)
     }
 
@@ -104,14 +113,21 @@ impl Server {
         let mut connections = self.connections.lock();
         connections.logging_in.values().for_each(close);
         for _ in 0..2 {
-            self.connection_ended.wait_while_for(&mut connections, |open| !open.sessions.is_empty(), SHUTDOWN_GRACE);
+            self.connection_ended.wait_while_for(
+                &mut connections,
+                |open| !open.sessions.is_empty(),
+                SHUTDOWN_GRACE,
+            );
             connections.sessions.values().for_each(close);
         }
     }
 
     fn accept(self: Arc<Self>) {
         while !self.connections.lock().closed {
-            let accepted = self.listener.accept().and_then(|(stream, address)| self.spawn(Arc::new(stream), address));
+            let accepted = self
+                .listener
+                .accept()
+                .and_then(|(stream, address)| self.spawn(Arc::new(stream), address));
             if let Err(error) = accepted
                 && !self.connections.lock().closed
             {
@@ -125,13 +141,16 @@ impl Server {
     fn spawn(self: &Arc<Self>, stream: Arc<TcpStream>, address: SocketAddr) -> io::Result<()> {
         let mut channel = Channel::new(Socket::new(stream.clone())?);
         let connection = Connection::register(self, stream, address);
-        thread::Builder::new().name("session".into()).stack_size(STACK_SIZE).spawn(move || {
-            if let Err(error) = connection.serve(&mut channel) {
-                connection.log(&error);
-                channel.output.fatal(&error);
-                let _ = channel.flush();
-            }
-        })?;
+        thread::Builder::new()
+            .name("session".into())
+            .stack_size(STACK_SIZE)
+            .spawn(move || {
+                if let Err(error) = connection.serve(&mut channel) {
+                    connection.log(&error);
+                    channel.output.fatal(&error);
+                    let _ = channel.flush();
+                }
+            })?;
         Ok(())
     }
 }
@@ -151,23 +170,60 @@ impl Connection {
         let (number, server_address) = (connections.accepted, stream.local_addr().ok());
         connections.logging_in.insert(number, stream);
         if connections.logging_in.len() > server.limits.connections {
-            connections.logging_in.pop_first().inspect(|(_, oldest)| close(oldest));
+            connections
+                .logging_in
+                .pop_first()
+                .inspect(|(_, oldest)| close(oldest));
         }
-        Self { server: server.clone(), number, address, server_address }
+        Self {
+            server: server.clone(),
+            number,
+            address,
+            server_address,
+        }
     }
 
     fn serve(&self, channel: &mut Channel) -> Result<()> {
-        let Server { engine, tls, limits, .. } = &*self.server;
+        let Server {
+            engine,
+            tls,
+            limits,
+            ..
+        } = &*self.server;
         let deadline = Instant::now() + limits.handshake_time;
-        let handshake = Handshake { channel, engine, tls: tls.as_ref(), deadline };
-        let visitor = handshake.run().inspect_err(|_| self.server.connections.lock().refused += 1)?;
-        let Some(Visitor { login, database, parameters }) = visitor else { return Ok(()) };
+        let handshake = Handshake {
+            channel,
+            engine,
+            tls: tls.as_ref(),
+            deadline,
+        };
+        let visitor = handshake
+            .run()
+            .inspect_err(|_| self.server.connections.lock().refused += 1)?;
+        let Some(Visitor {
+            login,
+            database,
+            parameters,
+        }) = visitor
+        else {
+            return Ok(());
+        };
         self.admit()?;
         channel.admit(limits.message_size);
         let waker = channel.socket.waker();
         let wake = Box::new(move || waker.wake());
         let (address, server_address) = (Some(self.address), self.server_address);
-        converse(channel, engine.connect(Startup { login, database, parameters, address, server_address, wake })?)
+        converse(
+            channel,
+            engine.connect(Startup {
+                login,
+                database,
+                parameters,
+                address,
+                server_address,
+                wake,
+            })?,
+        )
     }
 
     fn admit(&self) -> Result<()> {
@@ -179,13 +235,21 @@ impl Connection {
             return Ok(());
         }
         connections.refused += 1;
-        Err(error!(TOO_MANY_CONNECTIONS, "sorry, too many clients already")
-            .with_hint("Close some connections, or start the node with a higher --max-connections."))
+        Err(
+            error!(TOO_MANY_CONNECTIONS, "sorry, too many clients already").with_hint(
+                "Close some connections, or start the node with a higher --max-connections.",
+            ),
+        )
     }
 
     fn log(&self, error: &siding_values::Error) {
         // These are everyday events: a client that waits for the node, asks its user for a password, or just leaves.
-        if [SqlState::CANNOT_CONNECT_NOW, SqlState::CONNECTION_FAILURE, SqlState::ADMIN_SHUTDOWN].contains(&error.state)
+        if [
+            SqlState::CANNOT_CONNECT_NOW,
+            SqlState::CONNECTION_FAILURE,
+            SqlState::ADMIN_SHUTDOWN,
+        ]
+        .contains(&error.state)
         {
             tracing::debug!(client = %self.address, ?error, "closed a SQL connection");
         } else {

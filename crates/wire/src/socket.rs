@@ -70,9 +70,17 @@ impl Socket {
         stream.set_nodelay(true)?;
         // A client whose machine vanished must not hold its row locks for ever.
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let waker = Waker(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let waker = Waker(rustix::event::eventfd(
+            0,
+            EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK,
+        )?);
         AWAKE.fetch_add(1, Ordering::Relaxed);
-        Ok(Self { stream, tls: None, waker: Arc::new(waker), is_brisk: false })
+        Ok(Self {
+            stream,
+            tls: None,
+            waker: Arc::new(waker),
+            is_brisk: false,
+        })
     }
 
     pub(crate) fn waker(&self) -> Arc<Waker> {
@@ -116,8 +124,14 @@ impl Socket {
 
     /// Takes as much of `bytes` as it can without waiting, and says how much. TLS may then hold some of it back.
     pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else { return unless_full(Impatient(&self.stream).write(bytes)) };
-        let taken = if tls.wants_write() { 0 } else { tls.writer().write(bytes)? };
+        let Some(tls) = &mut self.tls else {
+            return unless_full(Impatient(&self.stream).write(bytes));
+        };
+        let taken = if tls.wants_write() {
+            0
+        } else {
+            tls.writer().write(bytes)?
+        };
         unless_full(send_tls_records(tls, Impatient(&self.stream)).map(|()| 0))?;
         Ok(taken)
     }
@@ -133,12 +147,16 @@ impl Socket {
     /// Waits until more can be written, but no longer than `patience`.
     pub(crate) fn wait_for_room(&self, patience: Duration) {
         // A failure shows in the next write.
-        let _ =
-            rustix::event::poll(&mut [PollFd::new(&self.stream, PollFlags::OUT)], patience.try_into().ok().as_ref());
+        let _ = rustix::event::poll(
+            &mut [PollFd::new(&self.stream, PollFlags::OUT)],
+            patience.try_into().ok().as_ref(),
+        );
     }
 
     fn receive_tls_records(&mut self) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else { return Ok(()) };
+        let Some(tls) = &mut self.tls else {
+            return Ok(());
+        };
         tls.read_tls(&mut self.stream.as_ref())?;
         let processed = tls.process_new_packets();
         // Even after a failure, which the client is told of by an alert.
@@ -148,8 +166,14 @@ impl Socket {
 
     fn wait_for_input(&mut self, wait: Wait) -> Result<(), Interruption> {
         let start = Instant::now();
-        while self.is_brisk && AWAKE.load(Ordering::Relaxed) <= *AWAKE_MAX && start.elapsed() < BRISK {
-            match self.sleep_until_input(Wait { deadline: Some(start), ..wait }) {
+        while self.is_brisk
+            && AWAKE.load(Ordering::Relaxed) <= *AWAKE_MAX
+            && start.elapsed() < BRISK
+        {
+            match self.sleep_until_input(Wait {
+                deadline: Some(start),
+                ..wait
+            }) {
                 Err(Interruption::TimedOut) => std::thread::yield_now(),
                 outcome => return outcome,
             }
@@ -163,10 +187,18 @@ impl Socket {
 
     fn sleep_until_input(&self, wait: Wait) -> Result<(), Interruption> {
         loop {
-            let left = wait.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            let left = wait
+                .deadline
+                .map(|deadline| deadline.saturating_duration_since(Instant::now()));
             let timeout = left.and_then(|left| Timespec::try_from(left).ok());
-            let mut watched = [PollFd::new(&self.stream, PollFlags::IN), PollFd::new(&self.waker.0, PollFlags::IN)];
-            match rustix::event::poll(&mut watched[..if wait.wakeable { 2 } else { 1 }], timeout.as_ref()) {
+            let mut watched = [
+                PollFd::new(&self.stream, PollFlags::IN),
+                PollFd::new(&self.waker.0, PollFlags::IN),
+            ];
+            match rustix::event::poll(
+                &mut watched[..if wait.wakeable { 2 } else { 1 }],
+                timeout.as_ref(),
+            ) {
                 Ok(0) => return Err(Interruption::TimedOut),
                 Ok(_) if watched[1].revents().is_empty() => return Ok(()),
                 Ok(_) => {
@@ -195,7 +227,11 @@ struct Impatient<'a>(&'a TcpStream);
 
 impl Write for Impatient<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(self.0, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?)
+        Ok(rustix::net::send(
+            self.0,
+            bytes,
+            SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
+        )?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -204,7 +240,13 @@ impl Write for Impatient<'_> {
 }
 
 fn unless_full(written: io::Result<usize>) -> io::Result<usize> {
-    written.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+    written.or_else(|error| {
+        if error.kind() == ErrorKind::WouldBlock {
+            Ok(0)
+        } else {
+            Err(error)
+        }
+    })
 }
 
 fn send_tls_records(tls: &mut ServerConnection, mut stream: impl Write) -> io::Result<()> {

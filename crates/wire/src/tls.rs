@@ -23,18 +23,29 @@ pub struct Tls {
 impl Tls {
     /// Uses a certificate chain and its key, both in PEM.
     pub fn load(certificate: &Path, key: &Path) -> io::Result<Self> {
-        let unreadable = |path: &Path, cause| io::Error::other(format!("could not read {}: {cause}", path.display()));
-        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let unreadable = |path: &Path, cause| {
+            io::Error::other(format!("could not read {}: {cause}", path.display()))
+        };
+        let chain = CertificateDer::pem_file_iter(certificate)
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let chain = chain.map_err(|cause| unreadable(certificate, cause))?;
         let key = PrivateKeyDer::from_pem_file(key).map_err(|cause| unreadable(key, cause))?;
-        let certificate_hash = chain.first().and_then(|certificate| binding_hash(certificate));
-        let mut config = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(io::Error::other)?;
+        let certificate_hash = chain
+            .first()
+            .and_then(|certificate| binding_hash(certificate));
+        let mut config = ServerConfig::builder_with_provider(
+            rustls::crypto::aws_lc_rs::default_provider().into(),
+        )
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(io::Error::other)?;
         // PostgreSQL's clients do not resume sessions.
         config.send_tls13_tickets = 0;
-        Ok(Self { config: Arc::new(config), certificate_hash, required: false })
+        Ok(Self {
+            config: Arc::new(config),
+            certificate_hash,
+            required: false,
+        })
     }
 
     /// Uses `server.crt` and `server.key` in `folder`. If they cannot be used, it makes a self-signed pair for these host names.
@@ -42,7 +53,8 @@ impl Tls {
         let (certificate, key) = (folder.join("server.crt"), folder.join("server.key"));
         // A start that was cut short, or damage, leaves a pair that is of no use to anyone.
         if Self::load(&certificate, &key).is_err() {
-            let generated = rcgen::generate_simple_self_signed(host_names).map_err(io::Error::other)?;
+            let generated =
+                rcgen::generate_simple_self_signed(host_names).map_err(io::Error::other)?;
             write_private(&key, &generated.signing_key.serialize_pem())?;
             write_private(&certificate, &generated.cert.pem())?;
         }
@@ -66,7 +78,12 @@ impl Tls {
 
 fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let unfinished = path.with_extension("new");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&unfinished)?;
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(&unfinished)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(unfinished, path)
@@ -95,8 +112,12 @@ fn binding_hash(certificate: &[u8]) -> Option<Vec<u8>> {
 /// The contents of the first DER element, and what follows it.
 fn split_element(der: &[u8]) -> Option<(&[u8], &[u8])> {
     match *der {
-        [_, length @ ..=0x7f, ref rest @ ..] | [_, 0x81, length, ref rest @ ..] => rest.split_at_checked(length.into()),
-        [_, 0x82, high, low, ref rest @ ..] => rest.split_at_checked(u16::from_be_bytes([high, low]).into()),
+        [_, length @ ..=0x7f, ref rest @ ..] | [_, 0x81, length, ref rest @ ..] => {
+            rest.split_at_checked(length.into())
+        }
+        [_, 0x82, high, low, ref rest @ ..] => {
+            rest.split_at_checked(u16::from_be_bytes([high, low]).into())
+        }
         _ => None,
     }
 }
@@ -110,8 +131,20 @@ mod tests {
     #[test]
     fn a_generated_certificate_is_private_and_is_kept() {
         let folder = tempfile::tempdir().unwrap();
-        let hash = || Tls::generated(folder.path(), vec!["localhost".into()]).unwrap().certificate_hash.unwrap();
+        let hash = || {
+            Tls::generated(folder.path(), vec!["localhost".into()])
+                .unwrap()
+                .certificate_hash
+                .unwrap()
+        };
         assert_eq!(hash(), hash());
-        assert_eq!(fs::metadata(folder.path().join("server.key")).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(
+            fs::metadata(folder.path().join("server.key"))
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o777,
+            0o600
+        );
     }
 }

@@ -58,7 +58,12 @@ impl Model {
             losses: StdRng::from_rng(&mut seeds),
             traffic: Traffic::default(),
         });
-        let mut model = Self { profile, lanes, outage: Range::default(), outages: seeds };
+        let mut model = Self {
+            profile,
+            lanes,
+            outage: Range::default(),
+            outages: seeds,
+        };
         model.plan_outage(Duration::ZERO);
         model
     }
@@ -83,7 +88,9 @@ impl Model {
     }
 
     pub(super) fn reset_traffic(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.traffic = Traffic::default());
+        self.lanes
+            .iter_mut()
+            .for_each(|lane| lane.traffic = Traffic::default());
     }
 
     pub(super) fn is_up(&mut self, now: Duration, direction: Direction) -> bool {
@@ -94,11 +101,17 @@ impl Model {
     }
 
     /// Takes a packet, and says when it arrives, if ever.
-    pub(super) fn send(&mut self, now: Duration, direction: Direction, size: usize) -> Option<Duration> {
+    pub(super) fn send(
+        &mut self,
+        now: Duration,
+        direction: Direction,
+        size: usize,
+    ) -> Option<Duration> {
         let up = self.is_up(now, direction);
         let lane = &mut self.lanes[direction as usize];
         let start = lane.busy_until.max(now);
-        let queue_is_full = self.profile.bits_per_second.is_some() && start - now > self.profile.round_trip;
+        let queue_is_full =
+            self.profile.bits_per_second.is_some() && start - now > self.profile.round_trip;
         if !up || queue_is_full || size > LARGEST_PACKET {
             lane.traffic.refused_bytes += size as u64;
             return None;
@@ -106,7 +119,8 @@ impl Model {
         lane.traffic.bytes += size as u64;
         lane.traffic.packets += 1;
         lane.busy_until = start + self.profile.time_to_send(size as u64);
-        (!lane.losses.random_bool(self.profile.loss)).then(|| lane.busy_until + self.profile.round_trip / 2)
+        (!lane.losses.random_bool(self.profile.loss))
+            .then(|| lane.busy_until + self.profile.round_trip / 2)
     }
 
     fn plan_outage(&mut self, up_since: Duration) {
@@ -122,7 +136,13 @@ mod tests {
     /// Offers 10 Mbit/s for 100 s, and returns each packet's delay.
     fn flood(model: &mut Model) -> Vec<Option<Duration>> {
         let times = (0..100_000).map(Duration::from_millis);
-        times.map(|now| model.send(now, Direction::Up, 1250).map(|arrival| arrival - now)).collect()
+        times
+            .map(|now| {
+                model
+                    .send(now, Direction::Up, 1250)
+                    .map(|arrival| arrival - now)
+            })
+            .collect()
     }
 
     #[test]
@@ -147,7 +167,9 @@ mod tests {
     #[test]
     fn a_flapping_link_keeps_to_its_spells() {
         let mut model = Model::new(Profile::FLAPPING, 3);
-        let states: Vec<_> = (0..60_000).map(|ms| model.is_up(Duration::from_millis(ms), Direction::Down)).collect();
+        let states: Vec<_> = (0..60_000)
+            .map(|ms| model.is_up(Duration::from_millis(ms), Direction::Down))
+            .collect();
         let spells: Vec<_> = states.chunk_by(|a, b| a == b).collect();
         assert!(spells.len() > 16);
         for spell in &spells[..spells.len() - 1] {

@@ -20,29 +20,53 @@ pub struct Profile {
 
 impl Profile {
     /// No limit, delay or loss: a link that is only there to be cut, or to count.
-    pub const PERFECT: Self =
-        Self { name: "perfect", bits_per_second: None, round_trip: Duration::ZERO, loss: 0.0, flaps: false };
+    pub const PERFECT: Self = Self {
+        name: "perfect",
+        bits_per_second: None,
+        round_trip: Duration::ZERO,
+        loss: 0.0,
+        flaps: false,
+    };
     /// A mobile link by the track.
     pub const POOR: Self = Self::new("poor", 5, 200, 0.01);
     /// The same in a cutting.
     pub const AWFUL: Self = Self::new("awful", 1, 600, 0.03);
     /// `poor`, from a moving van.
-    pub const FLAPPING: Self = Self { name: "flapping", flaps: true, ..Self::POOR };
+    pub const FLAPPING: Self = Self {
+        name: "flapping",
+        flaps: true,
+        ..Self::POOR
+    };
     /// A depot's wireless network.
     pub const YARD: Self = Self::new("yard", 50, 20, 0.001);
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 6] = [Self::PERFECT, Self::POOR, Self::AWFUL, Self::FLAPPING, Self::YARD, Self::BACKBONE];
+    const ALL: [Self; 6] = [
+        Self::PERFECT,
+        Self::POOR,
+        Self::AWFUL,
+        Self::FLAPPING,
+        Self::YARD,
+        Self::BACKBONE,
+    ];
 
     const fn new(name: &'static str, megabits: u64, round_trip_ms: u64, loss: f64) -> Self {
         let round_trip = Duration::from_millis(round_trip_ms);
-        Self { name, bits_per_second: Some(megabits * 1_000_000), round_trip, loss, flaps: false }
+        Self {
+            name,
+            bits_per_second: Some(megabits * 1_000_000),
+            round_trip,
+            loss,
+            flaps: false,
+        }
     }
 
     /// How long `bytes` occupy the link. For the busier direction of a transfer, this is its *link floor*.
     pub fn time_to_send(&self, bytes: u64) -> Duration {
-        self.bits_per_second.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 * 8.0 / rate as f64))
+        self.bits_per_second.map_or(Duration::ZERO, |rate| {
+            Duration::from_secs_f64(bytes as f64 * 8.0 / rate as f64)
+        })
     }
 }
 
@@ -50,8 +74,14 @@ impl FromStr for Profile {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|profile| profile.name == name).ok_or_else(|| {
-            format!("no link profile is called \"{name}\"; use one of {}", Self::ALL.map(|known| known.name).join(", "))
-        })
+        Self::ALL
+            .into_iter()
+            .find(|profile| profile.name == name)
+            .ok_or_else(|| {
+                format!(
+                    "no link profile is called \"{name}\"; use one of {}",
+                    Self::ALL.map(|known| known.name).join(", ")
+                )
+            })
     }
 }

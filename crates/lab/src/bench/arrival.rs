@@ -28,7 +28,12 @@ pub(super) struct Watcher<'a> {
 
 impl<'a> Watcher<'a> {
     pub(super) fn new(node: &'a Node, regions: Vec<Region>, digest: &Digest) -> Result<Self> {
-        Ok(Self { node, client: node.connect()?, queries: digest.arrival_queries(&regions), regions })
+        Ok(Self {
+            node,
+            client: node.connect()?,
+            queries: digest.arrival_queries(&regions),
+            regions,
+        })
     }
 
     pub(super) fn node(&self) -> &'a Node {
@@ -40,7 +45,8 @@ impl<'a> Watcher<'a> {
             wait_for_row(&mut self.client, query, interval)?;
         }
         // The first query of the transaction takes its snapshot.
-        self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
+        self.client
+            .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
         Ok(Instant::now())
     }
 }
@@ -48,30 +54,71 @@ impl<'a> Watcher<'a> {
 /// How long after `start` each node showed everything.
 pub(super) fn wait_for_all(watchers: &mut [Watcher], start: Instant) -> Result<Vec<Duration>> {
     eprintln!("waiting until every node shows everything ...");
-    let (count, interval) = (watchers.len(), POLL_INTERVAL * watchers.len().div_ceil(NODES_AT_FULL_RATE) as u32);
+    let (count, interval) = (
+        watchers.len(),
+        POLL_INTERVAL * watchers.len().div_ceil(NODES_AT_FULL_RATE) as u32,
+    );
     parallel::map(watchers, count, |watcher| {
-        Ok(watcher.wait(interval).with_context(|| watcher.node.name().to_owned())? - start)
+        Ok(watcher
+            .wait(interval)
+            .with_context(|| watcher.node.name().to_owned())?
+            - start)
     })
 }
 
 /// Checks `record` in the snapshots that stopped the clocks, but for the rows that `since` went on to change.
-pub(super) fn verify_changes(watchers: Vec<Watcher>, dataset: &Dataset, record: &Record, since: &Record) -> Result<()> {
+pub(super) fn verify_changes(
+    watchers: Vec<Watcher>,
+    dataset: &Dataset,
+    record: &Record,
+    since: &Record,
+) -> Result<()> {
     eprintln!("checking every changed row in the snapshots that stopped the clock ...");
-    parallel::map(watchers, parallel::connections(), |Watcher { node, regions, mut client, .. }| {
-        dataset.verify_changes(record, since, &mut client, &regions).with_context(|| node.name().to_owned())
-    })?;
+    parallel::map(
+        watchers,
+        parallel::connections(),
+        |Watcher {
+             node,
+             regions,
+             mut client,
+             ..
+         }| {
+            dataset
+                .verify_changes(record, since, &mut client, &regions)
+                .with_context(|| node.name().to_owned())
+        },
+    )?;
     Ok(())
 }
 
 /// Checks every row in the snapshots that stopped the clocks. The unscoped tables are left out if they are being written.
-pub(super) fn verify_digest(watchers: Vec<Watcher>, dataset: &Dataset, digest: &Digest, unscoped: bool) -> Result<()> {
-    let progress = Progress::start("checking every row in the snapshots that stopped the clock", watchers.len() as u64);
-    parallel::map(watchers, parallel::connections(), |Watcher { node, mut regions, mut client, .. }| {
-        regions.extend(unscoped.then_some(UNSCOPED));
-        dataset.verify_digest(digest, &mut client, &regions).with_context(|| node.name().to_owned())?;
-        progress.advance(1);
-        site::verify_conflicts(node)
-    })?;
+pub(super) fn verify_digest(
+    watchers: Vec<Watcher>,
+    dataset: &Dataset,
+    digest: &Digest,
+    unscoped: bool,
+) -> Result<()> {
+    let progress = Progress::start(
+        "checking every row in the snapshots that stopped the clock",
+        watchers.len() as u64,
+    );
+    parallel::map(
+        watchers,
+        parallel::connections(),
+        |Watcher {
+             node,
+             mut regions,
+             mut client,
+             ..
+         }| {
+            regions.extend(unscoped.then_some(UNSCOPED));
+            dataset
+                .verify_digest(digest, &mut client, &regions)
+                .with_context(|| node.name().to_owned())?;
+            progress.advance(1);
+            site::verify_conflicts(node)
+        },
+    )?;
     Ok(())
 }
 
@@ -79,7 +126,10 @@ pub(super) fn verify_digest(watchers: Vec<Watcher>, dataset: &Dataset, digest: &
 pub(super) fn wait_for_row(client: &mut Client, query: &str, interval: Duration) -> Result<()> {
     let (start, statement) = (Instant::now(), client.prepare(query)?);
     while client.query_one(&statement, &[])?.try_get::<_, i64>(0)? == 0 {
-        ensure!(start.elapsed() < PATIENCE, "still no row after {PATIENCE:?}: {query}");
+        ensure!(
+            start.elapsed() < PATIENCE,
+            "still no row after {PATIENCE:?}: {query}"
+        );
         std::thread::sleep(interval);
     }
     Ok(())

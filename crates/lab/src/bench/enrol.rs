@@ -15,8 +15,10 @@ const NEWCOMER: usize = 9999;
 /// Runs `enrol`.
 pub fn enrol(options: &Options) -> Result<Report> {
     let site = Site::start(options, 0, Profile::YARD)?;
-    let (link, invite) =
-        (site::link(options, site.depot.sync_address(), NEWCOMER, Profile::YARD)?, site.depot.invite(&["1"])?);
+    let (link, invite) = (
+        site::link(options, site.depot.sync_address(), NEWCOMER, Profile::YARD)?,
+        site.depot.invite(&["1"])?,
+    );
     let depot_before = site.depot.usage()?;
     eprintln!("enrolling ...");
     let start = Instant::now();
@@ -26,7 +28,11 @@ pub fn enrol(options: &Options) -> Result<Report> {
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM regions")?;
     let time = start.elapsed();
 
-    let (bytes, usage, rows) = (link.traffic(Direction::Down).bytes, tablet.usage()?, site.dataset.size(&[1]));
+    let (bytes, usage, rows) = (
+        link.traffic(Direction::Down).bytes,
+        tablet.usage()?,
+        site.dataset.size(&[1]),
+    );
     let mut report = Report::new(format!("enrol on yard, seed {}", options.seed));
     report.count("tablet rows", rows);
     report.seconds("tablet cpu", usage.cpu);
@@ -38,6 +44,7 @@ pub fn enrol(options: &Options) -> Result<Report> {
     report.seconds("time", time);
 
     eprintln!("checking every row in the first snapshot that the tablet gave ...");
-    site.dataset.verify_digest(&Digest::default(), &mut client, &[UNSCOPED, 1])?;
+    site.dataset
+        .verify_digest(&Digest::default(), &mut client, &[UNSCOPED, 1])?;
     Ok(report)
 }

@@ -45,34 +45,75 @@ pub struct FleetOptions {
 pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     let hosts = Hosts::meet(&phases.hosts)?;
     let scopes = options.scaled(SCOPES).max(2) as usize;
-    let (depots, tablets) =
-        (options.scaled(DEPOTS).max(2) as usize, (options.scaled(TABLETS) as usize).max(2 * scopes));
-    ensure!(hosts.count <= depots.min(scopes), "there are more hosts than depots");
-    let dataset = Dataset::new(options.seed, scopes as u32, (SCOPE_ROWS * options.table_scale.unwrap_or(1.0)) as u64);
-    let layout = Layout::start(&hosts, options, &dataset, Plan { depots, tablets, scopes })?;
+    let (depots, tablets) = (
+        options.scaled(DEPOTS).max(2) as usize,
+        (options.scaled(TABLETS) as usize).max(2 * scopes),
+    );
+    ensure!(
+        hosts.count <= depots.min(scopes),
+        "there are more hosts than depots"
+    );
+    let dataset = Dataset::new(
+        options.seed,
+        scopes as u32,
+        (SCOPE_ROWS * options.table_scale.unwrap_or(1.0)) as u64,
+    );
+    let layout = Layout::start(
+        &hosts,
+        options,
+        &dataset,
+        Plan {
+            depots,
+            tablets,
+            scopes,
+        },
+    )?;
 
     let mut report = Report::new(format!("fleet, seed {}", options.seed));
-    for (name, count) in [("hosts", hosts.count), ("depots", depots), ("tablets", tablets), ("scopes", scopes)] {
+    for (name, count) in [
+        ("hosts", hosts.count),
+        ("depots", depots),
+        ("tablets", tablets),
+        ("scopes", scopes),
+    ] {
         report.count(name, count as u64);
     }
     report.count("depot rows", dataset.size(&dataset.regions()));
     std::thread::sleep(REST);
-    let mut idle = hosts.gather(parallel::map(&layout.tablets, 1, |tablet| Ok(tablet.node.usage()?.private))?)?;
+    let mut idle = hosts.gather(parallel::map(&layout.tablets, 1, |tablet| {
+        Ok(tablet.node.usage()?.private)
+    })?)?;
     idle.sort();
     report.megabytes("median idle tablet, private", idle[idle.len() / 2]);
 
     let at_start = received(&layout)?;
     let rate = options.scaled(TRANSACTIONS_A_SECOND) as f64 / hosts.count as f64;
     let traffic = Traffic::new(&dataset, &layout, rate)?;
-    write_while_connected(&hosts, &layout, &traffic, Duration::from_secs(phases.connected), &mut report)?;
-    eprintln!("{}\nwriting for {} s while split ...", report.unchecked(), phases.split / phases.haste);
+    write_while_connected(
+        &hosts,
+        &layout,
+        &traffic,
+        Duration::from_secs(phases.connected),
+        &mut report,
+    )?;
+    eprintln!(
+        "{}\nwriting for {} s while split ...",
+        report.unchecked(),
+        phases.split / phases.haste
+    );
     let (split_at, written_before) = (Instant::now(), traffic.writes());
     layout.links_of_the_split().for_each(Link::cut);
-    traffic.run(Duration::from_secs(phases.split / phases.haste), phases.haste)?;
+    traffic.run(
+        Duration::from_secs(phases.split / phases.haste),
+        phases.haste,
+    )?;
     traffic.finish()?;
     let written = traffic.writes();
     let written = hosts.gather([[0, 1, 2].map(|side| written[side] - written_before[side])])?;
-    let digest: Digest = hosts.gather([dataset.digest(&traffic.into_record())])?.into_iter().collect();
+    let digest: Digest = hosts
+        .gather([dataset.digest(&traffic.into_record())])?
+        .into_iter()
+        .collect();
     report.count("transactions", digest.transactions);
 
     let watch = |(node, regions)| Watcher::new(node, regions, &digest);
@@ -84,7 +125,10 @@ pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     report.seconds("split lasted", start - split_at);
     layout.links_of_the_split().for_each(Link::heal);
     let times = arrival::wait_for_all(&mut watchers, start)?;
-    report.seconds("depots identical after", longest(&hosts, &times[..layout.depots.len()])?);
+    report.seconds(
+        "depots identical after",
+        longest(&hosts, &times[..layout.depots.len()])?,
+    );
     report.seconds("identical after", longest(&hosts, &times)?);
 
     // Copies that nobody needs may still be on their way.
@@ -92,9 +136,20 @@ pub fn fleet(options: &Options, phases: &FleetOptions) -> Result<Report> {
     let mut depots = Vec::new();
     for (index, end) in received(&layout)?.into_iter().enumerate() {
         let own = layout.plan.depot_side(layout.depots[index].0) as usize;
-        let lacked = written.iter().map(|sides| sides.iter().sum::<u64>() - sides[own]).sum::<u64>() as f64;
-        let ([rows, bytes], in_all) = ([0, 1].map(|it| end[it] - at_healing[index][it]), end[0] - at_start[index][0]);
-        depots.push([lacked, rows / lacked, bytes / lacked, in_all / digest.writes as f64]);
+        let lacked = written
+            .iter()
+            .map(|sides| sides.iter().sum::<u64>() - sides[own])
+            .sum::<u64>() as f64;
+        let ([rows, bytes], in_all) = (
+            [0, 1].map(|it| end[it] - at_healing[index][it]),
+            end[0] - at_start[index][0],
+        );
+        depots.push([
+            lacked,
+            rows / lacked,
+            bytes / lacked,
+            in_all / digest.writes as f64,
+        ]);
     }
     let depots = hosts.gather(depots)?;
     let most = |figure: usize| depots.iter().map(|depot| depot[figure]).fold(0.0, f64::max);
@@ -120,15 +175,27 @@ fn write_while_connected(
     eprintln!("writing for {time:?} while connected ...");
     let (before, start) = (cpu()?, Instant::now());
     let latencies = traffic.run_with_probe(time)?;
-    let used: Vec<_> = cpu()?.into_iter().zip(before).map(|(after, before)| after - before).collect();
+    let used: Vec<_> = cpu()?
+        .into_iter()
+        .zip(before)
+        .map(|(after, before)| after - before)
+        .collect();
     let elapsed = start.elapsed();
-    report.add("busiest depot while connected", longest(hosts, &used)?.div_duration_f64(elapsed), "cores");
+    report.add(
+        "busiest depot while connected",
+        longest(hosts, &used)?.div_duration_f64(elapsed),
+        "cores",
+    );
     report.latencies("commit shows on a mate,", hosts.gather(latencies)?);
     Ok(())
 }
 
 fn longest(hosts: &Hosts, times: &[Duration]) -> Result<Duration> {
-    Ok(hosts.gather(times.iter().copied())?.into_iter().max().unwrap_or_default())
+    Ok(hosts
+        .gather(times.iter().copied())?
+        .into_iter()
+        .max()
+        .unwrap_or_default())
 }
 
 /// The rows and the bytes that each of this host's depots has received, by its own count. The bytes are all UDP payload.

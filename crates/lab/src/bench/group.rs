@@ -69,10 +69,17 @@ pub fn split_depots(options: &Options, group: &GroupOptions) -> Result<Report> {
 }
 
 /// Runs `failover`. Every tablet is given both depots, with a link to each.
-pub fn failover(options: &Options, FailoverOptions { group, no_kill }: &FailoverOptions) -> Result<Report> {
+pub fn failover(
+    options: &Options,
+    FailoverOptions { group, no_kill }: &FailoverOptions,
+) -> Result<Report> {
     let mut run = Run::new("failover", options, group, SHIFT);
     (run.plan.depots, run.plan.has_spare) = (2, true);
-    run.trouble = if *no_kill { Trouble::None } else { Trouble::Kill };
+    run.trouble = if *no_kill {
+        Trouble::None
+    } else {
+        Trouble::Kill
+    };
     run.go()
 }
 
@@ -86,34 +93,82 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    fn new(name: &'static str, options: &'a Options, group: &'a GroupOptions, rows_at_full_size: u64) -> Self {
-        let plan = Plan { has_latecomer: group.latecomer, ..Plan::one_depot(group.tablets.into(), group.link) };
-        Self { name, options, group, plan, rows_each: options.scaled(rows_at_full_size), trouble: Trouble::None }
+    fn new(
+        name: &'static str,
+        options: &'a Options,
+        group: &'a GroupOptions,
+        rows_at_full_size: u64,
+    ) -> Self {
+        let plan = Plan {
+            has_latecomer: group.latecomer,
+            ..Plan::one_depot(group.tablets.into(), group.link)
+        };
+        Self {
+            name,
+            options,
+            group,
+            plan,
+            rows_each: options.scaled(rows_at_full_size),
+            trouble: Trouble::None,
+        }
     }
 
     fn go(&self) -> Result<Report> {
         let has_guests = self.group.stall || self.group.latecomer;
-        ensure!(!has_guests || self.plan.depots == 1, "--stall and --latecomer are for scenarios with one depot");
+        ensure!(
+            !has_guests || self.plan.depots == 1,
+            "--stall and --latecomer are for scenarios with one depot"
+        );
         let hosts = &Hosts::meet(&self.group.hosts)?;
         let mut share = Share::start(hosts, self.options, self.plan)?;
         share.go_offline()?;
         let (digest, arrivals) = self.work_offline(hosts, &share)?;
         let mut victim = self.trouble.prepare(&mut share);
-        let Share { dataset, depots, backbone, tablets, latecomer, .. } = &mut share;
+        let Share {
+            dataset,
+            depots,
+            backbone,
+            tablets,
+            latecomer,
+            ..
+        } = &mut share;
         let (dataset, depots, tablets) = (&*dataset, &*depots, &*tablets);
         let mut report = self.describe(hosts, dataset);
 
         let held = depots.iter().map(|(_, depot)| (depot, dataset.regions()));
-        let held = held.chain(tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region])));
-        let mut watchers = parallel::map(held, 1, |(node, regions)| Watcher::new(node, regions, &digest))?;
-        // Unscoped rows, because those reach every tablet.
-        let crew = |number| Crew::new(dataset, self.plan.tablets as u64 * CREWS + number, UNSCOPED, Lane::ONLY);
-        let writers = depots.iter().filter(|_| self.group.stall).map(|(_, depot)| (depot, crew(0))).collect();
-        let visitor = latecomer.as_mut().map(|tablet| (tablet, &depots[0].1, crew(1)));
-        let trouble = || self.trouble.make(hosts, depots, victim.as_mut(), backbone, &arrivals);
-        let (((outcomes, moment), visits), mut meanwhile) = steady_writer::during(writers, &mut report, || {
-            latecomer::during(visitor, || resync(hosts, tablets, &mut watchers, trouble))
+        let held = held.chain(
+            tablets
+                .iter()
+                .map(|tablet| (&tablet.node, vec![tablet.region])),
+        );
+        let mut watchers = parallel::map(held, 1, |(node, regions)| {
+            Watcher::new(node, regions, &digest)
         })?;
+        // Unscoped rows, because those reach every tablet.
+        let crew = |number| {
+            Crew::new(
+                dataset,
+                self.plan.tablets as u64 * CREWS + number,
+                UNSCOPED,
+                Lane::ONLY,
+            )
+        };
+        let writers = depots
+            .iter()
+            .filter(|_| self.group.stall)
+            .map(|(_, depot)| (depot, crew(0)))
+            .collect();
+        let visitor = latecomer
+            .as_mut()
+            .map(|tablet| (tablet, &depots[0].1, crew(1)));
+        let trouble = || {
+            self.trouble
+                .make(hosts, depots, victim.as_mut(), backbone, &arrivals)
+        };
+        let (((outcomes, moment), visits), mut meanwhile) =
+            steady_writer::during(writers, &mut report, || {
+                latecomer::during(visitor, || resync(hosts, tablets, &mut watchers, trouble))
+            })?;
         meanwhile.add(visits.report(&mut report));
         outcome::report(&outcomes, self.plan.link, &mut report);
         self.trouble.report(moment, &outcomes, &mut report);
@@ -122,23 +177,37 @@ impl<'a> Run<'a> {
         let mut nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
         victim.iter_mut().try_for_each(Node::restart)?;
         let others = victim.iter().map(|depot| (depot, dataset.regions()));
-        for (node, regions) in others.chain(latecomer.iter().map(|tablet| (&tablet.node, vec![tablet.region]))) {
+        for (node, regions) in others.chain(
+            latecomer
+                .iter()
+                .map(|tablet| (&tablet.node, vec![tablet.region])),
+        ) {
             let mut watcher = Watcher::new(node, regions, &digest)?;
             watcher.wait(arrival::POLL_INTERVAL)?;
             watchers.push(watcher);
             nodes.push(node);
         }
         arrival::verify_digest(watchers, dataset, &digest, !has_guests)?;
-        let meanwhile: Digest = hosts.gather([dataset.digest(&meanwhile)])?.into_iter().collect();
+        let meanwhile: Digest = hosts
+            .gather([dataset.digest(&meanwhile)])?
+            .into_iter()
+            .collect();
         let all_tablets = tablets.iter().chain(&*latecomer);
-        parallel::map(all_tablets, tablets.len() + 1, |tablet| tablet.node.wait_for_sync())?;
-        nodes.iter().try_for_each(|node| dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED]))?;
+        parallel::map(all_tablets, tablets.len() + 1, |tablet| {
+            tablet.node.wait_for_sync()
+        })?;
+        nodes.iter().try_for_each(|node| {
+            dataset.verify_digest(&meanwhile, &mut node.connect()?, &[UNSCOPED])
+        })?;
         hosts.keep_step()?;
         Ok(report)
     }
 
     fn describe(&self, hosts: &Hosts, dataset: &Dataset) -> Report {
-        let mut report = Report::new(format!("{} on {}, seed {}", self.name, self.plan.link.name, self.options.seed));
+        let mut report = Report::new(format!(
+            "{} on {}, seed {}",
+            self.name, self.plan.link.name, self.options.seed
+        ));
         report.count("hosts", hosts.count as u64);
         report.count("depots", self.plan.depots as u64);
         report.count("depot rows", dataset.size(&dataset.regions()));
@@ -148,11 +217,23 @@ impl<'a> Run<'a> {
     }
 
     /// The tablets of a region take turns, so that the record knows whose write to a shared row is the latest.
-    fn work_offline(&self, hosts: &Hosts, Share { dataset, tablets, .. }: &Share) -> Result<(Digest, Arrivals)> {
+    fn work_offline(
+        &self,
+        hosts: &Hosts,
+        Share {
+            dataset, tablets, ..
+        }: &Share,
+    ) -> Result<(Digest, Arrivals)> {
         let regions = parallel::map(dataset.regions(), parallel::connections() / 2, |region| {
             let (mut all, mut arrivals) = (Record::default(), Vec::new());
             for tablet in tablets.iter().filter(|tablet| tablet.region == region) {
-                let record = site::work(dataset, &tablet.node, tablet.number as u64, region, self.rows_each)?;
+                let record = site::work(
+                    dataset,
+                    &tablet.node,
+                    tablet.number as u64,
+                    region,
+                    self.rows_each,
+                )?;
                 arrivals.push((self.plan.depot_of(tablet.number), record.arrival_queries()));
                 all.add(record);
             }
@@ -187,8 +268,19 @@ fn resync(
     });
     let (times, moment) = (times?, moment?);
     hosts.keep_step()?;
-    let outcomes = nodes.iter().zip(before).zip(times).map(|((node, before), time)| {
-        Outcome::new(node, tablets.iter().find(|tablet| tablet.node.name() == node.name()), before, time)
-    });
+    let outcomes = nodes
+        .iter()
+        .zip(before)
+        .zip(times)
+        .map(|((node, before), time)| {
+            Outcome::new(
+                node,
+                tablets
+                    .iter()
+                    .find(|tablet| tablet.node.name() == node.name()),
+                before,
+                time,
+            )
+        });
     Ok((hosts.gather(outcomes.collect::<Result<Vec<_>>>()?)?, moment))
 }

@@ -40,29 +40,58 @@ pub(super) struct Hosts {
 }
 
 impl Hosts {
-    pub(super) const ALONE: Self = Self { own: 0, count: 1, address: None, streams: Vec::new() };
+    pub(super) const ALONE: Self = Self {
+        own: 0,
+        count: 1,
+        address: None,
+        streams: Vec::new(),
+    };
 
-    pub(super) fn meet(HostOptions { hosts, host: own, meeting_port }: &HostOptions) -> Result<Self> {
-        ensure!(*own < hosts.len().max(1), "--host must be a position in --hosts");
+    pub(super) fn meet(
+        HostOptions {
+            hosts,
+            host: own,
+            meeting_port,
+        }: &HostOptions,
+    ) -> Result<Self> {
+        ensure!(
+            *own < hosts.len().max(1),
+            "--host must be a position in --hosts"
+        );
         if hosts.len() < 2 {
             return Ok(Self::ALONE);
         }
         eprintln!("meeting {} other hosts ...", hosts.len() - 1);
         let resolve = |host: &str| -> Result<_> {
-            let mut addresses = (host, *meeting_port).to_socket_addrs().with_context(|| host.to_owned())?;
-            addresses.find(|address| address.is_ipv4()).with_context(|| format!("{host} has no IPv4 address"))
+            let mut addresses = (host, *meeting_port)
+                .to_socket_addrs()
+                .with_context(|| host.to_owned())?;
+            addresses
+                .find(|address| address.is_ipv4())
+                .with_context(|| format!("{host} has no IPv4 address"))
         };
         let (first, address) = (resolve(&hosts[0])?, resolve(&hosts[*own])?.ip());
         let mut streams = Vec::new();
         if *own == 0 {
-            let listening = if first.ip().is_loopback() { first.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
-            let (listener, mut callers) = (TcpListener::bind((listening, *meeting_port))?, Vec::new());
+            let listening = if first.ip().is_loopback() {
+                first.ip()
+            } else {
+                Ipv4Addr::UNSPECIFIED.into()
+            };
+            let (listener, mut callers) =
+                (TcpListener::bind((listening, *meeting_port))?, Vec::new());
             for stream in listener.incoming().take(hosts.len() - 1) {
                 let stream = stream?;
                 callers.push((receive::<usize>(&stream)?, stream));
             }
             callers.sort_by_key(|&(position, _)| position);
-            ensure!(callers.iter().map(|&(position, _)| position).eq(1..hosts.len()), "two hosts have the same --host");
+            ensure!(
+                callers
+                    .iter()
+                    .map(|&(position, _)| position)
+                    .eq(1..hosts.len()),
+                "two hosts have the same --host"
+            );
             streams.extend(callers.into_iter().map(|(_, stream)| stream));
         } else {
             wait_until("the first host answers", MEETING_TIME, || {
@@ -71,7 +100,12 @@ impl Hosts {
             })?;
             send(&streams[0], own)?;
         }
-        Ok(Self { own: *own, count: hosts.len(), address: Some(address), streams })
+        Ok(Self {
+            own: *own,
+            count: hosts.len(),
+            address: Some(address),
+            streams,
+        })
     }
 
     pub(super) fn is_first(&self) -> bool {
@@ -80,11 +114,16 @@ impl Hosts {
 
     /// Lets the other hosts reach a node.
     pub(super) fn expose(&self, node: NodeBuilder) -> NodeBuilder {
-        self.address.into_iter().fold(node, NodeBuilder::reachable_at)
+        self.address
+            .into_iter()
+            .fold(node, NodeBuilder::reachable_at)
     }
 
     /// Waits for every host to get this far, and gives each all their items, in the order of the hosts.
-    pub(super) fn gather<T: Serialize + DeserializeOwned>(&self, own: impl IntoIterator<Item = T>) -> Result<Vec<T>> {
+    pub(super) fn gather<T: Serialize + DeserializeOwned>(
+        &self,
+        own: impl IntoIterator<Item = T>,
+    ) -> Result<Vec<T>> {
         let mut all: Vec<T> = own.into_iter().collect();
         if !self.is_first() {
             send(&self.streams[0], &all)?;
@@ -93,7 +132,9 @@ impl Hosts {
         for stream in &self.streams {
             all.extend(receive::<Vec<T>>(stream)?);
         }
-        self.streams.iter().try_for_each(|stream| send(stream, &all))?;
+        self.streams
+            .iter()
+            .try_for_each(|stream| send(stream, &all))?;
         Ok(all)
     }
 
@@ -106,12 +147,18 @@ impl Hosts {
 fn send(mut stream: &TcpStream, value: &impl Serialize) -> Result<()> {
     let bytes = postcard::to_stdvec(value)?;
     stream.set_nodelay(true)?;
-    stream.write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()).context("another host has failed")
+    stream
+        .write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat())
+        .context("another host has failed")
 }
 
 fn receive<T: DeserializeOwned>(mut stream: &TcpStream) -> Result<T> {
     let (mut length, mut bytes) = ([0; 4], Vec::new());
-    stream.read_exact(&mut length).context("another host has failed")?;
-    stream.take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
+    stream
+        .read_exact(&mut length)
+        .context("another host has failed")?;
+    stream
+        .take(u32::from_le_bytes(length).into())
+        .read_to_end(&mut bytes)?;
     Ok(postcard::from_bytes(&bytes)?)
 }

@@ -15,7 +15,10 @@ use crate::progress::Progress;
 
 const PAST_WRITERS: u64 = 100_000;
 /// `poor` without its loss, since one lost packet would double so short an exchange.
-const LINK: Profile = Profile { loss: 0.0, ..Profile::POOR };
+const LINK: Profile = Profile {
+    loss: 0.0,
+    ..Profile::POOR
+};
 /// Bytes are counted for this long after the clock stops, to include the last acknowledgements.
 const AFTERMATH: Duration = Duration::from_secs(1);
 
@@ -33,14 +36,26 @@ pub fn idle(options: &Options) -> Result<Report> {
 
     site.go_offline()?;
     let in_sync = "SELECT count(*) FROM siding.peers WHERE connected AND in_sync";
-    reconnect(&site, &mut site.tablets[0].node.connect()?, in_sync, "agreeing (by siding.peers)", &mut report)?;
+    reconnect(
+        &site,
+        &mut site.tablets[0].node.connect()?,
+        in_sync,
+        "agreeing (by siding.peers)",
+        &mut report,
+    )?;
 
     site.go_offline()?;
     let mut crew = Crew::new(&site.dataset, 0, region, Lane::ONLY);
     crew.plan_insert();
     crew.commit(&mut site.tablets[0].node.connect()?)?;
     let arrived = crew.latest_insert_query().context("a row was inserted")?;
-    reconnect(&site, &mut site.depot.connect()?, &arrived, "one row", &mut report)?;
+    reconnect(
+        &site,
+        &mut site.depot.connect()?,
+        &arrived,
+        "one row",
+        &mut report,
+    )?;
 
     site.verify(&crew.into_record())?;
     Ok(report)
@@ -51,12 +66,21 @@ fn make_history(options: &Options, site: &Site, writers: u64) -> Result<()> {
     let progress = Progress::start("making past writers", writers);
     let nodes = (parallel::connections() as u64).min(writers);
     parallel::map(0..nodes, nodes as usize, |number| {
-        let tablet = site.fleet.node(&format!("past-{number}")).dial_only().patience(PATIENCE);
-        let mut node = tablet.join(site.depot.invite(&["none"])?).peer(site.depot.sync_address()).start()?;
+        let tablet = site
+            .fleet
+            .node(&format!("past-{number}"))
+            .dial_only()
+            .patience(PATIENCE);
+        let mut node = tablet
+            .join(site.depot.invite(&["none"])?)
+            .peer(site.depot.sync_address())
+            .start()?;
         node.stop()?;
         let share = (writers + number) / nodes;
         let mut command = Command::new(&options.binary);
-        command.args(["past-writers", "--writers", &share.to_string(), "--data"]).arg(node.data());
+        command
+            .args(["past-writers", "--writers", &share.to_string(), "--data"])
+            .arg(node.data());
         ensure!(command.status()?.success(), "could not make past writers");
         node.restart()?;
         node.wait_for_sync()?;
@@ -67,7 +91,13 @@ fn make_history(options: &Options, site: &Site, writers: u64) -> Result<()> {
 }
 
 /// Round trips are counted from the first packet that gets through, and so leave out the wait for the next dial.
-fn reconnect(site: &Site, client: &mut Client, done: &str, name: &str, report: &mut Report) -> Result<()> {
+fn reconnect(
+    site: &Site,
+    client: &mut Client,
+    done: &str,
+    name: &str,
+    report: &mut Report,
+) -> Result<()> {
     let link = &site.tablets[0].link;
     link.reset_traffic();
     link.heal();
@@ -80,7 +110,11 @@ fn reconnect(site: &Site, client: &mut Client, done: &str, name: &str, report: &
     })?;
     arrival::wait_for_row(client, done, Duration::from_millis(2))?;
     report.seconds(format!("{name}: time"), healed.elapsed());
-    report.add(format!("{name}: round trips"), dialled.elapsed().div_duration_f64(LINK.round_trip), "");
+    report.add(
+        format!("{name}: round trips"),
+        dialled.elapsed().div_duration_f64(LINK.round_trip),
+        "",
+    );
     std::thread::sleep(AFTERMATH);
     report.count(format!("{name}: bytes"), link.bytes());
     Ok(())

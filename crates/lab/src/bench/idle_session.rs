@@ -22,14 +22,24 @@ impl IdleSession {
         client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
         // The weakest lock, since any other would rightly stop a local writer that happened on the same row.
         let rows = read(&mut client, &format!("{query} FOR KEY SHARE"))?;
-        Ok(Self { client, query, rows })
+        Ok(Self {
+            client,
+            query,
+            rows,
+        })
     }
 
     /// Checks that it still sees its rows as they were, and sees the change once its transaction is over.
     pub(super) fn end(mut self) -> Result<()> {
-        ensure!(read(&mut self.client, &self.query)? == self.rows, "a snapshot changed under its session");
+        ensure!(
+            read(&mut self.client, &self.query)? == self.rows,
+            "a snapshot changed under its session"
+        );
         self.client.batch_execute("COMMIT")?;
-        ensure!(read(&mut self.client, &self.query)? != self.rows, "rows that a session had locked were not merged");
+        ensure!(
+            read(&mut self.client, &self.query)? != self.rows,
+            "rows that a session had locked were not merged"
+        );
         Ok(())
     }
 }
@@ -38,7 +48,9 @@ fn read(client: &mut Client, query: &str) -> Result<String> {
     let mut text = String::new();
     for message in client.simple_query(query)? {
         if let SimpleQueryMessage::Row(row) = message {
-            text.extend((0..row.len()).flat_map(|column| [row.get(column).unwrap_or("NULL"), "\t"]));
+            text.extend(
+                (0..row.len()).flat_map(|column| [row.get(column).unwrap_or("NULL"), "\t"]),
+            );
         }
     }
     Ok(text)

@@ -38,9 +38,16 @@ pub struct LocalOptions {
 /// Runs `local`. Pairs are (Siding, PostgreSQL).
 pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     let megabytes = local.cache_mb.to_string();
-    let node = Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", &megabytes, "--tls", "off"]);
-    let (node, postgres) =
-        (node.patience(PATIENCE).start()?, Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?);
+    let node = Fleet::temporary(&options.binary)?.node("node").arguments([
+        "--cache-mb",
+        &megabytes,
+        "--tls",
+        "off",
+    ]);
+    let (node, postgres) = (
+        node.patience(PATIENCE).start()?,
+        Postgres::start(&[&format!("shared_buffers={megabytes}MB")])?,
+    );
     let (urls, dataset) = ([node.url(), postgres.url()], options.dataset());
     let mut speeds = Vec::new();
     let mut record = |name: &str, [ours, theirs]: [f64; 2]| {
@@ -61,31 +68,59 @@ pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     clients[1].batch_execute("VACUUM ANALYZE")?;
     for query in Query::all() {
         let time = Duration::from_secs_f64(local.seconds);
-        record(query.name, measure_query(&dataset, &mut clients, &query, time).context(query.name)?);
+        record(
+            query.name,
+            measure_query(&dataset, &mut clients, &query, time).context(query.name)?,
+        );
     }
     if !local.no_pgbench {
-        urls.iter().try_for_each(|url| pgbench(url, &format!("-iq -s {}", options.scaled(PGBENCH_SCALE))).map(drop))?;
+        urls.iter().try_for_each(|url| {
+            pgbench(url, &format!("-iq -s {}", options.scaled(PGBENCH_SCALE))).map(drop)
+        })?;
         for (name, arguments) in pgbench_variants() {
             let arguments = format!("{arguments} -n -T {}", local.seconds.ceil());
-            record(&name, [pgbench_rate(&urls[0], &arguments)?, pgbench_rate(&urls[1], &arguments)?]);
+            record(
+                &name,
+                [
+                    pgbench_rate(&urls[0], &arguments)?,
+                    pgbench_rate(&urls[1], &arguments)?,
+                ],
+            );
         }
         verify_balances(&mut clients[0])?;
     }
 
     let mut report = Report::new(format!("local, seed {}", options.seed));
     report.count("rows", dataset.size(&[1]));
-    speeds.iter().for_each(|(name, speed)| report.add(name, *speed, "x"));
+    speeds
+        .iter()
+        .for_each(|(name, speed)| report.add(name, *speed, "x"));
     let speeds = || speeds.iter().map(|&(_, speed)| speed);
     report.add("slowest", speeds().fold(f64::INFINITY, f64::min), "x");
-    report.add("geometric mean", (speeds().map(f64::ln).sum::<f64>() / speeds().len() as f64).exp(), "x");
+    report.add(
+        "geometric mean",
+        (speeds().map(f64::ln).sum::<f64>() / speeds().len() as f64).exp(),
+        "x",
+    );
     Ok(report)
 }
 
-fn measure_query(dataset: &Dataset, clients: &mut [Client; 2], query: &Query, time: Duration) -> Result<[f64; 2]> {
+fn measure_query(
+    dataset: &Dataset,
+    clients: &mut [Client; 2],
+    query: &Query,
+    time: Duration,
+) -> Result<[f64; 2]> {
     let with_key = |round| query.sql(dataset, round);
     for query in (0..COMPARED).map(with_key) {
-        let (ours, theirs) = (answer(&mut clients[0], &query)?, answer(&mut clients[1], &query)?);
-        ensure!(ours == theirs, "wrong answer to {query}\nSiding: {ours:?}\nPostgreSQL: {theirs:?}");
+        let (ours, theirs) = (
+            answer(&mut clients[0], &query)?,
+            answer(&mut clients[1], &query)?,
+        );
+        ensure!(
+            ours == theirs,
+            "wrong answer to {query}\nSiding: {ours:?}\nPostgreSQL: {theirs:?}"
+        );
     }
     let [ours, theirs] = clients.each_mut().map(|client| -> Result<f64> {
         let (start, mut rounds) = (Instant::now(), 0);
@@ -100,16 +135,29 @@ fn measure_query(dataset: &Dataset, clients: &mut [Client; 2], query: &Query, ti
 
 fn answer(client: &mut Client, query: &str) -> Result<Vec<Vec<Option<String>>>> {
     let cells = |message| match message {
-        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|column| row.get(column).map(String::from)).collect()),
+        SimpleQueryMessage::Row(row) => Some(
+            (0..row.len())
+                .map(|column| row.get(column).map(String::from))
+                .collect(),
+        ),
         _ => None,
     };
-    Ok(client.simple_query(query)?.into_iter().filter_map(cells).collect())
+    Ok(client
+        .simple_query(query)?
+        .into_iter()
+        .filter_map(cells)
+        .collect())
 }
 
 fn pgbench_variants() -> Vec<(String, String)> {
     let mut runs = Vec::new();
     for script in ["select-only", "tpcb-like"] {
-        for (clients, mode) in [(1, "simple"), (1, "prepared"), (8, "simple"), (8, "prepared")] {
+        for (clients, mode) in [
+            (1, "simple"),
+            (1, "prepared"),
+            (8, "simple"),
+            (8, "prepared"),
+        ] {
             let arguments = format!("-b {script} -M {mode} -c {clients} -j {clients}");
             runs.push((format!("pgbench {script}, {clients} {mode}"), arguments));
         }
@@ -118,14 +166,23 @@ fn pgbench_variants() -> Vec<(String, String)> {
 }
 
 fn pgbench(url: &str, arguments: &str) -> Result<String> {
-    let output = Command::new(Postgres::program("pgbench")).args(arguments.split(' ')).arg(url).output()?;
-    ensure!(output.status.success(), "pgbench {arguments} failed:\n{}", String::from_utf8_lossy(&output.stderr));
+    let output = Command::new(Postgres::program("pgbench"))
+        .args(arguments.split(' '))
+        .arg(url)
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "pgbench {arguments} failed:\n{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     Ok(String::from_utf8(output.stdout)?)
 }
 
 fn pgbench_rate(url: &str, arguments: &str) -> Result<f64> {
     let output = pgbench(url, arguments)?;
-    let rate = output.split_once("tps = ").and_then(|(_, rest)| rest.split(' ').next());
+    let rate = output
+        .split_once("tps = ")
+        .and_then(|(_, rest)| rest.split(' ').next());
     Ok(rate.context("pgbench printed no rate")?.parse()?)
 }
 

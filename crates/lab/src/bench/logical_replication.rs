@@ -20,8 +20,12 @@ use crate::parallel;
 use crate::progress::Progress;
 
 const REGION: Region = 1;
-const SETTINGS: &[&str] =
-    &["wal_level=logical", "shared_buffers=1GB", "max_wal_size=2GB", "wal_retrieve_retry_interval=10ms"];
+const SETTINGS: &[&str] = &[
+    "wal_level=logical",
+    "shared_buffers=1GB",
+    "max_wal_size=2GB",
+    "wal_retrieve_retry_interval=10ms",
+];
 
 pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> Result<()> {
     let (source, copy) = (Postgres::start(SETTINGS)?, Postgres::start(SETTINGS)?);
@@ -29,7 +33,9 @@ pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> 
         dataset.load(&server.url(), Target::Postgres, &[REGION])?;
         Ok(server.connect()?.batch_execute("ANALYZE; CHECKPOINT")?)
     })?;
-    source.connect()?.batch_execute("CREATE PUBLICATION week FOR ALL TABLES")?;
+    source
+        .connect()?
+        .batch_execute("CREATE PUBLICATION week FOR ALL TABLES")?;
     let (relay, bytes) = start_counting_relay(source.address())?;
     let mut subscriber = copy.connect()?;
     subscriber.batch_execute(&format!(
@@ -47,7 +53,11 @@ pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> 
     report.seconds("PostgreSQL catch-up, no link limit", start.elapsed());
     let bytes = bytes.load(Ordering::Relaxed);
     report.count("PostgreSQL bytes", bytes);
-    report.add("PostgreSQL bytes for each changed row", bytes as f64 / turns.iter().sum::<u64>() as f64, "");
+    report.add(
+        "PostgreSQL bytes for each changed row",
+        bytes as f64 / turns.iter().sum::<u64>() as f64,
+        "",
+    );
     dataset.verify(&record, &copy.url(), &[REGION])
 }
 
@@ -57,8 +67,13 @@ fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Result<Record> {
     let (nothing, mut record) = (Record::default(), Record::default());
     for (turn, rows) in (0..).zip(turns) {
         let records = parallel::map(0..CREWS, CREWS as usize, |number| {
-            let mut crew =
-                Crew::new(dataset, turn * CREWS + number, REGION, Lane { number, of: CREWS }).after(&nothing);
+            let mut crew = Crew::new(
+                dataset,
+                turn * CREWS + number,
+                REGION,
+                Lane { number, of: CREWS },
+            )
+            .after(&nothing);
             crew.work(&mut server.connect()?, (rows + number) / CREWS, &progress)?;
             Ok(crew.into_record())
         })?;
@@ -74,7 +89,10 @@ fn start_counting_relay(target: SocketAddr) -> io::Result<(SocketAddr, Arc<Atomi
     let counter = bytes.clone();
     thread::spawn(move || -> io::Result<()> {
         loop {
-            let (near, far) = (Arc::new(listener.accept()?.0), Arc::new(TcpStream::connect(target)?));
+            let (near, far) = (
+                Arc::new(listener.accept()?.0),
+                Arc::new(TcpStream::connect(target)?),
+            );
             for (from, to) in [(near.clone(), far.clone()), (far, near)] {
                 let counter = counter.clone();
                 thread::spawn(move || pass_on(&from, &to, &counter));

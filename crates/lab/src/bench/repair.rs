@@ -20,16 +20,30 @@ pub fn repair(options: &Options) -> Result<Report> {
     let whole = fingerprint(&tablet.node)?;
     tablet.node.stop()?;
     let mut damage = Command::new(&options.binary);
-    damage.args(["lose-rows", "--rows", &lost.to_string(), "--seed", &options.seed.to_string(), "--data"]);
-    ensure!(damage.arg(tablet.node.data()).status()?.success(), "could not damage the tablet");
+    damage.args([
+        "lose-rows",
+        "--rows",
+        &lost.to_string(),
+        "--seed",
+        &options.seed.to_string(),
+        "--data",
+    ]);
+    ensure!(
+        damage.arg(tablet.node.data()).status()?.success(),
+        "could not damage the tablet"
+    );
     tablet.node.restart()?;
-    let damaged = site.dataset.verify(&Record::default(), &tablet.node.url(), &[tablet.region]);
+    let damaged = site
+        .dataset
+        .verify(&Record::default(), &tablet.node.url(), &[tablet.region]);
     ensure!(damaged.is_err(), "the tablet has lost nothing");
 
     tablet.link.reset_traffic();
     tablet.link.heal();
     let start = Instant::now();
-    wait_until("the tablet is whole again", PATIENCE, || Ok(fingerprint(&tablet.node)? == whole))?;
+    wait_until("the tablet is whole again", PATIENCE, || {
+        Ok(fingerprint(&tablet.node)? == whole)
+    })?;
 
     let mut report = Report::new(format!("repair on poor, seed {}", options.seed));
     report.count("tablet rows", site.dataset.size(&[tablet.region]));
@@ -42,5 +56,8 @@ pub fn repair(options: &Options) -> Result<Report> {
 }
 
 fn fingerprint(node: &Node) -> Result<String> {
-    Ok(node.connect()?.query_one("SELECT siding.fingerprint()", &[])?.try_get(0)?)
+    Ok(node
+        .connect()?
+        .query_one("SELECT siding.fingerprint()", &[])?
+        .try_get(0)?)
 }

@@ -11,17 +11,27 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new(title: impl Into<String>) -> Self {
-        Self { title: title.into(), figures: Vec::new() }
+        Self {
+            title: title.into(),
+            figures: Vec::new(),
+        }
     }
 
     /// The figure with this name.
     pub fn figure(&self, name: &str) -> Option<f64> {
-        self.figures.iter().find(|(known, ..)| known == name).map(|&(_, value, _)| value)
+        self.figures
+            .iter()
+            .find(|(known, ..)| known == name)
+            .map(|&(_, value, _)| value)
     }
 
     /// The figures so far, for showing while a long check runs.
     pub(super) fn unchecked(&self) -> String {
-        let figures: Vec<_> = self.figures.iter().map(|(name, value, _)| format!("{name} {value:.2}")).collect();
+        let figures: Vec<_> = self
+            .figures
+            .iter()
+            .map(|(name, value, _)| format!("{name} {value:.2}"))
+            .collect();
         format!("not yet checked: {}", figures.join("; "))
     }
 
@@ -57,7 +67,11 @@ impl fmt::Display for Report {
         writeln!(formatter, "{}: every answer was right", self.title)?;
         self.figures.iter().try_for_each(|(name, value, unit)| {
             let decimals = if value.fract() == 0.0 { 0 } else { 2 };
-            writeln!(formatter, "{}", format!("  {name:<40}{value:>12.decimals$} {unit}").trim_end())
+            writeln!(
+                formatter,
+                "{}",
+                format!("  {name:<40}{value:>12.decimals$} {unit}").trim_end()
+            )
         })
     }
 }

@@ -58,12 +58,22 @@ pub(super) struct Plan {
 
 impl Plan {
     pub(super) fn one_depot(tablets: usize, link: Profile) -> Self {
-        Self { depots: 1, tablets, link, has_spare: false, has_latecomer: false }
+        Self {
+            depots: 1,
+            tablets,
+            link,
+            has_spare: false,
+            has_latecomer: false,
+        }
     }
 
     /// The number of the depot that a tablet dials, or dials first.
     pub(super) fn depot_of(self, tablet: usize) -> usize {
-        if self.has_spare { 0 } else { tablet % self.depots }
+        if self.has_spare {
+            0
+        } else {
+            tablet % self.depots
+        }
     }
 
     /// The numbers of the depots and of the tablets that are on this host. The first host has the first depot. The last
@@ -71,11 +81,27 @@ impl Plan {
     fn own(self, hosts: &Hosts, dataset: &Dataset) -> (Vec<usize>, Vec<usize>) {
         let is_spread = hosts.count > self.depots;
         let for_tablets = hosts.count - if is_spread { self.depots } else { 1 };
-        let depot_host = |depot| if is_spread && depot > 0 { for_tablets + depot } else { 0 };
-        let tablet_host = |tablet| (region_of(dataset, tablet) as usize - 1).checked_rem(for_tablets).map(|it| it + 1);
-        let tablets = (0..self.tablets).filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
+        let depot_host = |depot| {
+            if is_spread && depot > 0 {
+                for_tablets + depot
+            } else {
+                0
+            }
+        };
+        let tablet_host = |tablet| {
+            (region_of(dataset, tablet) as usize - 1)
+                .checked_rem(for_tablets)
+                .map(|it| it + 1)
+        };
+        let tablets =
+            (0..self.tablets).filter(|&tablet| tablet_host(tablet).unwrap_or(0) == hosts.own);
         let latecomer = (self.has_latecomer && hosts.is_first()).then_some(LATECOMER);
-        ((0..self.depots).filter(|&depot| depot_host(depot) == hosts.own).collect(), tablets.chain(latecomer).collect())
+        (
+            (0..self.depots)
+                .filter(|&depot| depot_host(depot) == hosts.own)
+                .collect(),
+            tablets.chain(latecomer).collect(),
+        )
     }
 }
 
@@ -100,9 +126,18 @@ impl Share {
         for number in 0..plan.depots {
             let mut address = None;
             if own_depots.contains(&number) {
-                let mut depot = pin_depot(options, hosts.expose(depot_settings(&fleet, number)), depots.len());
+                let mut depot = pin_depot(
+                    options,
+                    hosts.expose(depot_settings(&fleet, number)),
+                    depots.len(),
+                );
                 for &earlier in &addresses {
-                    backbone.push(link(options, earlier, LATECOMER + 1 + backbone.len(), Profile::BACKBONE)?);
+                    backbone.push(link(
+                        options,
+                        earlier,
+                        LATECOMER + 1 + backbone.len(),
+                        Profile::BACKBONE,
+                    )?);
                     depot = depot.peer(backbone[backbone.len() - 1].address());
                 }
                 let depot = depot.start()?;
@@ -113,20 +148,56 @@ impl Share {
             addresses.extend(hosts.gather(address)?);
         }
         let start_tablet = |(position, number)| {
-            let link_to = |depot| link(options, addresses[depot], number + (depot << 16), Profile::PERFECT);
-            let (link, spare_link) = (link_to(plan.depot_of(number))?, plan.has_spare.then(|| link_to(1)).transpose()?);
-            let node = pin_tablet(options, tablet_settings(&fleet, number), depots.len(), position);
-            let node =
-                [&link].into_iter().chain(&spare_link).map(Link::address).fold(node, NodeBuilder::peer).start()?;
+            let link_to = |depot| {
+                link(
+                    options,
+                    addresses[depot],
+                    number + (depot << 16),
+                    Profile::PERFECT,
+                )
+            };
+            let (link, spare_link) = (
+                link_to(plan.depot_of(number))?,
+                plan.has_spare.then(|| link_to(1)).transpose()?,
+            );
+            let node = pin_tablet(
+                options,
+                tablet_settings(&fleet, number),
+                depots.len(),
+                position,
+            );
+            let node = [&link]
+                .into_iter()
+                .chain(&spare_link)
+                .map(Link::address)
+                .fold(node, NodeBuilder::peer)
+                .start()?;
             node.wait_for_sync()?;
-            let tablet = Tablet { number, node, link, spare_link, region: region_of(&dataset, number) };
+            let tablet = Tablet {
+                number,
+                node,
+                link,
+                spare_link,
+                region: region_of(&dataset, number),
+            };
             tablet.links().for_each(|link| link.set_profile(plan.link));
             Ok(tablet)
         };
-        let mut tablets = parallel::map(own_tablets.into_iter().enumerate(), parallel::connections(), start_tablet)?;
+        let mut tablets = parallel::map(
+            own_tablets.into_iter().enumerate(),
+            parallel::connections(),
+            start_tablet,
+        )?;
         let latecomer = tablets.pop_if(|tablet| plan.has_latecomer && tablet.number == LATECOMER);
         hosts.keep_step()?;
-        Ok(Self { dataset, depots, backbone, tablets, latecomer, fleet })
+        Ok(Self {
+            dataset,
+            depots,
+            backbone,
+            tablets,
+            latecomer,
+            fleet,
+        })
     }
 
     pub(super) fn go_offline(&mut self) -> Result<()> {
@@ -145,9 +216,19 @@ pub(super) struct Site {
 
 impl Site {
     pub(super) fn start(options: &Options, tablets: usize, profile: Profile) -> Result<Self> {
-        let Share { dataset, mut depots, tablets, fleet, .. } =
-            Share::start(&Hosts::ALONE, options, Plan::one_depot(tablets, profile))?;
-        Ok(Self { dataset, depot: depots.remove(0).1, tablets, fleet })
+        let Share {
+            dataset,
+            mut depots,
+            tablets,
+            fleet,
+            ..
+        } = Share::start(&Hosts::ALONE, options, Plan::one_depot(tablets, profile))?;
+        Ok(Self {
+            dataset,
+            depot: depots.remove(0).1,
+            tablets,
+            fleet,
+        })
     }
 
     pub(super) fn go_offline(&mut self) -> Result<()> {
@@ -156,7 +237,10 @@ impl Site {
 
     /// Checks every row of every node, and that merging has broken no constraint.
     pub(super) fn verify(&self, record: &Record) -> Result<()> {
-        let tablets = self.tablets.iter().map(|tablet| (&tablet.node, vec![tablet.region]));
+        let tablets = self
+            .tablets
+            .iter()
+            .map(|tablet| (&tablet.node, vec![tablet.region]));
         for (node, regions) in tablets.chain([(&self.depot, self.dataset.regions())]) {
             eprintln!("checking {}", node.name());
             self.dataset.verify(record, &node.url(), &regions)?;
@@ -167,18 +251,39 @@ impl Site {
 }
 
 /// The seed of a link's losses comes from its number.
-pub(super) fn link(options: &Options, target: SocketAddr, number: usize, profile: Profile) -> Result<Link> {
-    Ok(Link::start(target, profile, (options.seed << 20) + number as u64)?)
+pub(super) fn link(
+    options: &Options,
+    target: SocketAddr,
+    number: usize,
+    profile: Profile,
+) -> Result<Link> {
+    Ok(Link::start(
+        target,
+        profile,
+        (options.seed << 20) + number as u64,
+    )?)
 }
 
-fn go_offline<'a>(mut depots: impl Iterator<Item = &'a Node>, tablets: Vec<&mut Tablet>) -> Result<()> {
+fn go_offline<'a>(
+    mut depots: impl Iterator<Item = &'a Node>,
+    tablets: Vec<&mut Tablet>,
+) -> Result<()> {
     let threads = tablets.len();
     parallel::map(tablets, threads, Tablet::go_offline)?;
     depots.try_for_each(|depot| {
         let mut client = depot.connect()?;
-        wait_until("the depot notices that its tablets are gone", PATIENCE, || {
-            Ok(client.query("SELECT FROM siding.peers WHERE connected AND name LIKE 'tablet%'", &[])?.is_empty())
-        })
+        wait_until(
+            "the depot notices that its tablets are gone",
+            PATIENCE,
+            || {
+                Ok(client
+                    .query(
+                        "SELECT FROM siding.peers WHERE connected AND name LIKE 'tablet%'",
+                        &[],
+                    )?
+                    .is_empty())
+            },
+        )
     })
 }
 
@@ -186,15 +291,30 @@ fn go_offline<'a>(mut depots: impl Iterator<Item = &'a Node>, tablets: Vec<&mut 
 pub(super) fn verify_conflicts(node: &Node) -> Result<()> {
     let query = "SELECT count(*) FROM siding.conflicts WHERE kind <> 'update_delete'";
     let broken: i64 = node.connect()?.query_one(query, &[])?.try_get(0)?;
-    ensure!(broken == 0, "{} lists {broken} broken constraints", node.name());
+    ensure!(
+        broken == 0,
+        "{} lists {broken} broken constraints",
+        node.name()
+    );
     Ok(())
 }
 
 /// Changes `rows` rows of one region on one node. Each `turn` of a data set needs a number of its own.
-pub(super) fn work(dataset: &Dataset, node: &Node, turn: u64, region: Region, rows: u64) -> Result<Record> {
+pub(super) fn work(
+    dataset: &Dataset,
+    node: &Node,
+    turn: u64,
+    region: Region,
+    rows: u64,
+) -> Result<Record> {
     let progress = Progress::start(format!("changing rows on {}", node.name()), rows);
     let records = parallel::map(0..CREWS, CREWS as usize, |number| {
-        let mut crew = Crew::new(dataset, turn * CREWS + number, region, Lane { number, of: CREWS });
+        let mut crew = Crew::new(
+            dataset,
+            turn * CREWS + number,
+            region,
+            Lane { number, of: CREWS },
+        );
         crew.work(&mut node.connect()?, (rows + number) / CREWS, &progress)?;
         Ok(crew.into_record())
     })?;
@@ -212,15 +332,26 @@ pub(super) fn settle(node: &Node) -> Result<()> {
 }
 
 fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
-    fleet.node(&depot_name(number)).arguments(["--cache-mb", "8192"]).patience(PATIENCE)
+    fleet
+        .node(&depot_name(number))
+        .arguments(["--cache-mb", "8192"])
+        .patience(PATIENCE)
 }
 
 pub(super) fn tablet_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
-    fleet.node(&tablet_name(number)).dial_only().arguments(["--cache-mb", "256"]).patience(PATIENCE)
+    fleet
+        .node(&tablet_name(number))
+        .dial_only()
+        .arguments(["--cache-mb", "256"])
+        .patience(PATIENCE)
 }
 
 fn depot_name(number: usize) -> String {
-    if number == 0 { "depot".into() } else { format!("depot-{}", number + 1) }
+    if number == 0 {
+        "depot".into()
+    } else {
+        format!("depot-{}", number + 1)
+    }
 }
 
 fn tablet_name(number: usize) -> String {
@@ -242,12 +373,27 @@ fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -> NodeBuild
 }
 
 /// Gives the tablet at this position on its host two cores that its `depots` do not have. They share if there are too few.
-pub(super) fn pin_tablet(options: &Options, node: NodeBuilder, depots: usize, position: usize) -> NodeBuilder {
+pub(super) fn pin_tablet(
+    options: &Options,
+    node: NodeBuilder,
+    depots: usize,
+    position: usize,
+) -> NodeBuilder {
     let first = depots * DEPOT_CORES;
-    let own = (0..TABLET_CORES).map(|core| first + (position * TABLET_CORES + core) % (cores() - first));
+    let own =
+        (0..TABLET_CORES).map(|core| first + (position * TABLET_CORES + core) % (cores() - first));
     pin(options, node, first + TABLET_CORES, own)
 }
 
-fn pin(options: &Options, node: NodeBuilder, needed: usize, own: impl IntoIterator<Item = usize>) -> NodeBuilder {
-    if options.no_pinning || cores() < needed { node } else { node.cores(own) }
+fn pin(
+    options: &Options,
+    node: NodeBuilder,
+    needed: usize,
+    own: impl IntoIterator<Item = usize>,
+) -> NodeBuilder {
+    if options.no_pinning || cores() < needed {
+        node
+    } else {
+        node.cores(own)
+    }
 }

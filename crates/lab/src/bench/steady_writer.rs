@@ -63,7 +63,10 @@ fn write_steadily(node: &Node, mut crew: Crew, stop: &AtomicBool) -> Result<(Rec
         due += INTERVAL;
         thread::sleep(due.saturating_duration_since(Instant::now()));
         crew.commit(&mut client)?;
-        commits.push(Commit { due, took: due.elapsed() });
+        commits.push(Commit {
+            due,
+            took: due.elapsed(),
+        });
     }
     Ok((crew.into_record(), commits))
 }

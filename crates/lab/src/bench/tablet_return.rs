@@ -38,7 +38,14 @@ pub struct ReturnOptions {
 impl ReturnOptions {
     /// No variant, on this link.
     pub fn plain(link: Profile) -> Self {
-        Self { link, stall: false, idle_transaction: false, conflicts: false, tenfold: false, postgres: false }
+        Self {
+            link,
+            stall: false,
+            idle_transaction: false,
+            conflicts: false,
+            tenfold: false,
+            postgres: false,
+        }
     }
 }
 
@@ -56,10 +63,19 @@ pub fn tablet_return(options: &Options, variant: &ReturnOptions) -> Result<Repor
     let mut report = run(options, variant)?;
     if variant.tenfold {
         let table_scale = Some(options.table_scale.unwrap_or(options.scale) / 10.0);
-        let small = run(&Options { table_scale, ..options.clone() }, variant)?;
+        let small = run(
+            &Options {
+                table_scale,
+                ..options.clone()
+            },
+            variant,
+        )?;
         eprintln!("with a tenth of the rows, {small}");
         for name in ["bytes", "cpu", "time"] {
-            let ratio = report.figure(name).zip(small.figure(name)).map_or(f64::NAN, |(large, small)| large / small);
+            let ratio = report
+                .figure(name)
+                .zip(small.figure(name))
+                .map_or(f64::NAN, |(large, small)| large / small);
             report.add(format!("tenfold {name}"), ratio, "x");
         }
     }
@@ -81,39 +97,72 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
     let [owed_rows, brought_rows] = turns(options);
     if variant.conflicts {
-        let sql = clashes::statements(&mut tablet.node.connect()?, (owed_rows + brought_rows) / 200)?;
-        nodes.iter().try_for_each(|node| node.connect()?.batch_execute(&sql))?;
+        let sql = clashes::statements(
+            &mut tablet.node.connect()?,
+            (owed_rows + brought_rows) / 200,
+        )?;
+        nodes
+            .iter()
+            .try_for_each(|node| node.connect()?.batch_execute(&sql))?;
     }
     let owed = site::work(dataset, depot, 0, region, owed_rows)?;
     let brought = site::work(dataset, &tablet.node, 1, region, brought_rows)?;
     let mut record: Record = [owed.clone(), brought.clone()].into_iter().collect();
     nodes.iter().try_for_each(|node| site::settle(node))?;
 
-    let mut report = Report::new(format!("return on {}, seed {}", variant.link.name, options.seed));
+    let mut report = Report::new(format!(
+        "return on {}, seed {}",
+        variant.link.name, options.seed
+    ));
     report.count("depot rows", dataset.size(&dataset.regions()));
     report.count("tablet rows", dataset.size(&[region]));
     report.count("changed rows", owed_rows + brought_rows);
     report.count("row writes", record.writes);
     report.count("transactions", record.transactions);
 
-    let crew = |number, earlier| Crew::new(dataset, 2 * CREWS + number, region, Lane { number, of: 2 }).after(earlier);
-    let writers = if variant.stall { vec![(nodes[0], crew(0, &brought)), (depot, crew(1, &owed))] } else { Vec::new() };
+    let crew = |number, earlier| {
+        Crew::new(dataset, 2 * CREWS + number, region, Lane { number, of: 2 }).after(earlier)
+    };
+    let writers = if variant.stall {
+        vec![(nodes[0], crew(0, &brought)), (depot, crew(1, &owed))]
+    } else {
+        Vec::new()
+    };
     let digest = dataset.digest(&record);
-    let mut watchers =
-        vec![Watcher::new(nodes[0], vec![region], &digest)?, Watcher::new(depot, vec![region], &digest)?];
-    let idle = [(nodes[0], &owed), (depot, &brought)].into_iter().filter(|_| variant.idle_transaction);
-    let idle = parallel::map(idle, 2, |(node, coming)| IdleSession::begin(node, dataset, coming))?;
+    let mut watchers = vec![
+        Watcher::new(nodes[0], vec![region], &digest)?,
+        Watcher::new(depot, vec![region], &digest)?,
+    ];
+    let idle = [(nodes[0], &owed), (depot, &brought)]
+        .into_iter()
+        .filter(|_| variant.idle_transaction);
+    let idle = parallel::map(idle, 2, |(node, coming)| {
+        IdleSession::begin(node, dataset, coming)
+    })?;
     let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
         tablet.link.reset_traffic();
         tablet.link.heal();
         let times = arrival::wait_for_all(&mut watchers, Instant::now())?;
-        let traffic = [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
-        let control_bytes = control_bytes(nodes).zip(control_before).map(|(after, before)| after - before);
-        Ok(Resync { times, traffic, control_bytes, before, after: [nodes[0].usage()?, depot.usage()?] })
+        let traffic =
+            [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
+        let control_bytes = control_bytes(nodes)
+            .zip(control_before)
+            .map(|(after, before)| after - before);
+        Ok(Resync {
+            times,
+            traffic,
+            control_bytes,
+            before,
+            after: [nodes[0].usage()?, depot.usage()?],
+        })
     })?;
-    resync.report(variant.link, owed_rows + brought_rows + meanwhile.changed_rows(&[region]), &mut report);
+    resync.report(
+        variant.link,
+        owed_rows + brought_rows + meanwhile.changed_rows(&[region]),
+        &mut report,
+    );
 
     idle.into_iter().try_for_each(IdleSession::end)?;
     if variant.conflicts {
@@ -130,20 +179,39 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
 /// baseline did not yet give it.
 fn control_bytes(nodes: [&Node; 2]) -> Option<i64> {
     let query = "SELECT coalesce(sum(control_bytes_received), 0)::bigint FROM siding.peers";
-    nodes.iter().map(|node| node.connect().ok()?.query_one(query, &[]).ok()?.try_get::<_, i64>(0).ok()).sum()
+    nodes
+        .iter()
+        .map(|node| {
+            node.connect()
+                .ok()?
+                .query_one(query, &[])
+                .ok()?
+                .try_get::<_, i64>(0)
+                .ok()
+        })
+        .sum()
 }
 
 /// The first reading comes straight after the resync, while the keys that it brought are still unchecked.
 fn list_and_repair([tablet, depot]: [&Node; 2], report: &mut Report) -> Result<()> {
     let mut counts = Vec::new();
-    for (node, name) in
-        [(tablet, "on the tablet at once"), (depot, "on the depot next"), (tablet, "on the tablet when idle")]
-    {
+    for (node, name) in [
+        (tablet, "on the tablet at once"),
+        (depot, "on the depot next"),
+        (tablet, "on the tablet when idle"),
+    ] {
         if counts.len() == 2 {
             site::settle(node)?;
         }
         let (mut client, start) = (node.connect()?, Instant::now());
-        counts.push(client.query("SELECT row_id FROM siding.conflicts WHERE kind = 'unique'", &[])?.len() as u64);
+        counts.push(
+            client
+                .query(
+                    "SELECT row_id FROM siding.conflicts WHERE kind = 'unique'",
+                    &[],
+                )?
+                .len() as u64,
+        );
         report.seconds(format!("listing conflicts {name}"), start.elapsed());
     }
     let copies = clashes::remove(&mut tablet.connect()?)?;
@@ -166,12 +234,19 @@ impl Resync {
         report.megabytes("depot peak resident", self.after[1].peak_resident);
         report.count("bytes up", up.bytes);
         report.count("bytes down", down.bytes);
-        report.count("bytes refused by the link", up.refused_bytes + down.refused_bytes);
+        report.count(
+            "bytes refused by the link",
+            up.refused_bytes + down.refused_bytes,
+        );
         report.count("bytes", up.bytes + down.bytes);
         if let Some(bytes) = self.control_bytes {
             report.add("bytes to find it (by siding.peers)", bytes as f64, "");
         }
-        report.add("bytes for each changed row", (up.bytes + down.bytes) as f64 / changed_rows as f64, "");
+        report.add(
+            "bytes for each changed row",
+            (up.bytes + down.bytes) as f64 / changed_rows as f64,
+            "",
+        );
         report.seconds("tablet shows all", self.times[0]);
         report.seconds("depot shows all", self.times[1]);
         report.seconds("link floor", link.time_to_send(up.bytes.max(down.bytes)));

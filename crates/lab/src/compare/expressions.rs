@@ -18,15 +18,35 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 8] =
-        [Self::Integer, Self::Big, Self::Numeric, Self::Float, Self::Text, Self::Boolean, Self::Date, Self::Array];
+    pub const ALL: [Self; 8] = [
+        Self::Integer,
+        Self::Big,
+        Self::Numeric,
+        Self::Float,
+        Self::Text,
+        Self::Boolean,
+        Self::Date,
+        Self::Array,
+    ];
 
     pub fn sql(self) -> &'static str {
-        ["int", "bigint", "numeric(14, 2)", "float8", "text", "bool", "date", "int[]"][self as usize]
+        [
+            "int",
+            "bigint",
+            "numeric(14, 2)",
+            "float8",
+            "text",
+            "bool",
+            "date",
+            "int[]",
+        ][self as usize]
     }
 
     fn of_letter(letter: &str) -> Option<Self> {
-        ["i", "l", "n", "f", "t", "b", "d", "a"].iter().position(|known| *known == letter).map(|index| Self::ALL[index])
+        ["i", "l", "n", "f", "t", "b", "d", "a"]
+            .iter()
+            .position(|known| *known == letter)
+            .map(|index| Self::ALL[index])
     }
 
     fn templates(self) -> &'static [&'static str] {
@@ -48,10 +68,19 @@ impl Kind {
                 "strpos({t}, {t})",
             ],
             Self::Big => &["({l} + {i})", "({i})::bigint", "({l} % 7)", "({i} - {l})"],
-            Self::Numeric => {
-                &["({n} + {n})", "({n} - {i})", "round({n} * {n} / 7, 2)", "({l})::numeric(14, 2)", "abs({n})"]
-            }
-            Self::Float => &["({f} + {f})", "({f} - {i})", "({i} / 4::float8)", "abs({f})"],
+            Self::Numeric => &[
+                "({n} + {n})",
+                "({n} - {i})",
+                "round({n} * {n} / 7, 2)",
+                "({l})::numeric(14, 2)",
+                "abs({n})",
+            ],
+            Self::Float => &[
+                "({f} + {f})",
+                "({f} - {i})",
+                "({i} / 4::float8)",
+                "abs({f})",
+            ],
             Self::Text => &[
                 "({t} || {t})",
                 "upper({t})",
@@ -90,7 +119,12 @@ impl Kind {
                 "({d} {compare} {d} + interval '36 hours')",
             ],
             Self::Date => &["({d} + {i} % 40)", "date_trunc('month', {d})::date"],
-            Self::Array => &["ARRAY[{i}, {i}]", "({a} || {i})", "({a})[1:2]", "array_remove({a}, {i})"],
+            Self::Array => &[
+                "ARRAY[{i}, {i}]",
+                "({a} || {i})",
+                "({a})[1:2]",
+                "array_remove({a}, {i})",
+            ],
         }
     }
 
@@ -103,13 +137,25 @@ impl Kind {
                 "(sum({i}){filter})::int",
                 "bit_or({i}){filter}",
             ],
-            Self::Big => &["count(*){filter}", "count({x}){filter}", "sum({i}){filter}", "max({l}){filter}"],
-            Self::Numeric => {
-                &["sum({n}){filter}", "round(avg({i}){filter}, 2)", "round(avg({n}){filter}, 2)", "min({n}){filter}"]
-            }
+            Self::Big => &[
+                "count(*){filter}",
+                "count({x}){filter}",
+                "sum({i}){filter}",
+                "max({l}){filter}",
+            ],
+            Self::Numeric => &[
+                "sum({n}){filter}",
+                "round(avg({i}){filter}, 2)",
+                "round(avg({n}){filter}, 2)",
+                "min({n}){filter}",
+            ],
             Self::Float => &["sum({f}){filter}", "max({f}){filter}"],
             Self::Text => &["min({t}){filter}", "max({t}){filter}"],
-            Self::Boolean => &["bool_and({b}){filter}", "bool_or({b}){filter}", "(count(*){filter} {compare} 2)"],
+            Self::Boolean => &[
+                "bool_and({b}){filter}",
+                "bool_or({b}){filter}",
+                "(count(*){filter} {compare} 2)",
+            ],
             Self::Date => &["min({d}){filter}", "max({d}){filter}"],
             Self::Array => &["max({a}){filter}"],
         }
@@ -147,8 +193,18 @@ pub struct Scope<'a> {
 impl Scope<'_> {
     /// What a subquery sees. An expression that is a group's key is not in sight as a whole.
     pub fn for_subquery(&self) -> Vec<Column> {
-        let is_plain = |column: &&Column| column.sql.chars().all(|it| it.is_ascii_alphanumeric() || it == '.');
-        self.columns.iter().filter(is_plain).chain(self.outer).cloned().collect()
+        let is_plain = |column: &&Column| {
+            column
+                .sql
+                .chars()
+                .all(|it| it.is_ascii_alphanumeric() || it == '.')
+        };
+        self.columns
+            .iter()
+            .filter(is_plain)
+            .chain(self.outer)
+            .cloned()
+            .collect()
     }
 }
 
@@ -159,15 +215,25 @@ impl Generator {
         match kind {
             Kind::Integer | Kind::Big => small.to_string(),
             Kind::Numeric | Kind::Float => format!("{:.2}", small as f64 / self.pick(&[1.0, 4.0])),
-            Kind::Text => format!("'{}'", self.pick(&["", "a", "b", "ab", "abc", "B", "ba", "a b", "é", "z"])),
+            Kind::Text => format!(
+                "'{}'",
+                self.pick(&["", "a", "b", "ab", "abc", "B", "ba", "a b", "é", "z"])
+            ),
             Kind::Boolean => (small > 4).to_string(),
             Kind::Date => format!("'2024-0{}-2{}'", 1 + self.below(2), self.below(6)),
-            Kind::Array => format!("'{{{}}}'", self.several(0, 3, |it| it.below(4).to_string()).join(",")),
+            Kind::Array => format!(
+                "'{{{}}}'",
+                self.several(0, 3, |it| it.below(4).to_string()).join(",")
+            ),
         }
     }
 
     pub fn literal(&mut self, kind: Kind) -> String {
-        let value = if self.chance(4) { "NULL".to_owned() } else { self.value(kind) };
+        let value = if self.chance(4) {
+            "NULL".to_owned()
+        } else {
+            self.value(kind)
+        };
         if self.chance(50)
             && let Some(parameters) = &mut self.parameters
         {
@@ -178,7 +244,10 @@ impl Generator {
     }
 
     pub fn column(&mut self, columns: &[Column], kind: Kind) -> Option<String> {
-        let fitting: Vec<&Column> = columns.iter().filter(|column| column.kind == kind).collect();
+        let fitting: Vec<&Column> = columns
+            .iter()
+            .filter(|column| column.kind == kind)
+            .collect();
         (!fitting.is_empty()).then(|| self.pick(&fitting).sql.clone())
     }
 
@@ -188,11 +257,23 @@ impl Generator {
             return self.subquery(scope, kind);
         }
         if size == 0 || (kind != Kind::Boolean && self.chance(55)) {
-            let columns = if self.chance(15) && !scope.outer.is_empty() { scope.outer } else { scope.columns };
-            let column = if self.chance(75) { self.column(columns, kind) } else { None };
+            let columns = if self.chance(15) && !scope.outer.is_empty() {
+                scope.outer
+            } else {
+                scope.columns
+            };
+            let column = if self.chance(75) {
+                self.column(columns, kind)
+            } else {
+                None
+            };
             return column.unwrap_or_else(|| self.literal(kind));
         }
-        let template = if self.chance(15) { self.pick(&GENERAL) } else { self.pick(kind.templates()) };
+        let template = if self.chance(15) {
+            self.pick(&GENERAL)
+        } else {
+            self.pick(kind.templates())
+        };
         self.fill(template, scope, kind, size - 1)
     }
 
@@ -203,7 +284,11 @@ impl Generator {
 
     /// An aggregate over `input`, with `over` after it. It sees no outer column, lest it belong to the outer query.
     pub fn aggregate(&mut self, input: &[Column], kind: Kind, over: &str) -> String {
-        let scope = Scope { columns: input, outer: &[], depth: 0 };
+        let scope = Scope {
+            columns: input,
+            outer: &[],
+            depth: 0,
+        };
         let collecting = match kind {
             Kind::Big => "count(DISTINCT {x}){filter}",
             Kind::Array => "array_agg({distinct}{own} ORDER BY {own}{direction}){filter}",
@@ -212,10 +297,20 @@ impl Generator {
             _ => "",
         };
         if over.is_empty() && !collecting.is_empty() && self.chance(35) {
-            let own = self.expression(scope, if kind == Kind::Text { kind } else { Kind::Integer }, 1);
+            let own = self.expression(
+                scope,
+                if kind == Kind::Text {
+                    kind
+                } else {
+                    Kind::Integer
+                },
+                1,
+            );
             return self.fill(collecting, scope, kind, 1).replace("{own}", &own);
         }
-        let template = self.pick(kind.aggregates()).replace("{filter}", "{filter}{over}");
+        let template = self
+            .pick(kind.aggregates())
+            .replace("{filter}", "{filter}{over}");
         self.fill(&template, scope, kind, 1).replace("{over}", over)
     }
 
@@ -227,15 +322,21 @@ impl Generator {
             sql += &match place {
                 "k" => self.expression(scope, own, size),
                 "x" => self.expression(scope, shared, size),
-                "compare" => self.pick(&["=", "=", "<>", "<", "<=", ">", ">="]).to_owned(),
+                "compare" => self
+                    .pick(&["=", "=", "<>", "<", "<=", ">", ">="])
+                    .to_owned(),
                 "not" => self.pick(&["", "", "NOT "]).to_owned(),
                 "any" => self.pick(&["ANY", "ANY", "ALL"]).to_owned(),
                 "distinct" => self.pick(&["", "DISTINCT "]).to_owned(),
-                "pattern" => self.pick(&["'a%'", "'ab%'", "'%b'", "'_'", "'b'", "'a_c'"]).to_owned(),
+                "pattern" => self
+                    .pick(&["'a%'", "'ab%'", "'%b'", "'_'", "'b'", "'a_c'"])
+                    .to_owned(),
                 "direction" => self.direction().to_owned(),
                 "filter" => self.maybe(20, |it| format!(" FILTER (WHERE {})", it.condition(scope))),
-                _ => Kind::of_letter(place)
-                    .map_or_else(|| format!("{{{place}}}"), |kind| self.expression(scope, kind, size)),
+                _ => Kind::of_letter(place).map_or_else(
+                    || format!("{{{place}}}"),
+                    |kind| self.expression(scope, kind, size),
+                ),
             };
             sql += rest;
         }
@@ -243,7 +344,15 @@ impl Generator {
     }
 
     pub fn direction(&mut self) -> &'static str {
-        self.pick(&["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"])
+        self.pick(&[
+            "",
+            "",
+            "",
+            " DESC",
+            " DESC",
+            " NULLS FIRST",
+            " DESC NULLS LAST",
+        ])
     }
 
     fn subquery(&mut self, scope: Scope, kind: Kind) -> String {
@@ -253,13 +362,22 @@ impl Generator {
         let (template, kinds) = match kind {
             Kind::Boolean if operand < 4 => ("{not}EXISTS ({query})", vec![other]),
             Kind::Boolean if operand < 7 => ("({k} {not}IN ({query}))", vec![other]),
-            Kind::Boolean if operand < 8 => ("(({k}, {i}) {not}IN ({query}))", vec![other, Kind::Integer]),
+            Kind::Boolean if operand < 8 => {
+                ("(({k}, {i}) {not}IN ({query}))", vec![other, Kind::Integer])
+            }
             Kind::Boolean if operand < 9 => ("({k} {compare} {any} ({query}))", vec![other]),
-            Kind::Array if operand < 5 => ("ARRAY(SELECT c1 FROM ({query}) s ORDER BY 1 LIMIT 5)", vec![Kind::Integer]),
+            Kind::Array if operand < 5 => (
+                "ARRAY(SELECT c1 FROM ({query}) s ORDER BY 1 LIMIT 5)",
+                vec![Kind::Integer],
+            ),
             _ if operand < 6 => return format!("({})", self.single_row(&outer, &[kind], depth)),
-            _ => ("(SELECT c1 FROM ({query}) s ORDER BY 1{direction} LIMIT 1)", vec![kind]),
+            _ => (
+                "(SELECT c1 FROM ({query}) s ORDER BY 1{direction} LIMIT 1)",
+                vec![kind],
+            ),
         };
         let query = self.query(&outer, &kinds, depth);
-        self.fill(template, flat, other, 1).replace("{query}", &query)
+        self.fill(template, flat, other, 1)
+            .replace("{query}", &query)
     }
 }

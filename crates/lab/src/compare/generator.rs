@@ -31,14 +31,24 @@ impl fmt::Display for Statement {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self.parameters.is_empty() {
             true => formatter.write_str(&self.sql),
-            false => write!(formatter, "PREPARE s AS {}; EXECUTE s({})", self.sql, self.parameters.join(", ")),
+            false => write!(
+                formatter,
+                "PREPARE s AS {}; EXECUTE s({})",
+                self.sql,
+                self.parameters.join(", ")
+            ),
         }
     }
 }
 
 impl Generator {
     pub fn new(seed: u64, round: u64) -> Self {
-        Self { random: StdRng::seed_from_u64(seed << 32 ^ round), aliases: 0, parameters: None, named: Vec::new() }
+        Self {
+            random: StdRng::seed_from_u64(seed << 32 ^ round),
+            aliases: 0,
+            parameters: None,
+            named: Vec::new(),
+        }
     }
 
     pub fn statement(&mut self) -> Statement {
@@ -46,7 +56,11 @@ impl Generator {
         self.parameters = self.chance(20).then(Vec::new);
         let depth = self.pick(&[0, 1, 1, 1, 2, 2, 3]);
         let (sql, is_ordered, written) = if self.chance(20) {
-            (self.write(depth.min(2)), false, super::tables::NAMES.to_vec())
+            (
+                self.write(depth.min(2)),
+                false,
+                super::tables::NAMES.to_vec(),
+            )
         } else if self.chance(25) {
             (self.indexed_query(), true, Vec::new())
         } else {
@@ -55,7 +69,12 @@ impl Generator {
             (sql, is_ordered, Vec::new())
         };
         // A part that was made and then not used leaves a parameter with no type, which is an error worth comparing too.
-        Statement { sql, parameters: self.parameters.take().unwrap_or_default(), is_ordered, written }
+        Statement {
+            sql,
+            parameters: self.parameters.take().unwrap_or_default(),
+            is_ordered,
+            written,
+        }
     }
 
     pub fn below(&mut self, bound: usize) -> usize {
@@ -71,13 +90,24 @@ impl Generator {
     }
 
     /// Between `least` and `most` of something.
-    pub fn several<T>(&mut self, least: usize, most: usize, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
-        (0..least + self.below(most - least + 1)).map(|_| make(self)).collect()
+    pub fn several<T>(
+        &mut self,
+        least: usize,
+        most: usize,
+        mut make: impl FnMut(&mut Self) -> T,
+    ) -> Vec<T> {
+        (0..least + self.below(most - least + 1))
+            .map(|_| make(self))
+            .collect()
     }
 
     /// A clause, or with the remaining chance nothing.
     pub fn maybe(&mut self, percent: usize, make: impl FnOnce(&mut Self) -> String) -> String {
-        if self.chance(percent) { make(self) } else { String::new() }
+        if self.chance(percent) {
+            make(self)
+        } else {
+            String::new()
+        }
     }
 
     pub fn kinds(&mut self) -> Vec<Kind> {
@@ -85,7 +115,11 @@ impl Generator {
     }
 
     pub fn kind(&mut self) -> Kind {
-        if self.chance(45) { Kind::Integer } else { self.pick(&Kind::ALL) }
+        if self.chance(45) {
+            Kind::Integer
+        } else {
+            self.pick(&Kind::ALL)
+        }
     }
 
     pub fn alias(&mut self) -> String {

@@ -21,8 +21,14 @@ pub const COLUMNS: [(&str, Kind); 9] = [
 
 /// The columns of a table that goes by `alias`. The first is `id`.
 pub fn columns_of(alias: &str) -> Vec<Column> {
-    let all = [("id", Kind::Integer), ("parent", Kind::Integer)].into_iter().chain(COLUMNS);
-    all.map(|(name, kind)| Column { sql: format!("{alias}.{name}"), kind }).collect()
+    let all = [("id", Kind::Integer), ("parent", Kind::Integer)]
+        .into_iter()
+        .chain(COLUMNS);
+    all.map(|(name, kind)| Column {
+        sql: format!("{alias}.{name}"),
+        kind,
+    })
+    .collect()
 }
 
 impl Generator {
@@ -32,9 +38,20 @@ impl Generator {
         for (position, name) in NAMES.into_iter().enumerate() {
             let mut columns = vec!["id int PRIMARY KEY".to_owned(), "parent int".to_owned()];
             if position > 0 {
-                let [update, delete] = [(); 2]
-                    .map(|()| self.pick(&["CASCADE", "CASCADE", "SET NULL", "SET DEFAULT", "NO ACTION", "RESTRICT"]));
-                columns[1] += &format!(" REFERENCES {} ON UPDATE {update} ON DELETE {delete}", NAMES[position - 1]);
+                let [update, delete] = [(); 2].map(|()| {
+                    self.pick(&[
+                        "CASCADE",
+                        "CASCADE",
+                        "SET NULL",
+                        "SET DEFAULT",
+                        "NO ACTION",
+                        "RESTRICT",
+                    ])
+                });
+                columns[1] += &format!(
+                    " REFERENCES {} ON UPDATE {update} ON DELETE {delete}",
+                    NAMES[position - 1]
+                );
             }
             for (column, kind) in COLUMNS {
                 columns.push(format!(
@@ -51,28 +68,46 @@ impl Generator {
             parents = size;
         }
         let kinds = [Kind::Integer, self.kind(), self.kind()];
-        statements.push(format!("CREATE VIEW shown AS {}", self.query(&[], &kinds, 0)));
-        self.named.push(("shown".to_owned(), super::queries::numbered("", &kinds)));
+        statements.push(format!(
+            "CREATE VIEW shown AS {}",
+            self.query(&[], &kinds, 0)
+        ));
+        self.named
+            .push(("shown".to_owned(), super::queries::numbered("", &kinds)));
         statements
     }
 
     fn index(&mut self, table: &str) -> String {
         let key = |it: &mut Self| {
             let key = it.pick(&[
-                "parent", "parent", "a", "a", "a", "b", "b", "l", "n", "f", "t", "t", "v", "d", "id", "(a + b)",
-                "upper(t)",
+                "parent", "parent", "a", "a", "a", "b", "b", "l", "n", "f", "t", "t", "v", "d",
+                "id", "(a + b)", "upper(t)",
             ]);
             format!("{key}{}", it.direction())
         };
         let keys = self.several(1, 3, key).join(", ");
-        let predicate = self.maybe(15, |it| format!(" WHERE {}", it.pick(&["a IS NOT NULL", "v", "b > 3", "t = 'a'"])));
+        let predicate = self.maybe(15, |it| {
+            format!(
+                " WHERE {}",
+                it.pick(&["a IS NOT NULL", "v", "b > 3", "t = 'a'"])
+            )
+        });
         format!("CREATE INDEX ON {table} ({keys}){predicate}")
     }
 
     fn row(&mut self, id: usize, parents: usize) -> String {
-        let parent =
-            if parents == 0 || self.chance(15) { "NULL".to_owned() } else { (1 + self.below(parents)).to_string() };
-        let values = COLUMNS.map(|(_, kind)| if self.chance(15) { "NULL".to_owned() } else { self.value(kind) });
+        let parent = if parents == 0 || self.chance(15) {
+            "NULL".to_owned()
+        } else {
+            (1 + self.below(parents)).to_string()
+        };
+        let values = COLUMNS.map(|(_, kind)| {
+            if self.chance(15) {
+                "NULL".to_owned()
+            } else {
+                self.value(kind)
+            }
+        });
         format!("({id}, {parent}, {})", values.join(", "))
     }
 }

@@ -72,13 +72,23 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let counts = Vec::from_iter(self.counts.iter().map(|(name, count)| format!("{name} {count}")));
+        let counts = Vec::from_iter(
+            self.counts
+                .iter()
+                .map(|(name, count)| format!("{name} {count}")),
+        );
         writeln!(out, "{}", counts.join(", "))?;
         for (promise, (count, examples)) in &self.violations {
             writeln!(out, "VIOLATED {promise:?}, {count} times:")?;
-            examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
+            examples
+                .iter()
+                .try_for_each(|example| writeln!(out, "    {example}"))?;
         }
-        if self.is_clean() { writeln!(out, "no violation") } else { Ok(()) }
+        if self.is_clean() {
+            writeln!(out, "no violation")
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -138,10 +148,17 @@ struct History<'a> {
 
 impl History<'_> {
     fn describe(&self, id: Id) -> String {
-        self.writes.get(&id).map_or(format!("transaction {id}"), |write| {
-            let code = write.failure.as_ref().map_or("ok", |failure| failure.code.as_deref().unwrap_or("no answer"));
-            format!("transaction {id} ({}, {code})", self.place(write.node, write.end))
-        })
+        self.writes
+            .get(&id)
+            .map_or(format!("transaction {id}"), |write| {
+                let code = write.failure.as_ref().map_or("ok", |failure| {
+                    failure.code.as_deref().unwrap_or("no answer")
+                });
+                format!(
+                    "transaction {id} ({}, {code})",
+                    self.place(write.node, write.end)
+                )
+            })
     }
 
     fn place(&self, node: usize, at: Micros) -> String {
@@ -152,8 +169,16 @@ impl History<'_> {
     fn is_surely_before(&self, first: &Write, second: &Write) -> bool {
         let (mut ahead, mut behind) = (0, 0);
         for &(at, offset) in &self.clock_steps {
-            ahead = if at < first.end { offset.max(ahead) } else { ahead };
-            behind = if at < second.end { offset.min(behind) } else { behind };
+            ahead = if at < first.end {
+                offset.max(ahead)
+            } else {
+                ahead
+            };
+            behind = if at < second.end {
+                offset.min(behind)
+            } else {
+                behind
+            };
         }
         first.end + self.clock_error + ahead.abs_diff(behind) < second.start
     }
@@ -161,7 +186,11 @@ impl History<'_> {
     /// The reader's node as it then was. A region that comes and goes must be there entirely if it is there at all.
     fn member_at(&self, read: &Read) -> Member {
         let mut member = self.members[read.node].clone();
-        for &(_, region, _) in self.rescopes.iter().filter(|(node, _, at)| *node == read.node && *at < read.end) {
+        for &(_, region, _) in self
+            .rescopes
+            .iter()
+            .filter(|(node, _, at)| *node == read.node && *at < read.end)
+        {
             if !member.holds(region) && read.cells.iter().any(|cell| cell.1 == region) {
                 member.regions.push(region);
             }
@@ -171,13 +200,22 @@ impl History<'_> {
 
     /// Whether the node may have lost with its folder what it got in this time.
     fn has_forgotten(&self, node: usize, (start, end): Span) -> bool {
-        self.rewinds.iter().any(|&(rewound, (to, at))| rewound == node && to <= end && start <= at)
+        self.rewinds
+            .iter()
+            .any(|&(rewound, (to, at))| rewound == node && to <= end && start <= at)
     }
 
     fn is_copied(&self, node: usize) -> bool {
         self.events.iter().any(|event| match *event {
-            Event::Rewind { node: rewound, is_copy, .. } => is_copy && rewound == node,
-            Event::Clone { node: clone, original } => [clone, original].contains(&node),
+            Event::Rewind {
+                node: rewound,
+                is_copy,
+                ..
+            } => is_copy && rewound == node,
+            Event::Clone {
+                node: clone,
+                original,
+            } => [clone, original].contains(&node),
             _ => false,
         })
     }
@@ -192,7 +230,11 @@ impl History<'_> {
 
     fn has_bad_disk(&self, node: usize, (start, end): Span) -> bool {
         self.events.iter().any(|event| match *event {
-            Event::BadDisk { node: bad, at, until } => bad == node && at <= end && start < until,
+            Event::BadDisk {
+                node: bad,
+                at,
+                until,
+            } => bad == node && at <= end && start < until,
             _ => false,
         })
     }
@@ -206,7 +248,13 @@ impl History<'_> {
             Some("58000" | "08007") => is_write && !self.members[node].guarantors.is_empty(),
             // A write may lose a race for a row, a code, a parent or the dropping of a column.
             Some("40001" | "40P01" | "23503") => is_write,
-            Some("42501") => is_write && self.rescopes.iter().any(|&(given, _, at)| given == node && at < span.1),
+            Some("42501") => {
+                is_write
+                    && self
+                        .rescopes
+                        .iter()
+                        .any(|&(given, _, at)| given == node && at < span.1)
+            }
             Some("2200H") => failure.message.contains("tickets_number_seq"),
             Some("23505") if failure.message.contains("tickets_number_key") => {
                 self.is_copied(node) || self.has_stale_lender(span.1)
@@ -220,14 +268,26 @@ impl History<'_> {
 
 pub fn check(events: &[Event]) -> Result<Verdict> {
     let start = events.iter().find_map(|event| match event {
-        Event::Start { members, clock_error } => Some((members, *clock_error)),
+        Event::Start {
+            members,
+            clock_error,
+        } => Some((members, *clock_error)),
         _ => None,
     });
     let (members, clock_error) = start.context("the record has no start")?;
     let (clock_steps, rescopes, rewinds, writes) = Default::default();
     let (reads, released_at) = (vec![Vec::new(); members.len()], Micros::MAX);
-    let mut history =
-        History { events, members, clock_error, clock_steps, rescopes, rewinds, released_at, writes, reads };
+    let mut history = History {
+        events,
+        members,
+        clock_error,
+        clock_steps,
+        rescopes,
+        rewinds,
+        released_at,
+        writes,
+        reads,
+    };
     for event in events {
         match event {
             Event::Write(write) => _ = history.writes.insert(write.id, write),
@@ -253,36 +313,67 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
 
 /// Counts what happened, and finds the errors, exits and panics that no fault explains.
 fn check_health(history: &History<'_>, verdict: &mut Verdict) {
-    let is_during_faults = |read: &Read| history.writes.values().any(|write| write.start > read.end);
-    let falls =
-        history.reads[0].windows(2).filter(|two| two[1].tombstones < two[0].tombstones && is_during_faults(two[1]));
+    let is_during_faults =
+        |read: &Read| history.writes.values().any(|write| write.start > read.end);
+    let falls = history.reads[0]
+        .windows(2)
+        .filter(|two| two[1].tombstones < two[0].tombstones && is_during_faults(two[1]));
     verdict.tally("collections", falls.count() as u64);
     for event in history.events {
         let failed = match event {
             Event::Write(write) => {
-                let code = write.failure.as_ref().map(|failure| failure.code.as_deref().unwrap_or("lost"));
-                let success = if write.fate() == Fate::Acknowledged { "commits" } else { "rollbacks" };
-                verdict.tally(code.map_or(success.into(), |code| format!("error-{code}")), 1);
-                write.failure.as_ref().map(|failure| (write.node, (write.start, write.end), failure, true))
+                let code = write
+                    .failure
+                    .as_ref()
+                    .map(|failure| failure.code.as_deref().unwrap_or("lost"));
+                let success = if write.fate() == Fate::Acknowledged {
+                    "commits"
+                } else {
+                    "rollbacks"
+                };
+                verdict.tally(
+                    code.map_or(success.into(), |code| format!("error-{code}")),
+                    1,
+                );
+                write
+                    .failure
+                    .as_ref()
+                    .map(|failure| (write.node, (write.start, write.end), failure, true))
             }
-            Event::FailedRead { node, start, end, failure } => Some((*node, (*start, *end), failure, false)),
+            Event::FailedRead {
+                node,
+                start,
+                end,
+                failure,
+            } => Some((*node, (*start, *end), failure, false)),
             _ => None,
         };
         if let Some((node, span, failure, is_write)) = failed
             && !history.excuses(node, span, failure, is_write)
         {
             let what = if is_write { "write" } else { "read" };
-            verdict
-                .violate(Promise::KeepsRunning, format!("a {what} on {} got {failure:?}", history.place(node, span.1)));
+            verdict.violate(
+                Promise::KeepsRunning,
+                format!(
+                    "a {what} on {} got {failure:?}",
+                    history.place(node, span.1)
+                ),
+            );
         }
         match event {
             Event::Read(_) => verdict.tally("reads", 1),
             Event::Fault { name, .. } => verdict.tally(format!("fault-{name}"), 1),
             Event::Exit { node, at, status } if !history.has_bad_disk(*node, (*at, *at)) => {
-                verdict.violate(Promise::KeepsRunning, format!("{} ended: {status}", history.place(*node, *at)));
+                verdict.violate(
+                    Promise::KeepsRunning,
+                    format!("{} ended: {status}", history.place(*node, *at)),
+                );
             }
             Event::Panic { node, line } => {
-                verdict.violate(Promise::KeepsRunning, format!("{}: {line}", history.members[*node].name));
+                verdict.violate(
+                    Promise::KeepsRunning,
+                    format!("{}: {line}", history.members[*node].name),
+                );
             }
             Event::Stuck(what) => verdict.violate(Promise::KeepsRunning, what.clone()),
             _ => {}

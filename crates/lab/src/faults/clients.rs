@@ -58,7 +58,11 @@ impl Clients {
 
     /// Starts them all. Their threads are not scoped, so that a node which hangs cannot hang the run.
     pub fn start(self: &Arc<Self>, seed: u64) -> Vec<JoinHandle<()>> {
-        let (mut threads, mut seeds, count) = (Vec::new(), StdRng::seed_from_u64(seed), self.members.len() as u32);
+        let (mut threads, mut seeds, count) = (
+            Vec::new(),
+            StdRng::seed_from_u64(seed),
+            self.members.len() as u32,
+        );
         let mut repeat = |pause: Duration, mut step: Step| {
             let (clients, mut random) = (self.clone(), StdRng::from_rng(&mut seeds));
             threads.push(thread::spawn(move || {
@@ -70,11 +74,16 @@ impl Clients {
         };
         for node in 0..self.members.len() {
             for mut client in [None, None] {
-                let step = move |all: &Self, random: &mut _| _ = all.write(node, &mut client, random, Work::Everyday);
+                let step = move |all: &Self, random: &mut _| {
+                    _ = all.write(node, &mut client, random, Work::Everyday)
+                };
                 repeat(WRITER_PAUSE_PER_NODE * count, Box::new(step));
             }
             let mut client = None;
-            repeat(READER_PAUSE_PER_NODE * count, Box::new(move |all, _| _ = all.read_and_record(node, &mut client)));
+            repeat(
+                READER_PAUSE_PER_NODE * count,
+                Box::new(move |all, _| _ = all.read_and_record(node, &mut client)),
+            );
         }
         repeat(HEAVY_PAUSE, Box::new(Self::load));
         repeat(HEAVY_PAUSE, Box::new(Self::change_schema));
@@ -84,7 +93,12 @@ impl Clients {
     /// Sends a large transaction to some node.
     pub fn load(&self, random: &mut StdRng) {
         let rows = LOAD_ROWS[random.random_range(0..LOAD_ROWS.len())];
-        self.write(random.random_range(0..self.members.len()), &mut None, random, Work::Load(rows));
+        self.write(
+            random.random_range(0..self.members.len()),
+            &mut None,
+            random,
+            Work::Load(rows),
+        );
     }
 
     /// Keeps the node's writers waiting, if those at work finish soon.
@@ -98,12 +112,15 @@ impl Clients {
 
     /// Whether the node ran the statement.
     pub fn run(&self, node: usize, sql: &str) -> bool {
-        self.connect(node).is_some_and(|mut client| client.batch_execute(sql).is_ok())
+        self.connect(node)
+            .is_some_and(|mut client| client.batch_execute(sql).is_ok())
     }
 
     /// Whether the node answers, and with true.
     pub fn confirms(&self, node: usize, sql: &str) -> bool {
-        self.connect(node).and_then(|mut client| client.query_one(sql, &[]).ok()).is_some_and(|row| row.get(0))
+        self.connect(node)
+            .and_then(|mut client| client.query_one(sql, &[]).ok())
+            .is_some_and(|row| row.get(0))
     }
 
     /// Whether the node soon shows all that its peers have, and they all that it has.
@@ -113,11 +130,18 @@ impl Clients {
 
     /// Stops the clients, has every node take one more write, and reads them all until they agree or `limit` has passed.
     /// If it awaits collection, they then have as long again to be rid of their tombstones.
-    pub fn finish(self: &Arc<Self>, threads: Vec<JoinHandle<()>>, limit: Duration, awaits_collection: bool) {
+    pub fn finish(
+        self: &Arc<Self>,
+        threads: Vec<JoinHandle<()>>,
+        limit: Duration,
+        awaits_collection: bool,
+    ) {
         self.is_over.store(true, Relaxed);
         let (clients, started) = (self.clone(), Instant::now());
         let ending = thread::spawn(move || {
-            threads.into_iter().for_each(|thread| thread.join().expect("a client panicked"));
+            threads
+                .into_iter()
+                .for_each(|thread| thread.join().expect("a client panicked"));
             clients.on_every_node(|node| clients.write_at_last(node, limit));
             clients.converge(limit);
             if awaits_collection {
@@ -126,7 +150,9 @@ impl Clients {
         });
         while !ending.is_finished() {
             if started.elapsed() > 4 * limit {
-                return self.recorder.add(&Event::Stuck("a client is still waiting for an answer".into()));
+                return self.recorder.add(&Event::Stuck(
+                    "a client is still waiting for an answer".into(),
+                ));
             }
             thread::sleep(RETRY_PAUSE);
         }
@@ -137,7 +163,10 @@ impl Clients {
         let (started, mut random) = (Instant::now(), StdRng::seed_from_u64(node as u64));
         while !self.write(node, &mut None, &mut random, Work::Everyday) {
             if started.elapsed() > limit {
-                return self.recorder.add(&Event::Stuck(format!("{} takes no writes", self.members[node].name)));
+                return self.recorder.add(&Event::Stuck(format!(
+                    "{} takes no writes",
+                    self.members[node].name
+                )));
             }
             thread::sleep(RETRY_PAUSE);
         }
@@ -148,7 +177,10 @@ impl Clients {
         let (started, mut connection) = (Instant::now(), None);
         while self.read_and_record(node, &mut connection) != Some(0) {
             if started.elapsed() > limit {
-                return self.recorder.add(&Event::Stuck(format!("{} keeps tombstones", self.members[node].name)));
+                return self.recorder.add(&Event::Stuck(format!(
+                    "{} keeps tombstones",
+                    self.members[node].name
+                )));
             }
             thread::sleep(10 * RETRY_PAUSE);
         }
@@ -157,22 +189,41 @@ impl Clients {
     /// Only once the depots have all that there is, or the release would also cover what is merely late.
     fn release_lost_half(&self) {
         // The first depot calls nobody, and so would wait for the carrier too.
-        let is_due =
-            |carrier: &&usize| [*carrier - 1].into_iter().chain((1..DEPOTS).rev()).all(|node| self.syncs(node));
-        let Some(carrier) = self.carrier.get().filter(is_due) else { return };
-        self.recorder.add(&Event::Release { at: self.recorder.now() });
-        self.run(0, &format!("SELECT siding.release('{}')", self.members[*carrier].name));
+        let is_due = |carrier: &&usize| {
+            [*carrier - 1]
+                .into_iter()
+                .chain((1..DEPOTS).rev())
+                .all(|node| self.syncs(node))
+        };
+        let Some(carrier) = self.carrier.get().filter(is_due) else {
+            return;
+        };
+        self.recorder.add(&Event::Release {
+            at: self.recorder.now(),
+        });
+        self.run(
+            0,
+            &format!("SELECT siding.release('{}')", self.members[*carrier].name),
+        );
     }
 
     fn converge(&self, limit: Duration) {
         let started = Instant::now();
         loop {
             let after = started.elapsed();
-            let reads =
-                Vec::from_iter(self.on_every_node(|node| self.read(node, &mut None, true)).into_iter().flatten());
+            let reads = Vec::from_iter(
+                self.on_every_node(|node| self.read(node, &mut None, true))
+                    .into_iter()
+                    .flatten(),
+            );
             if disagreement(&self.members, &Vec::from_iter(&reads)).is_none() || after > limit {
-                reads.into_iter().for_each(|read| self.recorder.add(&Event::Read(read)));
-                return self.recorder.add(&Event::End { after: micros(after), limit: micros(limit) });
+                reads
+                    .into_iter()
+                    .for_each(|read| self.recorder.add(&Event::Read(read)));
+                return self.recorder.add(&Event::End {
+                    after: micros(after),
+                    limit: micros(limit),
+                });
             }
             self.release_lost_half();
             thread::sleep(5 * RETRY_PAUSE);
@@ -180,30 +231,55 @@ impl Clients {
     }
 
     fn on_every_node<T: Send>(&self, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-        parallel::map(0..self.members.len(), self.members.len(), |node| Ok(work(node))).expect("the work cannot fail")
+        parallel::map(0..self.members.len(), self.members.len(), |node| {
+            Ok(work(node))
+        })
+        .expect("the work cannot fail")
     }
 
     fn change_schema(&self, random: &mut StdRng) {
-        let may = |node: &usize| self.members[*node].holds_everything() && !self.members[*node].keeps_to_one_region;
+        let may = |node: &usize| {
+            self.members[*node].holds_everything() && !self.members[*node].keeps_to_one_region
+        };
         if let Some(node) = (0..self.members.len()).filter(may).choose(random) {
             self.write(node, &mut None, random, Work::SchemaChange);
         }
     }
 
     /// Returns whether the node acknowledged a commit.
-    pub fn write(&self, node: usize, connection: &mut Option<Client>, random: &mut StdRng, work: Work) -> bool {
-        let Some(mut client) = connection.take().or_else(|| self.connect(node)) else { return false };
+    pub fn write(
+        &self,
+        node: usize,
+        connection: &mut Option<Client>,
+        random: &mut StdRng,
+        work: Work,
+    ) -> bool {
+        let Some(mut client) = connection.take().or_else(|| self.connect(node)) else {
+            return false;
+        };
         let _turn = self.turnstiles[node].read();
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
-        let mut write = Write { id, node, start: self.recorder.now(), ..Write::default() };
+        let mut write = Write {
+            id,
+            node,
+            start: self.recorder.now(),
+            ..Write::default()
+        };
         let (member, regions) = (&self.members[node], self.members[node].regions.clone());
-        let transaction = Transaction { client: &mut client, member, random, write: &mut write, regions };
+        let transaction = Transaction {
+            client: &mut client,
+            member,
+            random,
+            write: &mut write,
+            regions,
+        };
         write.failure = transaction.run(work).err();
         write.end = self.recorder.now();
         if write.failure.is_none() || client.batch_execute("ROLLBACK").is_ok() {
             *connection = Some(client);
         }
-        let is_committed = write.failure.is_none() && write.sent.last().is_some_and(|sql| sql == "COMMIT");
+        let is_committed =
+            write.failure.is_none() && write.sent.last().is_some_and(|sql| sql == "COMMIT");
         self.recorder.add(&Event::Write(write));
         is_committed
     }
@@ -219,9 +295,21 @@ impl Clients {
     fn read(&self, node: usize, connection: &mut Option<Client>, is_closing: bool) -> Option<Read> {
         let mut client = connection.take().or_else(|| self.connect(node))?;
         let start = self.recorder.now();
-        let failed = |failure| self.recorder.add(&Event::FailedRead { node, start, end: self.recorder.now(), failure });
+        let failed = |failure| {
+            self.recorder.add(&Event::FailedRead {
+                node,
+                start,
+                end: self.recorder.now(),
+                failure,
+            })
+        };
         let read = reader::read(&mut client, is_closing).map_err(failed).ok()?;
         *connection = Some(client);
-        Some(Read { node, start, end: self.recorder.now(), ..read })
+        Some(Read {
+            node,
+            start,
+            end: self.recorder.now(),
+            ..read
+        })
     }
 }

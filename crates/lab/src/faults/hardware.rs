@@ -42,8 +42,15 @@ pub fn build_library(folder: &Path) -> Result<PathBuf> {
     let (source, library) = (folder.join("hardware.c"), folder.join("hardware.so"));
     fs::write(&source, include_str!("hardware.c"))?;
     let mut compiler = Command::new("cc");
-    compiler.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
-    ensure!(compiler.status().context("could not run cc")?.success(), "could not compile {}", source.display());
+    compiler
+        .args(["-O2", "-shared", "-fPIC", "-o"])
+        .args([&library, &source])
+        .arg("-ldl");
+    ensure!(
+        compiler.status().context("could not run cc")?.success(),
+        "could not compile {}",
+        source.display()
+    );
     Ok(library)
 }
 
@@ -57,16 +64,26 @@ pub struct Hardware {
 impl Hardware {
     /// Keeps its files beside `data`, the node's folder.
     pub fn install(library: &Path, data: &Path, node: NodeBuilder) -> Result<(Self, NodeBuilder)> {
-        let (switches, synced) = (data.with_extension("switches"), data.with_extension("synced"));
-        let hardware = Self { switches: File::create(&switches)?, synced: synced.clone() };
+        let (switches, synced) = (
+            data.with_extension("switches"),
+            data.with_extension("synced"),
+        );
+        let hardware = Self {
+            switches: File::create(&switches)?,
+            synced: synced.clone(),
+        };
         hardware.set(Switch::FatalFsync, 0)?;
         File::create(&synced)?;
-        let node = node.environment("HARDWARE_SWITCHES", switches).environment("HARDWARE_SYNCED", synced);
+        let node = node
+            .environment("HARDWARE_SWITCHES", switches)
+            .environment("HARDWARE_SYNCED", synced);
         Ok((hardware, node.environment("LD_PRELOAD", library)))
     }
 
     pub fn set(&self, switch: Switch, value: i64) -> Result<()> {
-        Ok(self.switches.write_all_at(&value.to_ne_bytes(), switch as u64 * 8)?)
+        Ok(self
+            .switches
+            .write_all_at(&value.to_ne_bytes(), switch as u64 * 8)?)
     }
 
     /// Takes all that is now in the stopped node's folder to be on the disk.
@@ -75,14 +92,25 @@ impl Hardware {
         for path in files(data)? {
             let metadata = fs::metadata(path)?;
             let (inode, birth) = identity(&metadata);
-            log.extend([inode, birth, metadata.len(), metadata.len()].into_iter().flat_map(u64::to_ne_bytes));
+            log.extend(
+                [inode, birth, metadata.len(), metadata.len()]
+                    .into_iter()
+                    .flat_map(u64::to_ne_bytes),
+            );
         }
         Ok(fs::write(&self.synced, log)?)
     }
 
     /// Drops what the dead node had not synced: all of it, or for some files a part.
     pub fn cut_power(&self, data: &Path, random: &mut StdRng) -> Result<()> {
-        let log = Vec::from_iter(fs::read(&self.synced)?.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let log = Vec::from_iter(
+            fs::read(&self.synced)?
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(u64::from_ne_bytes),
+        );
         let mut lengths = HashMap::new();
         for &[inode, birth, length, filled] in log.as_chunks().0 {
             let longest = lengths.entry((inode, birth)).or_insert((0, 0));
@@ -90,10 +118,17 @@ impl Hardware {
         }
         for path in files(data)? {
             let metadata = fs::metadata(&path)?;
-            let (synced, filled) = lengths.get(&identity(&metadata)).copied().unwrap_or_default();
+            let (synced, filled) = lengths
+                .get(&identity(&metadata))
+                .copied()
+                .unwrap_or_default();
             lose_pages(&path, filled..synced.min(metadata.len()), random)?;
             if synced < metadata.len() {
-                let kept = if random.random() { synced } else { random.random_range(synced..metadata.len()) };
+                let kept = if random.random() {
+                    synced
+                } else {
+                    random.random_range(synced..metadata.len())
+                };
                 File::options().write(true).open(path)?.set_len(kept)?;
             }
         }
@@ -107,7 +142,10 @@ fn lose_pages(path: &Path, unsynced: Range<u64>, random: &mut StdRng) -> Result<
     while at < unsynced.end {
         let end = (at + 1).next_multiple_of(PAGE_BYTES).min(unsynced.end);
         if random.random_bool(share) {
-            File::options().write(true).open(path)?.write_all_at(&vec![0; (end - at) as usize], at)?;
+            File::options()
+                .write(true)
+                .open(path)?
+                .write_all_at(&vec![0; (end - at) as usize], at)?;
         }
         at = end;
     }
@@ -116,7 +154,10 @@ fn lose_pages(path: &Path, unsynced: Range<u64>, random: &mut StdRng) -> Result<
 
 /// Inodes are soon used again, so the time of birth goes with them.
 fn identity(metadata: &Metadata) -> (u64, u64) {
-    let birth = metadata.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    let birth = metadata
+        .created()
+        .ok()
+        .and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
     (metadata.ino(), birth.unwrap_or_default().as_nanos() as u64)
 }
 
@@ -125,7 +166,11 @@ pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
         let path = entry?.path();
-        if path.is_dir() { found.extend(files(&path)?) } else { found.push(path) }
+        if path.is_dir() {
+            found.extend(files(&path)?)
+        } else {
+            found.push(path)
+        }
     }
     found.sort();
     Ok(found)

@@ -40,7 +40,11 @@ pub struct Style {
 impl Style {
     pub fn of(seed: u64) -> Self {
         let (has_quorum, is_reckless) = (seed.is_multiple_of(2), seed.is_multiple_of(3));
-        Self { collects_promptly: !seed.is_multiple_of(5), has_quorum, is_reckless }
+        Self {
+            collects_promptly: !seed.is_multiple_of(5),
+            has_quorum,
+            is_reckless,
+        }
     }
 }
 
@@ -91,11 +95,22 @@ pub struct Machines {
 
 impl Machines {
     /// Starts all but the clone.
-    pub fn start(binary: &Path, folder: &Path, count: usize, style: Style, seed: u64) -> Result<Self> {
+    pub fn start(
+        binary: &Path,
+        folder: &Path,
+        count: usize,
+        style: Style,
+        seed: u64,
+    ) -> Result<Self> {
         ensure!(count >= NODES_MIN, "a run needs at least {NODES_MIN} nodes");
         let (fleet, library) = (Fleet::at(binary, folder)?, hardware::build_library(folder)?);
-        let mut all =
-            Self { binary: binary.into(), style, members: Vec::new(), machines: Vec::new(), routes: Vec::new() };
+        let mut all = Self {
+            binary: binary.into(),
+            style,
+            members: Vec::new(),
+            machines: Vec::new(),
+            routes: Vec::new(),
+        };
         for index in 0..count {
             let is_clone = index == count - 1;
             let (mut member, peers) = plan(if is_clone { ORIGINAL } else { index }, style);
@@ -109,23 +124,39 @@ impl Machines {
             if index == STRICT && style.has_quorum {
                 node = node.arguments(["--strict-quorum", "2"]);
             }
-            let (hardware, mut node) = Hardware::install(&library, &folder.join(&member.name), node)?;
+            let (hardware, mut node) =
+                Hardware::install(&library, &folder.join(&member.name), node)?;
             for to in peers {
                 let address = all.machines[to].lock().node.sync_address();
                 let link = Link::start(address, Profile::PERFECT, seed ^ all.routes.len() as u64)?;
                 node = node.peer(link.address());
-                all.routes.push(Route { from: index, to, link, bars: 0.into() });
+                all.routes.push(Route {
+                    from: index,
+                    to,
+                    link,
+                    bars: 0.into(),
+                });
             }
             if index >= STRICT && (is_clone || !has_mate(index)) {
-                node = node.dial_only().arguments((index == STRICT).then_some("--strict"));
+                node = node
+                    .dial_only()
+                    .arguments((index == STRICT).then_some("--strict"));
             }
             if index > 0 && !is_clone {
                 let founder = &all.machines[0].lock().node;
                 node = node.join(invite(&mut founder.connect()?, &member)?);
                 founder.wait_for_sync()?;
             }
-            let node = if is_clone { node.stopped()? } else { node.start()? };
-            all.machines.push(Mutex::new(Machine { node, hardware, is_damaged: false }));
+            let node = if is_clone {
+                node.stopped()?
+            } else {
+                node.start()?
+            };
+            all.machines.push(Mutex::new(Machine {
+                node,
+                hardware,
+                is_damaged: false,
+            }));
             all.members.push(member);
         }
         Ok(all)
@@ -136,7 +167,9 @@ impl Machines {
     }
 
     pub fn routes_of(&self, node: usize) -> impl Iterator<Item = &Route> {
-        self.routes.iter().filter(move |route| route.from == node || route.to == node)
+        self.routes
+            .iter()
+            .filter(move |route| route.from == node || route.to == node)
     }
 
     /// Not the strict node's peers, nor a tablet whose mate may have the only other part of one of its transactions.
@@ -150,29 +183,57 @@ impl Machines {
     }
 
     pub fn calls(&self, from: usize, to: usize) -> bool {
-        self.routes.iter().any(|route| (route.from, route.to) == (from, to))
+        self.routes
+            .iter()
+            .any(|route| (route.from, route.to) == (from, to))
     }
 }
 
 /// A node, and the peers that it dials.
 fn plan(index: usize, style: Style) -> (Member, Vec<usize>) {
-    let member = |name| Member { name, regions: (0..REGIONS).collect(), ..Member::default() };
+    let member = |name| Member {
+        name,
+        regions: (0..REGIONS).collect(),
+        ..Member::default()
+    };
     match index {
         0..DEPOTS => {
             let keeps_to_one_region = index == LOSABLE_DEPOT && style.is_reckless;
-            (Member { keeps_to_one_region, ..member(format!("depot-{index}")) }, (0..index).collect())
+            (
+                Member {
+                    keeps_to_one_region,
+                    ..member(format!("depot-{index}"))
+                },
+                (0..index).collect(),
+            )
         }
         STRICT => {
             let peers = Vec::from_iter(0..if style.has_quorum { DEPOTS } else { 2 });
-            (Member { guarantors: peers.clone(), quorum: 2, ..member("strict".into()) }, peers)
+            (
+                Member {
+                    guarantors: peers.clone(),
+                    quorum: 2,
+                    ..member("strict".into())
+                },
+                peers,
+            )
         }
         _ => {
             let number = index - ORIGINAL;
             let (regions, depots) = ([1, 2, 1][number % 3], [2, 1][number % 2]);
-            let regions = (0..regions).map(|step| (number / 2 + step) as u32 % REGIONS).collect();
+            let regions = (0..regions)
+                .map(|step| (number / 2 + step) as u32 % REGIONS)
+                .collect();
             let mut peers = Vec::from_iter((0..depots).map(|step| (number + step + 1) % DEPOTS));
             peers.extend(has_mate(index - 1).then_some(index - 1));
-            (Member { regions, depots: peers.clone(), ..member(format!("tablet-{number}")) }, peers)
+            (
+                Member {
+                    regions,
+                    depots: peers.clone(),
+                    ..member(format!("tablet-{number}"))
+                },
+                peers,
+            )
         }
     }
 }
@@ -184,6 +245,9 @@ pub fn has_mate(index: usize) -> bool {
 }
 
 pub fn invite(depot: &mut postgres::Client, member: &Member) -> Result<String, postgres::Error> {
-    let scopes = (!member.holds_everything()).then(|| Vec::from_iter(member.regions.iter().map(u32::to_string)));
-    depot.query_one("SELECT siding.create_invite($1::text[])", &[&scopes])?.try_get(0)
+    let scopes = (!member.holds_everything())
+        .then(|| Vec::from_iter(member.regions.iter().map(u32::to_string)));
+    depot
+        .query_one("SELECT siding.create_invite($1::text[])", &[&scopes])?
+        .try_get(0)
 }

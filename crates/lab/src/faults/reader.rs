@@ -10,12 +10,12 @@ use super::sql::{number, numbers, texts};
 pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
     WHERE attrelid = 'sites'::regclass AND attname LIKE 'added%' AND NOT attisdropped";
 
-const TOMBSTONES: &str =
-    "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
+const TOMBSTONES: &str = "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
 const REPEATED_TICKETS: &str = "SELECT coalesce(sum(count), 0) FROM (SELECT count(*) FROM tickets GROUP BY number + 0 HAVING count(*) > 1) AS groups";
 
-const LOST_NOTES: &str = "SELECT coalesce(row_data->>'made', '0'), row_data->>'note' FROM siding.conflicts
+const LOST_NOTES: &str =
+    "SELECT coalesce(row_data->>'made', '0'), row_data->>'note' FROM siding.conflicts
     WHERE kind = 'update_delete' AND table_name = 'sites'";
 
 const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
@@ -50,18 +50,29 @@ const CLOSING_QUERIES: [&str; 13] = [
 
 /// Fails unless the probes really do compare an index with a table.
 pub fn check_plans(client: &mut Client) -> anyhow::Result<()> {
-    for (probe, (addition, by_index)) in PROBES.iter().flat_map(|probe| [(probe, ("", true)), (probe, ("+ 0", false))])
+    for (probe, (addition, by_index)) in PROBES
+        .iter()
+        .flat_map(|probe| [(probe, ("", true)), (probe, ("+ 0", false))])
     {
         let sql = format!("EXPLAIN {}", probe.replace('?', addition));
-        let plan = texts(client, &sql).map_err(|failure| anyhow::anyhow!(failure.message))?.concat().join("\n");
-        anyhow::ensure!(plan.contains("Index") == by_index, "{sql} is not planned as the run needs:\n{plan}");
+        let plan = texts(client, &sql)
+            .map_err(|failure| anyhow::anyhow!(failure.message))?
+            .concat()
+            .join("\n");
+        anyhow::ensure!(
+            plan.contains("Index") == by_index,
+            "{sql} is not planned as the run needs:\n{plan}"
+        );
     }
     Ok(())
 }
 
 /// The caller fills in the node and the times.
 pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
-    let mut read = Read { marks: vec![Ids::default(); UNSCOPED as usize + 1], ..Read::default() };
+    let mut read = Read {
+        marks: vec![Ids::default(); UNSCOPED as usize + 1],
+        ..Read::default()
+    };
     read.has_reached_depot = texts(client, "SELECT siding.reached_depot()")? == [["t"]];
     read.tombstones = numbers(client, TOMBSTONES)?[0][0];
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
@@ -77,10 +88,15 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
         }
     }
     let cells = small_numbers(client, "SELECT id, region, a, b, mover FROM cells")?;
-    read.cells = cells.iter().map(|row| Cell(row[0], row[1], [row[2], row[3], row[4]])).collect();
+    read.cells = cells
+        .iter()
+        .map(|row| Cell(row[0], row[1], [row[2], row[3], row[4]]))
+        .collect();
     read.things = things(client, is_closing)?;
-    read.halves =
-        small_numbers(client, "SELECT region, other FROM halves")?.iter().map(|row| (row[0], row[1])).collect();
+    read.halves = small_numbers(client, "SELECT region, other FROM halves")?
+        .iter()
+        .map(|row| (row[0], row[1]))
+        .collect();
     read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
     let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
@@ -91,7 +107,9 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
         });
     }
     for probe in PROBES {
-        let mut ask = |addition| texts(client, &probe.replace('?', addition)).map(|rows| rows.concat().join(" "));
+        let mut ask = |addition| {
+            texts(client, &probe.replace('?', addition)).map(|rows| rows.concat().join(" "))
+        };
         read.probes.push((ask("")?, ask("+ 0")?));
     }
     if is_closing {
@@ -106,11 +124,28 @@ fn things(client: &mut Client, is_closing: bool) -> Result<Vec<Thing>, Failure> 
     let mut add = |sql, thing: fn(&[u32]) -> Thing| {
         small_numbers(client, sql).map(|rows| things.extend(rows.iter().map(|row| thing(row))))
     };
-    add("SELECT made, region, code FROM sites", |row| Thing::Site { made: row[0], region: row[1], code: row[2] })?;
-    add("SELECT made, region, site FROM visits", |row| Thing::Visit { made: row[0], region: row[1], site: row[2] })?;
-    add("SELECT made, cell FROM tags", |row| Thing::Tag { made: row[0], cell: row[1] })?;
+    add("SELECT made, region, code FROM sites", |row| Thing::Site {
+        made: row[0],
+        region: row[1],
+        code: row[2],
+    })?;
+    add("SELECT made, region, site FROM visits", |row| {
+        Thing::Visit {
+            made: row[0],
+            region: row[1],
+            site: row[2],
+        }
+    })?;
+    add("SELECT made, cell FROM tags", |row| Thing::Tag {
+        made: row[0],
+        cell: row[1],
+    })?;
     let loads = "SELECT made, region, count(*) FROM loads GROUP BY made, region";
-    add(loads, |row| Thing::Load { made: row[0], region: row[1], rows: row[2] })?;
+    add(loads, |row| Thing::Load {
+        made: row[0],
+        region: row[1],
+        rows: row[2],
+    })?;
     // As in PostgreSQL, the schema is not promised to be that of a transaction's snapshot.
     if is_closing {
         add(ADDED_COLUMNS, |row| Thing::Addition { made: row[0] })?;
@@ -122,15 +157,30 @@ fn things(client: &mut Client, is_closing: bool) -> Result<Vec<Thing>, Failure> 
 fn closing(client: &mut Client) -> Result<Closing, Failure> {
     let mut digests = Vec::new();
     for sql in CLOSING_QUERIES {
-        digests.push((sql.to_owned(), BuildHasherDefault::<DefaultHasher>::new().hash_one(texts(client, sql)?)));
+        digests.push((
+            sql.to_owned(),
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(texts(client, sql)?),
+        ));
     }
-    let mut lines = |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
+    let mut lines =
+        |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
     let state = lines(STATE)?;
-    let lost_notes = small_numbers(client, LOST_NOTES)?.iter().map(|row| (row[0], row[1])).collect();
-    Ok(Closing { digests, disagreements, lost_notes, state })
+    let lost_notes = small_numbers(client, LOST_NOTES)?
+        .iter()
+        .map(|row| (row[0], row[1]))
+        .collect();
+    Ok(Closing {
+        digests,
+        disagreements,
+        lost_notes,
+        state,
+    })
 }
 
 fn small_numbers(client: &mut Client, sql: &str) -> Result<Vec<Vec<u32>>, Failure> {
-    Ok(numbers(client, sql)?.into_iter().map(|row| row.into_iter().map(|value| value as u32).collect()).collect())
+    Ok(numbers(client, sql)?
+        .into_iter()
+        .map(|row| row.into_iter().map(|value| value as u32).collect())
+        .collect())
 }

@@ -146,8 +146,13 @@ pub struct Failure {
 
 impl From<postgres::Error> for Failure {
     fn from(error: postgres::Error) -> Self {
-        let message = error.as_db_error().map_or_else(|| error.to_string(), |error| error.message().to_owned());
-        Self { code: error.code().map(|code| code.code().to_owned()), message }
+        let message = error
+            .as_db_error()
+            .map_or_else(|| error.to_string(), |error| error.message().to_owned());
+        Self {
+            code: error.code().map(|code| code.code().to_owned()),
+            message,
+        }
     }
 }
 
@@ -258,7 +263,9 @@ impl Ids {
     }
 
     pub fn contains(&self, id: Id) -> bool {
-        self.0.get(id as usize / 64).is_some_and(|word| word >> (id % 64) & 1 == 1)
+        self.0
+            .get(id as usize / 64)
+            .is_some_and(|word| word >> (id % 64) & 1 == 1)
     }
 
     pub fn count(&self) -> u64 {
@@ -267,13 +274,24 @@ impl Ids {
 
     pub fn add_all(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own |= other);
+        self.0
+            .iter_mut()
+            .zip(&other.0)
+            .for_each(|(own, other)| *own |= other);
     }
 
     /// Those that `other` lacks.
     pub fn without(&self, other: &Self) -> Vec<Id> {
-        let words = self.0.iter().enumerate().map(|(at, word)| (at as Id, word & !other.0.get(at).unwrap_or(&0)));
-        let ids = |(at, word): (Id, u64)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * 64 + bit);
+        let words = self
+            .0
+            .iter()
+            .enumerate()
+            .map(|(at, word)| (at as Id, word & !other.0.get(at).unwrap_or(&0)));
+        let ids = |(at, word): (Id, u64)| {
+            (0..64)
+                .filter(move |bit| word >> bit & 1 == 1)
+                .map(move |bit| at * 64 + bit)
+        };
         words.filter(|(_, word)| *word != 0).flat_map(ids).collect()
     }
 }
@@ -286,7 +304,10 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn create(path: &Path) -> Result<Self> {
-        Ok(Self { started: Instant::now(), file: Mutex::new(BufWriter::new(File::create(path)?)) })
+        Ok(Self {
+            started: Instant::now(),
+            file: Mutex::new(BufWriter::new(File::create(path)?)),
+        })
     }
 
     pub fn now(&self) -> Micros {
@@ -309,5 +330,8 @@ pub fn micros(duration: Duration) -> Micros {
 
 pub fn load(path: &Path) -> Result<Vec<Event>> {
     let file = File::open(path).with_context(|| format!("could not open {}", path.display()))?;
-    BufReader::new(file).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+    BufReader::new(file)
+        .lines()
+        .map(|line| Ok(serde_json::from_str(&line?)?))
+        .collect()
 }

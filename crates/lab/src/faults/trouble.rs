@@ -82,7 +82,13 @@ pub enum Fault {
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
-pub fn cause(fleet: &Machines, clients: &Clients, faults: &[Fault], seed: u64, duration: Duration) -> Result<()> {
+pub fn cause(
+    fleet: &Machines,
+    clients: &Clients,
+    faults: &[Fault],
+    seed: u64,
+    duration: Duration,
+) -> Result<()> {
     let (started, mut seeds) = (Instant::now(), StdRng::seed_from_u64(!seed));
     // Dealing from a pack, rather than drawing, gives even a short run every kind.
     let pack = Mutex::new(Vec::new());
@@ -103,18 +109,30 @@ pub fn cause(fleet: &Machines, clients: &Clients, faults: &[Fault], seed: u64, d
     };
     thread::sleep(Duration::from_secs(1));
     make_clone(fleet, clients)?;
-    let hands =
-        Vec::from_iter((0..fleet.machines.len().div_ceil(NODES_PER_FAULT)).map(|_| StdRng::from_rng(&mut seeds)));
+    let hands = Vec::from_iter(
+        (0..fleet.machines.len().div_ceil(NODES_PER_FAULT)).map(|_| StdRng::from_rng(&mut seeds)),
+    );
     parallel::map(hands, usize::MAX, |mut random| {
         while started.elapsed() < duration {
             thread::sleep(Duration::from_millis(random.random_range(0..1000)));
-            let Some(fault) = deal(&mut random) else { continue };
+            let Some(fault) = deal(&mut random) else {
+                continue;
+            };
             let mut nodes = Vec::from_iter(0..fleet.machines.len());
             nodes.shuffle(&mut random);
-            let free = nodes.into_iter().filter_map(|node| Some((node, fleet.machines[node].try_lock()?)));
+            let free = nodes
+                .into_iter()
+                .filter_map(|node| Some((node, fleet.machines[node].try_lock()?)));
             let mut suitable = free.filter(|(node, machine)| suits(fault, fleet, *node, machine));
             if let Some((node, mut machine)) = suitable.next() {
-                Victim { fleet, clients, node, machine: &mut machine, random: &mut random }.suffer(fault)?;
+                Victim {
+                    fleet,
+                    clients,
+                    node,
+                    machine: &mut machine,
+                    random: &mut random,
+                }
+                .suffer(fault)?;
             }
         }
         Ok(())
@@ -135,35 +153,55 @@ pub fn supervise(fleet: &Machines, clients: &Clients) -> Result<()> {
 }
 
 fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<bool> {
-    let Some(status) = machine.node.exit_status()? else { return Ok(false) };
-    clients.recorder.add(&Event::Exit { node, at: clients.recorder.now(), status: status.to_string() });
+    let Some(status) = machine.node.exit_status()? else {
+        return Ok(false);
+    };
+    clients.recorder.add(&Event::Exit {
+        node,
+        at: clients.recorder.now(),
+        status: status.to_string(),
+    });
     Ok(true)
 }
 
 fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool {
     match fault {
-        Fault::OldFolder | Fault::EmptyFolder | Fault::Restore | Fault::Seed => fleet.may_lose_folder(node),
+        Fault::OldFolder | Fault::EmptyFolder | Fault::Restore | Fault::Seed => {
+            fleet.may_lose_folder(node)
+        }
         Fault::StrictAlone => node == STRICT,
         // The twins have one key, and would be shut out together.
         Fault::Revoke => node > ORIGINAL && node != fleet.clone_index(),
         // A tablet that has more than the mate whom it calls may not lose its folder.
         Fault::Rescope => {
-            suits(Fault::Revoke, fleet, node, machine) && !has_mate(node - 1) && fleet.has_safe_peers(node)
+            suits(Fault::Revoke, fleet, node, machine)
+                && !has_mate(node - 1)
+                && fleet.has_safe_peers(node)
         }
-        Fault::Damage | Fault::DamagedLog | Fault::LostFile => !machine.is_damaged && fleet.has_safe_peers(node),
+        Fault::Damage | Fault::DamagedLog | Fault::LostFile => {
+            !machine.is_damaged && fleet.has_safe_peers(node)
+        }
         Fault::FullAtStart => !machine.is_damaged && node != STRICT,
         Fault::CrewReturns => node >= ORIGINAL,
-        Fault::LostHalf => has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node),
+        Fault::LostHalf => {
+            has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node)
+        }
         _ => true,
     }
 }
 
 fn make_clone(fleet: &Machines, clients: &Clients) -> Result<()> {
-    let (mut original, mut clone) = (fleet.machines[ORIGINAL].lock(), fleet.machines[fleet.clone_index()].lock());
+    let (mut original, mut clone) = (
+        fleet.machines[ORIGINAL].lock(),
+        fleet.machines[fleet.clone_index()].lock(),
+    );
     original.node.kill();
     copy_folder(original.node.data(), clone.node.data())?;
     clone.hardware.settle(clone.node.data())?;
-    clients.recorder.add(&Event::Clone { node: fleet.clone_index(), original: ORIGINAL });
+    clients.recorder.add(&Event::Clone {
+        node: fleet.clone_index(),
+        original: ORIGINAL,
+    });
     original.node.respawn()?;
     clone.node.respawn()
 }
@@ -203,7 +241,11 @@ impl Victim<'_> {
             Fault::LostHalf => self.lose_half()?,
         };
         if let Some(name) = fault.to_possible_value().filter(|_| has_happened) {
-            self.record(Event::Fault { node: self.node, at, name: name.get_name().into() });
+            self.record(Event::Fault {
+                node: self.node,
+                at,
+                name: name.get_name().into(),
+            });
         }
         Ok(())
     }
@@ -211,7 +253,9 @@ impl Victim<'_> {
     fn crash(&mut self, loses_power: bool) -> Result<()> {
         self.kill()?;
         if loses_power {
-            self.machine.hardware.cut_power(self.machine.node.data(), self.random)?;
+            self.machine
+                .hardware
+                .cut_power(self.machine.node.data(), self.random)?;
         }
         self.wait(0.0, 1.5);
         self.machine.node.respawn()
@@ -231,7 +275,9 @@ impl Victim<'_> {
     }
 
     fn cut_in_publish(&mut self) -> Result<bool> {
-        self.machine.hardware.set(Switch::FatalFsync, self.random.random_range(1..6))?;
+        self.machine
+            .hardware
+            .set(Switch::FatalFsync, self.random.random_range(1..6))?;
         self.clients.load(self.random);
         let has_died = self.waits_for_exit(Duration::from_secs(3))?;
         self.machine.node.kill();
@@ -245,7 +291,11 @@ impl Victim<'_> {
             return Ok(false);
         }
         if let Err(error) = self.machine.node.stop() {
-            self.record(Event::Exit { node: self.node, at: self.now(), status: format!("{error:#}") });
+            self.record(Event::Exit {
+                node: self.node,
+                at: self.now(),
+                status: format!("{error:#}"),
+            });
         }
         self.machine.node.respawn().map(|()| true)
     }
@@ -261,7 +311,10 @@ impl Victim<'_> {
         let admits_none = self.fleet.routes.iter().all(|route| route.to != self.node);
         let steps = [-DAY, -60, -3, 3, 60, DAY, -50 * 365 * DAY, 10 * 365 * DAY];
         let seconds = steps[self.random.random_range(0..if admits_none { 8 } else { 6 })];
-        self.record(Event::ClockStep { at: self.now(), offset: seconds * 1_000_000 });
+        self.record(Event::ClockStep {
+            at: self.now(),
+            offset: seconds * 1_000_000,
+        });
         self.machine.hardware.set(Switch::ClockOffset, seconds)?;
         self.wait(1.0, 4.0);
         if self.random.random() {
@@ -292,12 +345,17 @@ impl Victim<'_> {
     /// Records it if `what` is not soon true of the node.
     fn insist(&self, what: &str, has_happened: impl Fn() -> bool) {
         if wait_until(what, PATIENCE, || Ok(has_happened())).is_err() {
-            self.record(Event::Stuck(format!("it is not so that {} {what}", self.fleet.members[self.node].name)));
+            self.record(Event::Stuck(format!(
+                "it is not so that {} {what}",
+                self.fleet.members[self.node].name
+            )));
         }
     }
 
     fn wait(&mut self, least_seconds: f64, most_seconds: f64) {
-        thread::sleep(Duration::from_secs_f64(self.random.random_range(least_seconds..most_seconds)));
+        thread::sleep(Duration::from_secs_f64(
+            self.random.random_range(least_seconds..most_seconds),
+        ));
     }
 
     fn now(&self) -> Micros {

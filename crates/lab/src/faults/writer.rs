@@ -53,7 +53,11 @@ pub struct Transaction<'a> {
 impl Transaction<'_> {
     /// Runs it to its COMMIT, or to its first error.
     pub fn run(mut self, work: Work) -> Outcome {
-        let isolation = if self.random.random_bool(0.2) { "REPEATABLE READ" } else { "READ COMMITTED" };
+        let isolation = if self.random.random_bool(0.2) {
+            "REPEATABLE READ"
+        } else {
+            "READ COMMITTED"
+        };
         self.send(format!("BEGIN ISOLATION LEVEL {isolation}"))?;
         self.choose_regions()?;
         match work {
@@ -67,7 +71,11 @@ impl Transaction<'_> {
         }
         self.mark()?;
         let is_too_wide = self.member.keeps_to_one_region && self.write.marks.len() > 1;
-        let end = if self.random.random_bool(0.02) || is_too_wide { "ROLLBACK" } else { "COMMIT" };
+        let end = if self.random.random_bool(0.02) || is_too_wide {
+            "ROLLBACK"
+        } else {
+            "COMMIT"
+        };
         self.send(end.to_owned()).map(drop)
     }
 
@@ -78,7 +86,11 @@ impl Transaction<'_> {
         } else if !self.member.holds_everything() {
             let firsts = list((0..REGIONS).map(|region| region * SETTLED_PER_REGION));
             let held = self.send(format!("SELECT region FROM cells WHERE id IN ({firsts})"))?;
-            self.regions.extend(held.iter().map(|row| row[0] as Region).filter(|region| !self.member.holds(*region)));
+            self.regions.extend(
+                held.iter()
+                    .map(|row| row[0] as Region)
+                    .filter(|region| !self.member.holds(*region)),
+            );
         }
         Ok(())
     }
@@ -90,8 +102,9 @@ impl Transaction<'_> {
             self.write.marks.push(UNSCOPED);
         }
         if self.random.random_bool(0.04) {
-            let sql =
-                format!("INSERT INTO tickets (region) SELECT {region} FROM generate_series(1, 4) RETURNING number");
+            let sql = format!(
+                "INSERT INTO tickets (region) SELECT {region} FROM generate_series(1, 4) RETURNING number"
+            );
             self.write.tickets = self.send(sql)?.concat();
         }
         let settled = region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION;
@@ -112,18 +125,33 @@ impl Transaction<'_> {
     /// Writes one or both of `a` and `b` in some of these rows, as far as the node has them.
     fn overwrite(&mut self, rows: impl Iterator<Item = u32>, count: usize) -> Outcome {
         let rows = list(rows.choose_multiple(self.random, count));
-        let columns = *[&[0][..], &[1], &[0, 1]].choose(self.random).expect("there are three");
-        let before = self.send(format!("SELECT id, a, b FROM cells WHERE id IN ({rows}) ORDER BY id FOR UPDATE"))?;
+        let columns = *[&[0][..], &[1], &[0, 1]]
+            .choose(self.random)
+            .expect("there are three");
+        let before = self.send(format!(
+            "SELECT id, a, b FROM cells WHERE id IN ({rows}) ORDER BY id FOR UPDATE"
+        ))?;
         if before.is_empty() {
             return Ok(());
         }
-        let changes = list(columns.iter().map(|&column| format!("{} = {}", COLUMNS[column], self.write.id)));
+        let changes = list(
+            columns
+                .iter()
+                .map(|&column| format!("{} = {}", COLUMNS[column], self.write.id)),
+        );
         let rows = list(before.iter().map(|row| row[0]));
-        for row in self.send(format!("UPDATE cells SET {changes} WHERE id IN ({rows}) RETURNING id, region"))? {
-            let old = before.iter().find(|old| old[0] == row[0]).expect("only those rows were asked for");
-            self.write
-                .updates
-                .extend(columns.iter().map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)));
+        for row in self.send(format!(
+            "UPDATE cells SET {changes} WHERE id IN ({rows}) RETURNING id, region"
+        ))? {
+            let old = before
+                .iter()
+                .find(|old| old[0] == row[0])
+                .expect("only those rows were asked for");
+            self.write.updates.extend(
+                columns
+                    .iter()
+                    .map(|&column| Update(row[0] as u32, column, old[1 + column] as Id)),
+            );
             self.write.marks.push(row[1] as Region);
         }
         Ok(())
@@ -131,15 +159,23 @@ impl Transaction<'_> {
 
     fn move_cell(&mut self, from: Region) -> Outcome {
         let (to, id) = (self.any_region(), self.write.id);
-        let roamers =
-            self.send(format!("SELECT id, mover FROM cells WHERE id >= {FIRST_ROAMER} AND region = {from}"))?;
-        let Some(&[cell, saw]) = roamers.choose(self.random).map(Vec::as_slice).filter(|_| to != from) else {
+        let roamers = self.send(format!(
+            "SELECT id, mover FROM cells WHERE id >= {FIRST_ROAMER} AND region = {from}"
+        ))?;
+        let Some(&[cell, saw]) = roamers
+            .choose(self.random)
+            .map(Vec::as_slice)
+            .filter(|_| to != from)
+        else {
             return Ok(());
         };
-        let sql =
-            format!("UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id");
+        let sql = format!(
+            "UPDATE cells SET region = {to}, mover = {id} WHERE id = {cell} AND region = {from} RETURNING id"
+        );
         if !self.send(sql)?.is_empty() {
-            self.write.updates.push(Update(cell as u32, MOVER, saw as Id));
+            self.write
+                .updates
+                .push(Update(cell as u32, MOVER, saw as Id));
             self.write.moved_to = Some(to);
             self.write.marks.push(to);
         }
@@ -147,14 +183,21 @@ impl Transaction<'_> {
     }
 
     fn replace_tag(&mut self, region: Region) -> Outcome {
-        let Some(cell) = self.any(format!("SELECT id FROM cells WHERE id >= {FIRST_ROAMER} AND region = {region}"))?
+        let Some(cell) = self.any(format!(
+            "SELECT id FROM cells WHERE id >= {FIRST_ROAMER} AND region = {region}"
+        ))?
         else {
             return Ok(());
         };
         let made = self.write.id;
         if self.random.random_bool(0.4) {
-            let gone = self.send(format!("DELETE FROM tags WHERE cell = {cell} RETURNING made"))?;
-            self.write.deleted.extend(gone.iter().map(|row| Thing::Tag { made: row[0] as Id, cell }));
+            let gone = self.send(format!(
+                "DELETE FROM tags WHERE cell = {cell} RETURNING made"
+            ))?;
+            self.write.deleted.extend(gone.iter().map(|row| Thing::Tag {
+                made: row[0] as Id,
+                cell,
+            }));
         }
         self.send(format!("INSERT INTO tags VALUES ({made}, {cell})"))?;
         self.write.inserted.push(Thing::Tag { made, cell });
@@ -162,34 +205,72 @@ impl Transaction<'_> {
     }
 
     fn add_site(&mut self, region: Region) -> Outcome {
-        let (made, code) = (self.write.id, region * CODES_PER_REGION + self.random.random_range(0..CODES_PER_REGION));
-        let sql = format!("INSERT INTO sites (made, region, code) VALUES ({made}, {region}, {code}) RETURNING *");
-        self.write.filled = self.send(sql)?.concat().into_iter().skip(SITE_COLUMNS).map(|value| value as Id).collect();
+        let (made, code) = (
+            self.write.id,
+            region * CODES_PER_REGION + self.random.random_range(0..CODES_PER_REGION),
+        );
+        let sql = format!(
+            "INSERT INTO sites (made, region, code) VALUES ({made}, {region}, {code}) RETURNING *"
+        );
+        self.write.filled = self
+            .send(sql)?
+            .concat()
+            .into_iter()
+            .skip(SITE_COLUMNS)
+            .map(|value| value as Id)
+            .collect();
         self.write.inserted.push(Thing::Site { made, region, code });
         Ok(())
     }
 
     fn add_visit(&mut self, region: Region) -> Outcome {
-        let Some(site) = self.any_site(region)? else { return Ok(()) };
+        let Some(site) = self.any_site(region)? else {
+            return Ok(());
+        };
         let made = self.write.id;
-        self.send(format!("INSERT INTO visits VALUES ({made}, {region}, {site})"))?;
-        self.write.inserted.push(Thing::Visit { made, region, site });
+        self.send(format!(
+            "INSERT INTO visits VALUES ({made}, {region}, {site})"
+        ))?;
+        self.write
+            .inserted
+            .push(Thing::Visit { made, region, site });
         Ok(())
     }
 
     fn note_site(&mut self, region: Region) -> Outcome {
-        let Some(site) = self.any_site(region)? else { return Ok(()) };
-        let sql = format!("UPDATE sites SET note = {} WHERE made = {site} RETURNING made", self.write.id);
+        let Some(site) = self.any_site(region)? else {
+            return Ok(());
+        };
+        let sql = format!(
+            "UPDATE sites SET note = {} WHERE made = {site} RETURNING made",
+            self.write.id
+        );
         self.write.noted = self.any(sql)?;
         Ok(())
     }
 
     fn delete_site(&mut self, region: Region) -> Outcome {
-        let Some(site) = self.any_site(region)? else { return Ok(()) };
-        let visits = self.send(format!("DELETE FROM visits WHERE site = {site} RETURNING made"))?;
-        self.write.deleted.extend(visits.iter().map(|row| Thing::Visit { made: row[0] as Id, region, site }));
-        for row in self.send(format!("DELETE FROM sites WHERE made = {site} RETURNING code, note"))? {
-            self.write.deleted.push(Thing::Site { made: site, region, code: row[0] as u32 });
+        let Some(site) = self.any_site(region)? else {
+            return Ok(());
+        };
+        let visits = self.send(format!(
+            "DELETE FROM visits WHERE site = {site} RETURNING made"
+        ))?;
+        self.write
+            .deleted
+            .extend(visits.iter().map(|row| Thing::Visit {
+                made: row[0] as Id,
+                region,
+                site,
+            }));
+        for row in self.send(format!(
+            "DELETE FROM sites WHERE made = {site} RETURNING code, note"
+        ))? {
+            self.write.deleted.push(Thing::Site {
+                made: site,
+                region,
+                code: row[0] as u32,
+            });
             self.write.deleted_note = Some(row[1] as Id);
         }
         Ok(())
@@ -203,7 +284,11 @@ impl Transaction<'_> {
                 "WITH gone AS (DELETE FROM loads WHERE region = {region} RETURNING made)
                  SELECT made, count(*) FROM gone GROUP BY made"
             ))?;
-            let gone = gone.iter().map(|row| Thing::Load { made: row[0] as Id, region, rows: row[1] as u32 });
+            let gone = gone.iter().map(|row| Thing::Load {
+                made: row[0] as Id,
+                region,
+                rows: row[1] as u32,
+            });
             self.write.deleted.extend(gone);
             self.send(format!(
                 "INSERT INTO loads SELECT {made}, {region}, number, repeat('ballast ', 15) || md5({made} || ' ' || number)
@@ -221,7 +306,9 @@ impl Transaction<'_> {
         let present = self.send(super::reader::ADDED_COLUMNS.to_owned())?;
         for row in present.iter().skip(ADDITIONS_MAX - 1) {
             let made = row[0] as Id;
-            self.send(format!("ALTER TABLE sites DROP COLUMN added_{made}; DROP INDEX added_{made}"))?;
+            self.send(format!(
+                "ALTER TABLE sites DROP COLUMN added_{made}; DROP INDEX added_{made}"
+            ))?;
             self.write.deleted.push(Thing::Addition { made });
         }
         let made = self.write.id;
@@ -239,15 +326,24 @@ impl Transaction<'_> {
         if self.write.marks.contains(&UNSCOPED) {
             self.send(format!("INSERT INTO notices VALUES ({})", self.write.id))?;
         }
-        let regions = self.write.marks.iter().filter(|region| **region != UNSCOPED);
+        let regions = self
+            .write
+            .marks
+            .iter()
+            .filter(|region| **region != UNSCOPED);
         let rows = list(regions.map(|region| format!("({}, {region})", self.write.id)));
-        let serials = self.send(format!("INSERT INTO marks (made, region) VALUES {rows} RETURNING id, small"))?;
+        let serials = self.send(format!(
+            "INSERT INTO marks (made, region) VALUES {rows} RETURNING id, small"
+        ))?;
         self.write.serials = serials.iter().map(|row| (row[0], row[1])).collect();
         Ok(())
     }
 
     fn any_region(&mut self) -> Region {
-        *self.regions.choose(self.random).expect("a node holds some region")
+        *self
+            .regions
+            .choose(self.random)
+            .expect("a node holds some region")
     }
 
     fn any_site(&mut self, region: Region) -> Outcome<Option<Id>> {

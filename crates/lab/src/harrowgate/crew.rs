@@ -72,7 +72,9 @@ impl<'a> Crew<'a> {
     pub fn new(dataset: &'a Dataset, number: u64, region: Region, lane: Lane) -> Self {
         let weights = |wanted: fn(&Table) -> bool| {
             let ours = |table: &Table| table.is_scoped() == (region != UNSCOPED) && wanted(table);
-            let weights = TABLES.iter().map(|table| if ours(table) { table.weight } else { 0 });
+            let weights = TABLES
+                .iter()
+                .map(|table| if ours(table) { table.weight } else { 0 });
             WeightedIndex::new(weights).expect("there are scoped and unscoped leaves")
         };
         Self {
@@ -95,12 +97,18 @@ impl<'a> Crew<'a> {
 
     /// Works on top of `earlier`, and does not mind if a row turns out to have been deleted by someone else.
     pub fn after(self, earlier: &'a Record) -> Self {
-        Self { earlier: Some(earlier), ..self }
+        Self {
+            earlier: Some(earlier),
+            ..self
+        }
     }
 
     /// What it has committed.
     pub fn into_record(mut self) -> Record {
-        assert!(self.statements.is_empty(), "a planned transaction was not committed");
+        assert!(
+            self.statements.is_empty(),
+            "a planned transaction was not committed"
+        );
         self.record.last_inserts.extend(self.last_insert);
         self.record
     }
@@ -111,7 +119,12 @@ impl<'a> Crew<'a> {
     }
 
     /// Changes exactly `rows` rows. The last is an insert, by which a query can tell that all has arrived.
-    pub(crate) fn work(&mut self, client: &mut Client, rows: u64, progress: &Progress) -> Result<()> {
+    pub(crate) fn work(
+        &mut self,
+        client: &mut Client,
+        rows: u64,
+        progress: &Progress,
+    ) -> Result<()> {
         let mut left = rows;
         while left > 0 {
             let size = self.usual_size().min(left);
@@ -128,7 +141,11 @@ impl<'a> Crew<'a> {
 
     /// How many rows the next transaction of the usual mix changes.
     pub fn usual_size(&mut self) -> u64 {
-        if self.random.random_ratio(1, 100) { 50 } else { self.random.random_range(1..=6) }
+        if self.random.random_ratio(1, 100) {
+            50
+        } else {
+            self.random.random_range(1..=6)
+        }
     }
 
     /// Adds changes of this many rows to its next transaction.
@@ -149,11 +166,29 @@ impl<'a> Crew<'a> {
     pub fn plan_insert(&mut self) {
         let position = self.random.sample(&self.tables);
         let table = &TABLES[position];
-        let cells: Vec<_> = table.columns.iter().map(|column| self.draw(column.kind)).collect();
-        let key = if table.key == Key::Uuid { literal(&values::uuid(&mut self.random)) } else { "DEFAULT".into() };
+        let cells: Vec<_> = table
+            .columns
+            .iter()
+            .map(|column| self.draw(column.kind))
+            .collect();
+        let key = if table.key == Key::Uuid {
+            literal(&values::uuid(&mut self.random))
+        } else {
+            "DEFAULT".into()
+        };
         let literals: Vec<_> = cells.iter().map(|cell| literal(cell)).collect();
-        let sql = format!("INSERT INTO {} VALUES ({key}, {}) RETURNING id", table.name, literals.join(", "));
-        self.push(sql, Statement::Insert { table: position, cells });
+        let sql = format!(
+            "INSERT INTO {} VALUES ({key}, {}) RETURNING id",
+            table.name,
+            literals.join(", ")
+        );
+        self.push(
+            sql,
+            Statement::Insert {
+                table: position,
+                cells,
+            },
+        );
     }
 
     /// Commits what has been planned, as one transaction.
@@ -163,31 +198,53 @@ impl<'a> Crew<'a> {
 
     /// Commits what several crews have planned, as one transaction.
     pub fn commit_together(client: &mut Client, crews: &mut [&mut Self]) -> Result<()> {
-        let sql: String = crews.iter_mut().map(|crew| std::mem::take(&mut crew.sql)).collect();
+        let sql: String = crews
+            .iter_mut()
+            .map(|crew| std::mem::take(&mut crew.sql))
+            .collect();
         let answers = client.simple_query(&sql).with_context(|| sql.clone())?;
-        let mut answers = answers.iter().filter(|answer| !matches!(answer, SimpleQueryMessage::RowDescription(_)));
+        let mut answers = answers
+            .iter()
+            .filter(|answer| !matches!(answer, SimpleQueryMessage::RowDescription(_)));
         crews[0].record.transactions += 1;
-        crews.iter_mut().try_for_each(|crew| crew.take_answers(&mut answers)).context(sql)
+        crews
+            .iter_mut()
+            .try_for_each(|crew| crew.take_answers(&mut answers))
+            .context(sql)
     }
 
     /// A query that counts 1 wherever its latest insert has arrived.
     pub fn latest_insert_query(&self) -> Option<String> {
-        self.last_insert.as_ref().map(|(_, table, key)| super::verify::row_query(*table, key))
+        self.last_insert
+            .as_ref()
+            .map(|(_, table, key)| super::verify::row_query(*table, key))
     }
 
-    fn take_answers<'m>(&mut self, answers: &mut impl Iterator<Item = &'m SimpleQueryMessage>) -> Result<()> {
+    fn take_answers<'m>(
+        &mut self,
+        answers: &mut impl Iterator<Item = &'m SimpleQueryMessage>,
+    ) -> Result<()> {
         self.now = self.now.plus(self.random.random_range(0..120_000));
         for statement in self.statements.drain(..) {
             if let Statement::Insert { table, cells } = statement {
-                let Some(SimpleQueryMessage::Row(row)) = answers.next() else { bail!("an insert returned no row") };
+                let Some(SimpleQueryMessage::Row(row)) = answers.next() else {
+                    bail!("an insert returned no row")
+                };
                 let key = row.try_get(0)?.context("an insert returned no key")?;
-                self.record.inserts.entry((table, self.region)).or_default().push(line(key, &cells));
+                self.record
+                    .inserts
+                    .entry((table, self.region))
+                    .or_default()
+                    .push(line(key, &cells));
                 self.last_insert = Some((self.region, table, key.into()));
             }
             let Some(&SimpleQueryMessage::CommandComplete(rows)) = answers.next() else {
                 bail!("an answer is missing")
             };
-            ensure!(rows == 1 || rows == 0 && self.earlier.is_some(), "a statement on one key changed {rows} rows");
+            ensure!(
+                rows == 1 || rows == 0 && self.earlier.is_some(),
+                "a statement on one key changed {rows} rows"
+            );
             self.record.writes += rows;
         }
         Ok(())
@@ -198,7 +255,9 @@ impl<'a> Crew<'a> {
         let mut repeated = false;
         for _ in 0..DRAWS {
             let table = self.random.sample(&self.tables);
-            let Some(place) = self.popular_row(table, "update") else { continue };
+            let Some(place) = self.popular_row(table, "update") else {
+                continue;
+            };
             let fresh = !self.record.edits.contains_key(&place);
             if (fresh || !repeated)
                 && let Some(cells) = self.current_cells(place)
@@ -221,11 +280,21 @@ impl<'a> Crew<'a> {
         for column in updated.choose_multiple(&mut self.random, count) {
             // Writing the value that is already there would not count as a write in a merge.
             let mut values = std::iter::repeat_with(|| self.draw(columns[column].kind));
-            written.extend(values.find(|value| *value != cells[column]).map(|value| (column, value)));
+            written.extend(
+                values
+                    .find(|value| *value != cells[column])
+                    .map(|value| (column, value)),
+            );
         }
-        let set = |(&column, value): (&usize, &String)| format!("{} = {}", columns[column].name, literal(value));
+        let set = |(&column, value): (&usize, &String)| {
+            format!("{} = {}", columns[column].name, literal(value))
+        };
         let assignments = written.iter().map(set).collect::<Vec<_>>().join(", ");
-        self.push_edit(format!("UPDATE {} SET {assignments}", TABLES[place.table].name), place, Edit::Updated(written));
+        self.push_edit(
+            format!("UPDATE {} SET {assignments}", TABLES[place.table].name),
+            place,
+            Edit::Updated(written),
+        );
     }
 
     fn plan_delete(&mut self) -> bool {
@@ -235,7 +304,11 @@ impl<'a> Crew<'a> {
                 && !self.record.edits.contains_key(&place)
                 && self.current_cells(place).is_some()
             {
-                self.push_edit(format!("DELETE FROM {}", TABLES[table].name), place, Edit::Deleted);
+                self.push_edit(
+                    format!("DELETE FROM {}", TABLES[table].name),
+                    place,
+                    Edit::Deleted,
+                );
                 return true;
             }
         }
@@ -243,7 +316,10 @@ impl<'a> Crew<'a> {
     }
 
     fn push_edit(&mut self, command: String, place: Place, edit: Edit) {
-        self.push(format!("{command} WHERE id = '{}'", self.dataset.key(place)), Statement::Edit);
+        self.push(
+            format!("{command} WHERE id = '{}'", self.dataset.key(place)),
+            Statement::Edit,
+        );
         self.record.edit(place, edit);
     }
 
@@ -254,14 +330,23 @@ impl<'a> Crew<'a> {
 
     /// A row of its lane, if the table has any. Different rows are popular for different purposes.
     fn popular_row(&mut self, table: usize, purpose: &str) -> Option<Place> {
-        let rows = self.dataset.rows[table].saturating_sub(self.lane.number).div_ceil(self.lane.of);
-        let index = popular(rows, hash((table, purpose)), &mut self.random)? * self.lane.of + self.lane.number;
-        Some(Place { table, region: self.region, index })
+        let rows = self.dataset.rows[table]
+            .saturating_sub(self.lane.number)
+            .div_ceil(self.lane.of);
+        let index = popular(rows, hash((table, purpose)), &mut self.random)? * self.lane.of
+            + self.lane.number;
+        Some(Place {
+            table,
+            region: self.region,
+            index,
+        })
     }
 
     fn current_cells(&self, place: Place) -> Option<Vec<String>> {
         let mut records = self.earlier.into_iter().chain([&self.record]);
-        records.try_fold(self.dataset.cells(place), |cells, record| record.apply(place, cells))
+        records.try_fold(self.dataset.cells(place), |cells, record| {
+            record.apply(place, cells)
+        })
     }
 
     fn draw(&mut self, kind: Kind) -> String {
@@ -274,13 +359,20 @@ impl<'a> Crew<'a> {
             }
             Kind::Parent(table) => {
                 // Half of the new rows belong to the job in hand.
-                let latest = self.record.inserted(schema::position(table), self.region).last();
+                let latest = self
+                    .record
+                    .inserted(schema::position(table), self.region)
+                    .last();
                 match latest.and_then(|line| line.split('\t').next()) {
                     Some(key) if random.random() => key.into(),
-                    _ => self.dataset.pick_key(table, self.region, |rows| popular(rows, 0, random).unwrap_or(0)),
+                    _ => self.dataset.pick_key(table, self.region, |rows| {
+                        popular(rows, 0, random).unwrap_or(0)
+                    }),
                 }
             }
-            Kind::Reference(table) => self.dataset.pick_key(table, self.region, |rows| random.random_range(0..rows)),
+            Kind::Reference(table) => self
+                .dataset
+                .pick_key(table, self.region, |rows| random.random_range(0..rows)),
             _ => values::draw(kind, self.now, &self.dataset.vocabulary, random),
         }
     }
@@ -293,5 +385,9 @@ fn popular(rows: u64, offset: u64, random: &mut SmallRng) -> Option<u64> {
 }
 
 fn literal(cell: &str) -> String {
-    if cell == NULL { "NULL".into() } else { format!("'{cell}'") }
+    if cell == NULL {
+        "NULL".into()
+    } else {
+        format!("'{cell}'")
+    }
 }

@@ -29,7 +29,10 @@ pub struct Digest {
 impl Digest {
     /// For each crew in these regions, a query that counts 1 wherever its last insert has arrived.
     pub fn arrival_queries(&self, regions: &[Region]) -> Vec<String> {
-        let held = self.last_inserts.iter().filter(|(region, ..)| holds(regions, *region));
+        let held = self
+            .last_inserts
+            .iter()
+            .filter(|(region, ..)| holds(regions, *region));
         held.map(|(_, table, key)| row_query(*table, key)).collect()
     }
 
@@ -43,7 +46,10 @@ impl FromIterator<Digest> for Digest {
     fn from_iter<T: IntoIterator<Item = Digest>>(digests: T) -> Self {
         let mut all = Self::default();
         for digest in digests {
-            digest.changes.into_iter().for_each(|(part, amount)| all.change(part, amount));
+            digest
+                .changes
+                .into_iter()
+                .for_each(|(part, amount)| all.change(part, amount));
             all.last_inserts.extend(digest.last_inserts);
             all.transactions += digest.transactions;
             all.writes += digest.writes;
@@ -55,23 +61,48 @@ impl FromIterator<Digest> for Digest {
 impl Dataset {
     /// Boils a record down.
     pub fn digest(&self, record: &Record) -> Digest {
-        let Record { edits, inserts, last_inserts, transactions, writes } = record;
+        let Record {
+            edits,
+            inserts,
+            last_inserts,
+            transactions,
+            writes,
+        } = record;
         let (changes, last_inserts) = (BTreeMap::new(), last_inserts.clone());
-        let mut digest = Digest { changes, last_inserts, transactions: *transactions, writes: *writes };
+        let mut digest = Digest {
+            changes,
+            last_inserts,
+            transactions: *transactions,
+            writes: *writes,
+        };
         for &place in edits.keys() {
             let new = record.line(self, place).map_or(0, hash);
-            digest.change((place.table, place.region), new.wrapping_sub(hash(self.starting_line(place))));
+            digest.change(
+                (place.table, place.region),
+                new.wrapping_sub(hash(self.starting_line(place))),
+            );
         }
         for (&part, lines) in inserts {
-            lines.iter().for_each(|line| digest.change(part, hash(line)));
+            lines
+                .iter()
+                .for_each(|line| digest.change(part, hash(line)));
         }
         digest
     }
 
     /// Checks every cell of the scoped tables if `parts` has regions, and of the others if it has [`UNSCOPED`].
-    pub fn verify_digest(&self, digest: &Digest, client: &mut Client, parts: &[Region]) -> Result<()> {
+    pub fn verify_digest(
+        &self,
+        digest: &Digest,
+        client: &mut Client,
+        parts: &[Region],
+    ) -> Result<()> {
         for (position, table) in TABLES.iter().enumerate() {
-            let own: Vec<_> = parts.iter().copied().filter(|&part| (part != UNSCOPED) == table.is_scoped()).collect();
+            let own: Vec<_> = parts
+                .iter()
+                .copied()
+                .filter(|&part| (part != UNSCOPED) == table.is_scoped())
+                .collect();
             if own.is_empty() {
                 continue;
             }
@@ -81,15 +112,24 @@ impl Dataset {
                 let found = read_checksum(client, table.name);
                 (expected.join().expect("making rows does not panic"), found)
             });
-            ensure!(found? == expected, "wrong answer: the rows of {} are not those that were written", table.name);
+            ensure!(
+                found? == expected,
+                "wrong answer: the rows of {} are not those that were written",
+                table.name
+            );
         }
         Ok(())
     }
 
     fn checksum(&self, digest: &Digest, table: usize, regions: &[Region]) -> u64 {
         let part = |&region: &Region| {
-            let starting =
-                (0..self.rows[table]).map(move |index| hash(self.starting_line(Place { table, region, index })));
+            let starting = (0..self.rows[table]).map(move |index| {
+                hash(self.starting_line(Place {
+                    table,
+                    region,
+                    index,
+                }))
+            });
             starting.chain(digest.changes.get(&(table, region)).copied())
         };
         regions.iter().flat_map(part).fold(0, u64::wrapping_add)

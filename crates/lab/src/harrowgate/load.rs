@@ -24,7 +24,10 @@ pub enum Target {
 impl Target {
     /// The statements that set up an empty database.
     pub fn schema(self) -> Vec<String> {
-        let scopes = TABLES.iter().filter_map(Table::scope_call).filter(|_| self == Self::Siding);
+        let scopes = TABLES
+            .iter()
+            .filter_map(Table::scope_call)
+            .filter(|_| self == Self::Siding);
         schema::definitions().chain(scopes).collect()
     }
 }
@@ -41,29 +44,62 @@ impl Dataset {
 
         let progress = Progress::start("loading rows", self.size(regions));
         for level in levels() {
-            let pieces = level.into_iter().flat_map(|table| self.pieces(table, regions));
+            let pieces = level
+                .into_iter()
+                .flat_map(|table| self.pieces(table, regions));
             parallel::map(pieces, parallel::connections(), |(table, indexes)| {
                 let copied = self.copy(url, table, parts(table, regions), indexes);
-                progress.advance(copied.with_context(|| format!("loading {}", TABLES[table].name))?);
+                progress
+                    .advance(copied.with_context(|| format!("loading {}", TABLES[table].name))?);
                 Ok(())
             })?;
         }
-        for (position, table) in TABLES.iter().enumerate().filter(|(_, table)| table.key != Key::Uuid) {
-            let last = self.rows[position] * if table.is_scoped() { self.regions.into() } else { 1 };
+        for (position, table) in TABLES
+            .iter()
+            .enumerate()
+            .filter(|(_, table)| table.key != Key::Uuid)
+        {
+            let last = self.rows[position]
+                * if table.is_scoped() {
+                    self.regions.into()
+                } else {
+                    1
+                };
             client.batch_execute(&format!("SELECT setval('{}_id_seq', {last})", table.name))?;
         }
         Ok(())
     }
 
-    fn pieces(&self, table: usize, regions: &[Region]) -> impl Iterator<Item = (usize, Range<u64>)> + use<> {
-        let (rows, step) = (self.rows[table], COPY_ROWS.div_ceil(parts(table, regions).len() as u64));
-        (0..rows).step_by(step as usize).map(move |start| (table, start..rows.min(start + step)))
+    fn pieces(
+        &self,
+        table: usize,
+        regions: &[Region],
+    ) -> impl Iterator<Item = (usize, Range<u64>)> + use<> {
+        let (rows, step) = (
+            self.rows[table],
+            COPY_ROWS.div_ceil(parts(table, regions).len() as u64),
+        );
+        (0..rows)
+            .step_by(step as usize)
+            .map(move |start| (table, start..rows.min(start + step)))
     }
 
-    fn copy(&self, url: &str, table: usize, regions: &[Region], indexes: Range<u64>) -> Result<u64> {
+    fn copy(
+        &self,
+        url: &str,
+        table: usize,
+        regions: &[Region],
+        indexes: Range<u64>,
+    ) -> Result<u64> {
         let mut client = Client::connect(url, NoTls)?;
         let mut copy = client.copy_in(&format!("COPY {} FROM STDIN", TABLES[table].name))?;
-        for place in indexes.flat_map(|index| regions.iter().map(move |&region| Place { table, region, index })) {
+        for place in indexes.flat_map(|index| {
+            regions.iter().map(move |&region| Place {
+                table,
+                region,
+                index,
+            })
+        }) {
             writeln!(copy, "{}", self.starting_line(place))?;
         }
         Ok(copy.finish()?)
@@ -75,8 +111,20 @@ fn levels() -> Vec<Vec<usize>> {
     let mut depths: Vec<usize> = Vec::new();
     for table in TABLES {
         let targets = table.columns.iter().filter_map(|column| column.target());
-        depths.push(targets.map(|target| depths[schema::position(target)] + 1).max().unwrap_or(0));
+        depths.push(
+            targets
+                .map(|target| depths[schema::position(target)] + 1)
+                .max()
+                .unwrap_or(0),
+        );
     }
-    let level = |depth| (0..TABLES.len()).filter(|&table| depths[table] == depth).collect::<Vec<_>>();
-    (0..).map(level).take_while(|level| !level.is_empty()).collect()
+    let level = |depth| {
+        (0..TABLES.len())
+            .filter(|&table| depths[table] == depth)
+            .collect::<Vec<_>>()
+    };
+    (0..)
+        .map(level)
+        .take_while(|level| !level.is_empty())
+        .collect()
 }

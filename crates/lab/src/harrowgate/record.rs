@@ -29,8 +29,14 @@ pub struct Record {
 impl Record {
     /// Merges in work that was done later, or on other rows.
     pub fn add(&mut self, later: Self) {
-        later.edits.into_iter().for_each(|(place, edit)| self.edit(place, edit));
-        later.inserts.into_iter().for_each(|(part, lines)| self.inserts.entry(part).or_default().extend(lines));
+        later
+            .edits
+            .into_iter()
+            .for_each(|(place, edit)| self.edit(place, edit));
+        later
+            .inserts
+            .into_iter()
+            .for_each(|(part, lines)| self.inserts.entry(part).or_default().extend(lines));
         self.last_inserts.extend(later.last_inserts);
         self.transactions += later.transactions;
         self.writes += later.writes;
@@ -38,19 +44,34 @@ impl Record {
 
     /// How many different rows have changed among those that a node with these regions holds.
     pub fn changed_rows(&self, regions: &[Region]) -> u64 {
-        let edited = self.edits.keys().filter(|place| holds(regions, place.region)).count();
-        let inserted = self.inserts.iter().filter(|((_, region), _)| holds(regions, *region));
+        let edited = self
+            .edits
+            .keys()
+            .filter(|place| holds(regions, place.region))
+            .count();
+        let inserted = self
+            .inserts
+            .iter()
+            .filter(|((_, region), _)| holds(regions, *region));
         (edited + inserted.map(|(_, lines)| lines.len()).sum::<usize>()) as u64
     }
 
     /// For each crew, a query that counts 1 wherever its last insert has arrived.
     pub fn arrival_queries(&self) -> Vec<String> {
-        self.last_inserts.iter().map(|(_, table, key)| super::verify::row_query(*table, key)).collect()
+        self.last_inserts
+            .iter()
+            .map(|(_, table, key)| super::verify::row_query(*table, key))
+            .collect()
     }
 
     /// A delete beats any update. Otherwise each column keeps its latest write.
     pub(super) fn edit(&mut self, place: Place, later: Edit) {
-        match (self.edits.entry(place).or_insert_with(|| Edit::Updated(BTreeMap::new())), later) {
+        match (
+            self.edits
+                .entry(place)
+                .or_insert_with(|| Edit::Updated(BTreeMap::new())),
+            later,
+        ) {
             (Edit::Updated(cells), Edit::Updated(later)) => cells.extend(later),
             (edit, _) => *edit = Edit::Deleted,
         }
@@ -60,7 +81,9 @@ impl Record {
     pub(super) fn apply(&self, place: Place, mut cells: Vec<String>) -> Option<Vec<String>> {
         match self.edits.get(&place) {
             Some(Edit::Deleted) => return None,
-            Some(Edit::Updated(written)) => written.iter().for_each(|(&column, cell)| cells[column].clone_from(cell)),
+            Some(Edit::Updated(written)) => written
+                .iter()
+                .for_each(|(&column, cell)| cells[column].clone_from(cell)),
             None => {}
         }
         Some(cells)
@@ -68,11 +91,16 @@ impl Record {
 
     /// A starting row as it should be now.
     pub(super) fn line(&self, dataset: &Dataset, place: Place) -> Option<String> {
-        Some(line(&dataset.key(place), &self.apply(place, dataset.cells(place))?))
+        Some(line(
+            &dataset.key(place),
+            &self.apply(place, dataset.cells(place))?,
+        ))
     }
 
     pub(super) fn inserted(&self, table: usize, region: Region) -> &[String] {
-        self.inserts.get(&(table, region)).map_or(&[], Vec::as_slice)
+        self.inserts
+            .get(&(table, region))
+            .map_or(&[], Vec::as_slice)
     }
 }
 

@@ -68,12 +68,17 @@ pub(super) enum Scope {
 }
 
 pub(super) fn position(name: &str) -> usize {
-    TABLES.iter().position(|table| table.name == name).expect("the schema names only its own tables")
+    TABLES
+        .iter()
+        .position(|table| table.name == name)
+        .expect("the schema names only its own tables")
 }
 
 /// The statements that create the types, tables and indexes. They are plain PostgreSQL.
 pub(super) fn definitions() -> impl Iterator<Item = String> {
-    let types = ENUMS.iter().map(|(name, labels)| format!("CREATE TYPE {name} AS ENUM ('{}')", labels.join("', '")));
+    let types = ENUMS
+        .iter()
+        .map(|(name, labels)| format!("CREATE TYPE {name} AS ENUM ('{}')", labels.join("', '")));
     types.chain(TABLES.iter().flat_map(Table::definitions))
 }
 
@@ -95,7 +100,8 @@ impl Column {
         let name = self.name;
         let rest = match self.kind {
             Kind::Region | Kind::Parent(_) | Kind::Reference(_) => {
-                let target = &TABLES[position(self.target().expect("these kinds are foreign keys"))];
+                let target =
+                    &TABLES[position(self.target().expect("these kinds are foreign keys"))];
                 let key_type = match target.key {
                     Key::Serial => "integer",
                     Key::BigSerial => "bigint",
@@ -133,7 +139,10 @@ impl Table {
 
     /// Whether no table refers to it, so that any of its rows may be deleted.
     pub(super) fn is_leaf(&self) -> bool {
-        TABLES.iter().flat_map(|table| table.columns).all(|column| column.target() != Some(self.name))
+        TABLES
+            .iter()
+            .flat_map(|table| table.columns)
+            .all(|column| column.target() != Some(self.name))
     }
 
     /// The call that tells Siding where its rows belong.
@@ -143,7 +152,10 @@ impl Table {
             Scope::ByColumn => "set_scope_column",
             Scope::ByParent => "set_scope_parent",
         };
-        Some(format!("SELECT siding.{function}('{}', '{}')", self.name, self.columns[0].name))
+        Some(format!(
+            "SELECT siding.{function}('{}', '{}')",
+            self.name, self.columns[0].name
+        ))
     }
 
     fn definitions(&self) -> Vec<String> {
@@ -153,9 +165,17 @@ impl Table {
             Key::Uuid => "uuid",
         };
         let columns: Vec<_> = self.columns.iter().map(Column::definition).collect();
-        let table = format!("CREATE TABLE {} (id {key} PRIMARY KEY, {})", self.name, columns.join(", "));
-        let not_unique = self.indexed_columns().into_iter().filter(|column| !matches!(column.kind, Kind::Code(_)));
-        let indexes = not_unique.map(|column| format!("CREATE INDEX ON {} ({})", self.name, column.name));
+        let table = format!(
+            "CREATE TABLE {} (id {key} PRIMARY KEY, {})",
+            self.name,
+            columns.join(", ")
+        );
+        let not_unique = self
+            .indexed_columns()
+            .into_iter()
+            .filter(|column| !matches!(column.kind, Kind::Code(_)));
+        let indexes =
+            not_unique.map(|column| format!("CREATE INDEX ON {} ({})", self.name, column.name));
         [table].into_iter().chain(indexes).collect()
     }
 
@@ -168,7 +188,8 @@ impl Table {
             |kind| matches!(kind, Kind::Reference(table) if TABLES[position(table)].is_scoped()),
             |kind| matches!(kind, Kind::Name),
         ];
-        let first = |wanted: &fn(Kind) -> bool| self.columns.iter().find(|column| wanted(column.kind));
+        let first =
+            |wanted: &fn(Kind) -> bool| self.columns.iter().find(|column| wanted(column.kind));
         wanted.iter().filter_map(first).take(3).collect()
     }
 }
@@ -181,8 +202,16 @@ mod tests {
     fn there_are_sixty_tables_with_two_or_three_secondary_indexes() {
         assert_eq!(TABLES.len(), 60);
         for table in TABLES {
-            assert!((2..=3).contains(&table.indexed_columns().len()), "{}", table.name);
-            assert!(table.columns.iter().any(|column| column.kind == Kind::Note), "{}", table.name);
+            assert!(
+                (2..=3).contains(&table.indexed_columns().len()),
+                "{}",
+                table.name
+            );
+            assert!(
+                table.columns.iter().any(|column| column.kind == Kind::Note),
+                "{}",
+                table.name
+            );
         }
     }
 }

@@ -5,14 +5,50 @@ use super::schema::{Column, Kind, Table};
 
 /// Each enum's labels, the commonest first.
 pub(super) const ENUMS: &[(&str, &[&str])] = &[
-    ("condition", &["good", "fair", "worn", "poor", "life_expired"]),
-    ("material", &["concrete", "steel", "hardwood", "softwood", "composite", "masonry"]),
+    (
+        "condition",
+        &["good", "fair", "worn", "poor", "life_expired"],
+    ),
+    (
+        "material",
+        &[
+            "concrete",
+            "steel",
+            "hardwood",
+            "softwood",
+            "composite",
+            "masonry",
+        ],
+    ),
     ("priority", &["routine", "planned", "urgent", "immediate"]),
-    ("quantity", &["gauge", "check_gauge", "back_to_back", "free_wheel_passage", "flangeway", "switch_opening"]),
+    (
+        "quantity",
+        &[
+            "gauge",
+            "check_gauge",
+            "back_to_back",
+            "free_wheel_passage",
+            "flangeway",
+            "switch_opening",
+        ],
+    ),
     ("severity", &["minor", "moderate", "major", "critical"]),
     ("side", &["left", "right", "both"]),
-    ("status", &["closed", "open", "in_progress", "awaiting_parts", "deferred", "cancelled"]),
-    ("weather", &["dry", "overcast", "rain", "wind", "fog", "frost", "snow"]),
+    (
+        "status",
+        &[
+            "closed",
+            "open",
+            "in_progress",
+            "awaiting_parts",
+            "deferred",
+            "cancelled",
+        ],
+    ),
+    (
+        "weather",
+        &["dry", "overcast", "rain", "wind", "fog", "frost", "snow"],
+    ),
 ];
 
 #[rustfmt::skip]
@@ -222,48 +258,99 @@ pub(super) const TABLES: &[Table] = &[
     ]),
 ];
 
-const REGION: Column = Column { name: "region_id", kind: Kind::Region };
-const NAME: Column = Column { name: "name", kind: Kind::Name };
-const NOTE: Column = Column { name: "note", kind: Kind::Note };
-const POSITION: Column = Column { name: "location", kind: Kind::Position };
-const READOUT: Column = Column { name: "readout", kind: Kind::Readout };
+const REGION: Column = Column {
+    name: "region_id",
+    kind: Kind::Region,
+};
+const NAME: Column = Column {
+    name: "name",
+    kind: Kind::Name,
+};
+const NOTE: Column = Column {
+    name: "note",
+    kind: Kind::Note,
+};
+const POSITION: Column = Column {
+    name: "location",
+    kind: Kind::Position,
+};
+const READOUT: Column = Column {
+    name: "readout",
+    kind: Kind::Readout,
+};
 
 const fn table(name: &'static str, key: Key, weight: u64, columns: &'static [Column]) -> Table {
-    Table { name, key, weight, columns }
+    Table {
+        name,
+        key,
+        weight,
+        columns,
+    }
 }
 
 const fn code(prefix: &'static str) -> Column {
-    Column { name: "code", kind: Kind::Code(prefix) }
+    Column {
+        name: "code",
+        kind: Kind::Code(prefix),
+    }
 }
 
 const fn parent(name: &'static str, table: &'static str) -> Column {
-    Column { name, kind: Kind::Parent(table) }
+    Column {
+        name,
+        kind: Kind::Parent(table),
+    }
 }
 
 const fn refers(name: &'static str, table: &'static str) -> Column {
-    Column { name, kind: Kind::Reference(table) }
+    Column {
+        name,
+        kind: Kind::Reference(table),
+    }
 }
 
 const fn time(name: &'static str) -> Column {
-    Column { name, kind: Kind::Time }
+    Column {
+        name,
+        kind: Kind::Time,
+    }
 }
 
 const fn due(name: &'static str) -> Column {
-    Column { name, kind: Kind::Due }
+    Column {
+        name,
+        kind: Kind::Due,
+    }
 }
 
 const fn measure(name: &'static str, mean: f64, deviation: f64, scale: usize) -> Column {
-    Column { name, kind: Kind::Measure { mean, deviation, scale } }
+    Column {
+        name,
+        kind: Kind::Measure {
+            mean,
+            deviation,
+            scale,
+        },
+    }
 }
 
 const fn count(name: &'static str, most: u32) -> Column {
-    Column { name, kind: Kind::Count(most) }
+    Column {
+        name,
+        kind: Kind::Count(most),
+    }
 }
 
 const fn flag(name: &'static str) -> Column {
-    Column { name, kind: Kind::Flag }
+    Column {
+        name,
+        kind: Kind::Flag,
+    }
 }
 
 const fn choice(name: &'static str, enum_name: &'static str) -> Column {
-    Column { name, kind: Kind::Choice(enum_name) }
+    Column {
+        name,
+        kind: Kind::Choice(enum_name),
+    }
 }

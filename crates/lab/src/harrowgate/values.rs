@@ -31,7 +31,9 @@ impl Moment {
     }
 
     fn civil(self) -> jiff::civil::DateTime {
-        Offset::UTC.to_datetime(Timestamp::from_millisecond(self.0).expect("the data set spans a few years"))
+        Offset::UTC.to_datetime(
+            Timestamp::from_millisecond(self.0).expect("the data set spans a few years"),
+        )
     }
 }
 
@@ -43,41 +45,81 @@ pub(super) struct Vocabulary {
 
 impl Vocabulary {
     pub(super) fn new(seed: u64) -> Self {
-        const STARTS: &str = "b c d f g h j k l m n p r s t v w bl br ch cl cr dr fl fr gr pl pr sh sl sp st th tr";
+        const STARTS: &str =
+            "b c d f g h j k l m n p r s t v w bl br ch cl cr dr fl fr gr pl pr sh sl sp st th tr";
         const VOWELS: &str = "a e i o u a e i o ai ea ee oa ou";
         const ENDS: &str = "    n r s t l d m ck ng nt st";
         let pieces = [STARTS, VOWELS, ENDS].map(|list| list.split(' ').collect::<Vec<_>>());
         let random = &mut SmallRng::seed_from_u64(seed);
         let word = |rank: usize| -> String {
             // Common words are short.
-            let syllables = if rank < 100 { 1 } else { random.random_range(1..=3) };
-            pieces.iter().cycle().take(3 * syllables).filter_map(|list| list.choose(random).copied()).collect()
+            let syllables = if rank < 100 {
+                1
+            } else {
+                random.random_range(1..=3)
+            };
+            pieces
+                .iter()
+                .cycle()
+                .take(3 * syllables)
+                .filter_map(|list| list.choose(random).copied())
+                .collect()
         };
-        Self { words: (0..WORDS).map(word).collect(), ranks: Zipf::new(WORDS as f64, 1.0).expect("there are words") }
+        Self {
+            words: (0..WORDS).map(word).collect(),
+            ranks: Zipf::new(WORDS as f64, 1.0).expect("there are words"),
+        }
     }
 
     fn phrase(&self, words: usize, random: &mut SmallRng) -> String {
-        (0..words).map(|_| &*self.words[random.sample(self.ranks) as usize - 1]).collect::<Vec<_>>().join(" ")
+        (0..words)
+            .map(|_| &*self.words[random.sample(self.ranks) as usize - 1])
+            .collect::<Vec<_>>()
+            .join(" ")
     }
 }
 
 pub(super) fn uuid(random: &mut SmallRng) -> String {
-    uuid::Builder::from_random_bytes(random.random()).into_uuid().to_string()
+    uuid::Builder::from_random_bytes(random.random())
+        .into_uuid()
+        .to_string()
 }
 
 /// A value for a column that neither identifies a row nor refers to one, in a row that is written at `now`.
-pub(super) fn draw(kind: Kind, now: Moment, vocabulary: &Vocabulary, random: &mut SmallRng) -> String {
+pub(super) fn draw(
+    kind: Kind,
+    now: Moment,
+    vocabulary: &Vocabulary,
+    random: &mut SmallRng,
+) -> String {
     match kind {
         Kind::Name => vocabulary.phrase(random.random_range(2..=3), random),
-        Kind::Note if random.random_ratio(1, 3) => vocabulary.phrase(random.random_range(3..=14), random),
+        Kind::Note if random.random_ratio(1, 3) => {
+            vocabulary.phrase(random.random_range(3..=14), random)
+        }
         Kind::Note => NULL.into(),
-        Kind::Time => now.plus(-random.random_range(0..60_000)).civil().strftime("%F %T%.f+00").to_string(),
-        Kind::Due => now.plus(random.random_range(0..365 * DAY)).civil().date().to_string(),
-        Kind::Measure { mean, deviation, scale } => normal(mean, deviation, scale, random),
+        Kind::Time => now
+            .plus(-random.random_range(0..60_000))
+            .civil()
+            .strftime("%F %T%.f+00")
+            .to_string(),
+        Kind::Due => now
+            .plus(random.random_range(0..365 * DAY))
+            .civil()
+            .date()
+            .to_string(),
+        Kind::Measure {
+            mean,
+            deviation,
+            scale,
+        } => normal(mean, deviation, scale, random),
         Kind::Count(most) => skewed(most as usize + 1, random).to_string(),
         Kind::Flag => if random.random_ratio(3, 4) { "t" } else { "f" }.into(),
         Kind::Choice(name) => {
-            let (_, labels) = ENUMS.iter().find(|(known, _)| *known == name).expect("the schema has this enum");
+            let (_, labels) = ENUMS
+                .iter()
+                .find(|(known, _)| *known == name)
+                .expect("the schema has this enum");
             labels[skewed(labels.len(), random)].into()
         }
         // Keys are in the order in which jsonb prints them: by length, then by their bytes.
@@ -94,13 +136,16 @@ pub(super) fn draw(kind: Kind, now: Moment, vocabulary: &Vocabulary, random: &mu
             random.random_range(5..=100),
             skewed(6, random)
         ),
-        Kind::Region | Kind::Parent(_) | Kind::Reference(_) | Kind::Code(_) => unreachable!("{kind:?} needs a row"),
+        Kind::Region | Kind::Parent(_) | Kind::Reference(_) | Kind::Code(_) => {
+            unreachable!("{kind:?} needs a row")
+        }
     }
 }
 
 fn normal(mean: f64, deviation: f64, scale: usize, random: &mut SmallRng) -> String {
     let unit = 10_f64.powi(scale as i32);
-    let rounded = ((mean + deviation * random.sample::<f64, _>(StandardNormal)) * unit).round() / unit;
+    let rounded =
+        ((mean + deviation * random.sample::<f64, _>(StandardNormal)) * unit).round() / unit;
     // Adding zero turns a negative zero, which `numeric` does not have, into zero.
     format!("{:.scale$}", rounded + 0.0)
 }

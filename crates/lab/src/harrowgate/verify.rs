@@ -14,7 +14,10 @@ use crate::progress::Progress;
 const KEYS_IN_A_QUERY: usize = 1000;
 
 pub(super) fn row_query(table: usize, key: &str) -> String {
-    format!("SELECT count(*) FROM {} WHERE id = '{key}'", TABLES[table].name)
+    format!(
+        "SELECT count(*) FROM {} WHERE id = '{key}'",
+        TABLES[table].name
+    )
 }
 
 impl Dataset {
@@ -42,17 +45,29 @@ impl Dataset {
         for (table, name) in TABLES.iter().map(|table| table.name).enumerate() {
             let mut expected: Vec<(String, Option<String>)> = Vec::new();
             for &region in parts(table, regions) {
-                let [first, last] = [0, u64::MAX].map(|index| Place { table, region, index });
+                let [first, last] = [0, u64::MAX].map(|index| Place {
+                    table,
+                    region,
+                    index,
+                });
                 let edited = record.edits.range(first..=last).map(|(&place, _)| place);
                 let edited = edited.filter(|place| !except.edits.contains_key(place));
                 expected.extend(edited.map(|place| (self.key(place), record.line(self, place))));
                 let key = |line: &str| line.split('\t').next().unwrap_or_default().to_owned();
-                expected.extend(record.inserted(table, region).iter().map(|line| (key(line), Some(line.clone()))));
+                expected.extend(
+                    record
+                        .inserted(table, region)
+                        .iter()
+                        .map(|line| (key(line), Some(line.clone()))),
+                );
             }
             for chunk in expected.chunks(KEYS_IN_A_QUERY) {
                 let keys: Vec<_> = chunk.iter().map(|(key, _)| key.as_str()).collect();
                 let query = format!("SELECT * FROM {name} WHERE id IN ('{}')", keys.join("', '"));
-                compare(client, &query, || chunk.iter().filter_map(|(_, line)| line.clone())).context(name)?;
+                compare(client, &query, || {
+                    chunk.iter().filter_map(|(_, line)| line.clone())
+                })
+                .context(name)?;
             }
         }
         Ok(())
@@ -60,24 +75,51 @@ impl Dataset {
 
     /// A query for a few of the rows that `record` has updated. They are of a table that no crew deletes from.
     pub fn updated_rows_query(&self, record: &Record, count: usize) -> String {
-        let updated =
-            || record.edits.iter().filter(|(_, edit)| matches!(edit, Edit::Updated(_))).map(|(place, _)| place);
+        let updated = || {
+            record
+                .edits
+                .iter()
+                .filter(|(_, edit)| matches!(edit, Edit::Updated(_)))
+                .map(|(place, _)| place)
+        };
         let parents = (0..TABLES.len()).filter(|&table| !TABLES[table].is_leaf());
-        let table = parents.max_by_key(|&table| updated().filter(|place| place.table == table).count());
+        let table =
+            parents.max_by_key(|&table| updated().filter(|place| place.table == table).count());
         let table = table.expect("there are tables");
         let places = updated().filter(|place| place.table == table).take(count);
         let keys = Vec::from_iter(places.map(|&place| self.key(place)));
-        format!("SELECT * FROM {} WHERE id IN ('{}') ORDER BY id", TABLES[table].name, keys.join("', '"))
+        format!(
+            "SELECT * FROM {} WHERE id IN ('{}') ORDER BY id",
+            TABLES[table].name,
+            keys.join("', '")
+        )
     }
 
-    fn verify_table(&self, record: &Record, client: &mut Client, table: usize, regions: &[Region]) -> Result<()> {
+    fn verify_table(
+        &self,
+        record: &Record,
+        client: &mut Client,
+        table: usize,
+        regions: &[Region],
+    ) -> Result<()> {
         let part = |&region: &Region| {
-            let starting =
-                (0..self.rows[table]).filter_map(move |index| record.line(self, Place { table, region, index }));
+            let starting = (0..self.rows[table]).filter_map(move |index| {
+                record.line(
+                    self,
+                    Place {
+                        table,
+                        region,
+                        index,
+                    },
+                )
+            });
             starting.chain(record.inserted(table, region).iter().cloned())
         };
         let name = TABLES[table].name;
-        compare(client, &format!("SELECT * FROM {name}"), || parts(table, regions).iter().flat_map(part)).context(name)
+        compare(client, &format!("SELECT * FROM {name}"), || {
+            parts(table, regions).iter().flat_map(part)
+        })
+        .context(name)
     }
 }
 
@@ -101,8 +143,20 @@ fn compare<Lines: Iterator<Item = String>>(
         *surplus.entry(line?).or_default() += 1;
     }
     surplus.retain(|_, count| *count != 0);
-    let describe =
-        |(line, &count): (&String, &i64)| format!("{} {line}", if count > 0 { "unexpected:" } else { "missing:   " });
+    let describe = |(line, &count): (&String, &i64)| {
+        format!(
+            "{} {line}",
+            if count > 0 {
+                "unexpected:"
+            } else {
+                "missing:   "
+            }
+        )
+    };
     let examples: Vec<_> = surplus.iter().take(6).map(describe).collect();
-    bail!("wrong answer: {} lines differ, among them\n{}", surplus.len(), examples.join("\n"))
+    bail!(
+        "wrong answer: {} lines differ, among them\n{}",
+        surplus.len(),
+        examples.join("\n")
+    )
 }

@@ -8,7 +8,11 @@ use plotters::prelude::*;
 use super::Layout;
 use super::figures::Run;
 
-const COLOURS: [RGBColor; 3] = [RGBColor(0, 90, 181), RGBColor(220, 120, 0), RGBColor(0, 140, 100)];
+const COLOURS: [RGBColor; 3] = [
+    RGBColor(0, 90, 181),
+    RGBColor(220, 120, 0),
+    RGBColor(0, 140, 100),
+];
 const FONT: &str = "sans-serif";
 
 /// `runs` are in order of size, and there is at least one.
@@ -17,7 +21,10 @@ pub(super) fn draw(folder: &Path, layout: &Layout, runs: &[Run]) -> Result<()> {
     let area = SVGBackend::new(&path, (720, 420)).into_drawing_area();
     area.fill(&WHITE)?;
     let widest = runs[runs.len() - 1].size as f64 * 1.04;
-    let longest = runs.iter().flat_map(|run| &run.seconds).fold(layout.target, |most, seconds| most.max(*seconds));
+    let longest = runs
+        .iter()
+        .flat_map(|run| &run.seconds)
+        .fold(layout.target, |most, seconds| most.max(*seconds));
     let mut chart = ChartBuilder::on(&area)
         .caption(layout.title, (FONT, 20))
         .margin(16)
@@ -36,21 +43,37 @@ pub(super) fn draw(folder: &Path, layout: &Layout, runs: &[Run]) -> Result<()> {
 
     let key = |style: ShapeStyle| move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
     for (index, (name, colour)) in layout.figures.iter().zip(COLOURS).enumerate() {
-        let medians = runs.chunk_by(|one, other| one.size == other.size).map(|same| {
-            let mut seconds = Vec::from_iter(same.iter().map(|run| run.seconds[index]));
-            seconds.sort_by(f64::total_cmp);
-            (same[0].size as f64, seconds[seconds.len() / 2].midpoint(seconds[(seconds.len() - 1) / 2]))
-        });
+        let medians = runs
+            .chunk_by(|one, other| one.size == other.size)
+            .map(|same| {
+                let mut seconds = Vec::from_iter(same.iter().map(|run| run.seconds[index]));
+                seconds.sort_by(f64::total_cmp);
+                (
+                    same[0].size as f64,
+                    seconds[seconds.len() / 2].midpoint(seconds[(seconds.len() - 1) / 2]),
+                )
+            });
         let line = colour.stroke_width(2);
-        chart.draw_series(LineSeries::new(medians, line))?.label(*name).legend(key(line));
-        chart.draw_series(
-            runs.iter().map(|run| Circle::new((run.size as f64, run.seconds[index]), 3, colour.filled())),
-        )?;
+        chart
+            .draw_series(LineSeries::new(medians, line))?
+            .label(*name)
+            .legend(key(line));
+        chart
+            .draw_series(runs.iter().map(|run| {
+                Circle::new((run.size as f64, run.seconds[index]), 3, colour.filled())
+            }))?;
     }
     let target = LineSeries::new([(0.0, layout.target), (widest, layout.target)], RED);
-    chart.draw_series(target)?.label("target at full size").legend(key(RED.into()));
+    chart
+        .draw_series(target)?
+        .label("target at full size")
+        .legend(key(RED.into()));
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::UpperLeft).label_font((FONT, 15)).background_style(WHITE).draw()?;
+    legend
+        .position(SeriesLabelPosition::UpperLeft)
+        .label_font((FONT, 15))
+        .background_style(WHITE)
+        .draw()?;
     Ok(area.present()?)
 }
 

@@ -14,13 +14,16 @@ pub(super) struct Statement {
 
 impl Statement {
     pub fn starts_with(&self, keyword: &str) -> bool {
-        self.text.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword))
+        self.text
+            .get(..keyword.len())
+            .is_some_and(|start| start.eq_ignore_ascii_case(keyword))
     }
 
     /// Whether it has an ORDER BY outside all brackets.
     pub fn is_ordered(&self) -> bool {
         let text = self.text.to_ascii_lowercase();
-        text.match_indices("order by").any(|(at, _)| text[..at].matches('(').count() == text[..at].matches(')').count())
+        text.match_indices("order by")
+            .any(|(at, _)| text[..at].matches('(').count() == text[..at].matches(')').count())
     }
 
     pub fn has(&self, words: &str) -> bool {
@@ -30,19 +33,24 @@ impl Statement {
 
 pub(super) fn read(folder: &Path, name: &str) -> Result<Vec<Statement>> {
     let path = folder.join(format!("sql/{name}.sql"));
-    let script = fs::read_to_string(&path).with_context(|| format!("reading {}", path.display()))?;
+    let script =
+        fs::read_to_string(&path).with_context(|| format!("reading {}", path.display()))?;
     let (mut rest, mut file, mut statements) = (script.as_str(), "", Vec::new());
     while !rest.is_empty() {
         if rest.starts_with(['\\', '\n', ' ', '\t']) || rest.starts_with("--") {
             let skipped;
             (skipped, rest) = rest.split_at(token_length(rest));
-            file =
-                skipped.strip_prefix("\\set filename :abs_srcdir '/").map_or(file, |path| path.trim_end_matches('\''));
+            file = skipped
+                .strip_prefix("\\set filename :abs_srcdir '/")
+                .map_or(file, |path| path.trim_end_matches('\''));
             continue;
         }
         let text;
         (text, rest) = rest.split_at(statement_length(rest));
-        let mut statement = Statement { text: text.to_owned(), input: None };
+        let mut statement = Statement {
+            text: text.to_owned(),
+            input: None,
+        };
         if statement.starts_with("copy") && statement.has("from :'filename'") {
             statement = Statement {
                 text: text.replace(":'filename'", "STDIN"),
@@ -83,8 +91,15 @@ fn statement_length(text: &str) -> usize {
 
 /// The length of a comment, a backslash command, a quoted string or a word, or else of one character.
 fn token_length(text: &str) -> usize {
-    let through = |start: usize, end: &str| text[start..].find(end).map_or(text.len(), |at| start + at + end.len());
-    let word = |text: &str| text.find(|next: char| !next.is_alphanumeric() && next != '_').unwrap_or(text.len());
+    let through = |start: usize, end: &str| {
+        text[start..]
+            .find(end)
+            .map_or(text.len(), |at| start + at + end.len())
+    };
+    let word = |text: &str| {
+        text.find(|next: char| !next.is_alphanumeric() && next != '_')
+            .unwrap_or(text.len())
+    };
     match text.as_bytes() {
         [b'-', b'-', ..] | [b'\\', ..] => text.find('\n').unwrap_or(text.len()),
         [b'/', b'*', ..] => through(2, "*/"),

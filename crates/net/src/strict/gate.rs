@@ -22,27 +22,42 @@ pub(crate) struct StrictGate {
 
 impl StrictGate {
     pub fn new(node: &Arc<Node>, strict: Strict) -> Self {
-        Self { node: Arc::downgrade(node), strict }
+        Self {
+            node: Arc::downgrade(node),
+            strict,
+        }
     }
 }
 
 impl Gate for StrictGate {
     fn admit(&self, proposal: &Proposal) -> Result<Box<dyn Admission>> {
-        let node = self.node.upgrade().ok_or_else(|| Error::Refused("the node is stopping".to_owned()))?;
+        let node = self
+            .node
+            .upgrade()
+            .ok_or_else(|| Error::Refused("the node is stopping".to_owned()))?;
         let answers = Arc::<Signal>::default();
         let raised = answers.clone();
-        let commit =
-            Commit::begin(&node.clerk, self.strict, proposal, Box::new(move || raised.raise()), Instant::now())?;
-        let mut waiter = Waiter { node, commit, answers };
+        let commit = Commit::begin(
+            &node.clerk,
+            self.strict,
+            proposal,
+            Box::new(move || raised.raise()),
+            Instant::now(),
+        )?;
+        let mut waiter = Waiter {
+            node,
+            commit,
+            answers,
+        };
         // Otherwise each of the writers of one row would wait out the time-outs of all those before it.
         if !proposal.waited.is_zero() && !waiter.are_peers_heard(self.strict.quorum) {
             waiter.commit.hurry(proposal.waited);
         }
         match waiter.wait()? {
             None => Ok(Box::new(waiter)),
-            Some(peers) => {
-                Err(Error::Refused(format!("strict mode refused the commit: it could not be stored on {peers}")))
-            }
+            Some(peers) => Err(Error::Refused(format!(
+                "strict mode refused the commit: it could not be stored on {peers}"
+            ))),
         }
     }
 }
@@ -61,15 +76,24 @@ impl Waiter {
             match self.commit.poll(&peers, Instant::now())? {
                 Count::Enough => return Ok(None),
                 Count::Missed(missed) => {
-                    let names = missed.into_iter().map(|index| self.describe(&addresses[index], &peers[index]));
+                    let names = missed
+                        .into_iter()
+                        .map(|index| self.describe(&addresses[index], &peers[index]));
                     let names = names.reduce(|all, next| format!("{all}, {next}"));
-                    return Ok(Some(names.unwrap_or_else(|| "enough different peers".to_owned())));
+                    return Ok(Some(
+                        names.unwrap_or_else(|| "enough different peers".to_owned()),
+                    ));
                 }
                 Count::Waiting(_) if self.node.is_stopping.load(Ordering::Relaxed) => {
                     return Ok(Some("the peers, since this node is stopping".to_owned()));
                 }
                 Count::Waiting(deadline) => {
-                    self.answers.wait(seen, deadline.saturating_duration_since(Instant::now()).min(RETRY_INTERVAL));
+                    self.answers.wait(
+                        seen,
+                        deadline
+                            .saturating_duration_since(Instant::now())
+                            .min(RETRY_INTERVAL),
+                    );
                 }
             }
         }
@@ -79,7 +103,11 @@ impl Waiter {
     fn are_peers_heard(&self, quorum: Option<usize>) -> bool {
         let peers = self.node.peers.lock();
         let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
-        let heard = dials.clone().filter(|dial| peers.connection_for(dial).is_some_and(|it| !it.line.is_silent()));
+        let heard = dials.clone().filter(|dial| {
+            peers
+                .connection_for(dial)
+                .is_some_and(|it| !it.line.is_silent())
+        });
         heard.count() >= quorum.unwrap_or(dials.count())
     }
 
@@ -88,9 +116,18 @@ impl Waiter {
         let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
         let required = dials.map(|dial| {
             let connection = peers.connection_for(dial);
-            let (channel, peer_shows) =
-                (connection.map(|it| it.strict.channel.clone()), connection.and_then(|it| it.status().peer_shows));
-            (dial.address.clone(), Required { node: dial.node, channel, peer_shows })
+            let (channel, peer_shows) = (
+                connection.map(|it| it.strict.channel.clone()),
+                connection.and_then(|it| it.status().peer_shows),
+            );
+            (
+                dial.address.clone(),
+                Required {
+                    node: dial.node,
+                    channel,
+                    peer_shows,
+                },
+            )
         });
         required.unzip()
     }
@@ -100,7 +137,10 @@ impl Waiter {
             Some(member) if self.commit.fits(member.node) || member.shut_out.is_some() => {
                 format!("{} ({address})", member.name)
             }
-            Some(member) => format!("{} ({address}), which does not hold the transaction's scopes", member.name),
+            Some(member) => format!(
+                "{} ({address}), which does not hold the transaction's scopes",
+                member.name
+            ),
             None => address.to_owned(),
         }
     }

@@ -107,7 +107,14 @@ struct Round {
 
 impl Round {
     fn starting_at(delivered_before: u64, rate_before: f64) -> Round {
-        Round { delivered_before, rate_before, lost: 0, best_rate: 0.0, shortest_trip: Duration::MAX, busy: false }
+        Round {
+            delivered_before,
+            rate_before,
+            lost: 0,
+            best_rate: 0.0,
+            shortest_trip: Duration::MAX,
+            busy: false,
+        }
     }
 }
 
@@ -134,7 +141,10 @@ pub struct Controller {
 
 impl Controller {
     fn rate(&self) -> f64 {
-        self.rates.iter().copied().fold(self.round.best_rate, f64::max)
+        self.rates
+            .iter()
+            .copied()
+            .fold(self.round.best_rate, f64::max)
     }
 
     fn padded_round_trip(&self) -> Duration {
@@ -144,14 +154,21 @@ impl Controller {
     /// Bytes a second.
     fn pace(&self) -> f64 {
         let round_trip = self.padded_round_trip().as_secs_f64();
-        let least = if let Phase::Starting { .. } = self.phase { FIRST_WINDOW } else { LEAST_WINDOW };
+        let least = if let Phase::Starting { .. } = self.phase {
+            FIRST_WINDOW
+        } else {
+            LEAST_WINDOW
+        };
         self.phase.gains().1 * self.rate().max(least / round_trip)
     }
 
     fn resize_window(&mut self, acknowledged: usize) {
-        let target = self.phase.gains().0 * self.rate() * self.padded_round_trip().as_secs_f64() + 2.0 * PACKET;
+        let target = self.phase.gains().0 * self.rate() * self.padded_round_trip().as_secs_f64()
+            + 2.0 * PACKET;
         let window = match self.phase {
-            Phase::Starting { .. } => (self.window + acknowledged as f64).min(target.max(1.5 * FIRST_WINDOW)),
+            Phase::Starting { .. } => {
+                (self.window + acknowledged as f64).min(target.max(1.5 * FIRST_WINDOW))
+            }
             _ => target,
         };
         self.window = window.clamp(LEAST_WINDOW, GREATEST_WINDOW);
@@ -179,11 +196,13 @@ impl Controller {
         let queued = round.shortest_trip > self.padded_round_trip().mul_f64(1.25);
         match self.phase {
             Phase::Starting { .. } if grew_by(1.25) => Phase::Starting { flat_rounds: 0 },
-            Phase::Starting { flat_rounds } if flat_rounds < 2 && !queued => {
-                Phase::Starting { flat_rounds: flat_rounds + 1 }
-            }
+            Phase::Starting { flat_rounds } if flat_rounds < 2 && !queued => Phase::Starting {
+                flat_rounds: flat_rounds + 1,
+            },
             Phase::Cruising { rounds_left: 0 } => Phase::Probing { flat_rounds: 0 },
-            Phase::Cruising { rounds_left } => Phase::Cruising { rounds_left: rounds_left - 1 },
+            Phase::Cruising { rounds_left } => Phase::Cruising {
+                rounds_left: rounds_left - 1,
+            },
             Phase::Probing { .. } if grew_by(1.04) => {
                 self.rest_rounds = LEAST_REST;
                 Phase::Probing { flat_rounds: 0 }
@@ -201,7 +220,8 @@ impl Controller {
 
     /// A tablet that leaves the yard's Wi-Fi keeps its connection but not its path: start the model again.
     fn notice_longer_path(&mut self, shortest_trip: Duration) {
-        let slow = shortest_trip != Duration::MAX && shortest_trip > self.padded_round_trip().mul_f64(2.5);
+        let slow =
+            shortest_trip != Duration::MAX && shortest_trip > self.padded_round_trip().mul_f64(2.5);
         self.slow_rounds = if slow { self.slow_rounds + 1 } else { 0 };
         if self.slow_rounds == 3 {
             self.slow_rounds = 0;
@@ -229,7 +249,8 @@ impl CongestionController for Controller {
     }
 
     fn is_congestion_limited(&self) -> bool {
-        f64::from(self.in_flight) + PACKET > self.window && self.last_sent.elapsed() < PROBE_INTERVAL
+        f64::from(self.in_flight) + PACKET > self.window
+            && self.last_sent.elapsed() < PROBE_INTERVAL
     }
 
     fn requires_fast_retransmission(&self) -> bool {
@@ -244,7 +265,11 @@ impl CongestionController for Controller {
         _: &RttEstimator,
         _: &mut P,
     ) -> Progress {
-        let progress = self.progress.get_or_insert(Progress { delivered: 0, delivered_at: now, sent_at: now });
+        let progress = self.progress.get_or_insert(Progress {
+            delivered: 0,
+            delivered_at: now,
+            sent_at: now,
+        });
         if self.in_flight == 0 {
             (progress.delivered_at, progress.sent_at) = (now, now);
         }
@@ -258,13 +283,22 @@ impl CongestionController for Controller {
             }
             // A sender that woke late may catch up, but only by a short burst.
             let earliest = now.checked_sub(SLACK).unwrap_or(now);
-            let departure = self.next_departure.map_or(earliest, |next| next.max(earliest));
-            self.next_departure = Some(departure + Duration::from_secs_f64(bytes as f64 / self.pace()));
+            let departure = self
+                .next_departure
+                .map_or(earliest, |next| next.max(earliest));
+            self.next_departure =
+                Some(departure + Duration::from_secs_f64(bytes as f64 / self.pace()));
         }
         progress
     }
 
-    fn on_rtt_update<P: Publisher>(&mut self, _: Timestamp, _: Timestamp, estimator: &RttEstimator, _: &mut P) {
+    fn on_rtt_update<P: Publisher>(
+        &mut self,
+        _: Timestamp,
+        _: Timestamp,
+        estimator: &RttEstimator,
+        _: &mut P,
+    ) {
         let trip = estimator.latest_rtt();
         self.round.shortest_trip = self.round.shortest_trip.min(trip);
         self.round_trip = Some(self.round_trip.map_or(trip, |shortest| shortest.min(trip)));
@@ -282,11 +316,18 @@ impl CongestionController for Controller {
     ) {
         self.leave_flight(bytes);
         let delivered = self.progress.map_or(0, |progress| progress.delivered) + bytes as u64;
-        self.progress = Some(Progress { delivered, delivered_at: now, sent_at });
+        self.progress = Some(Progress {
+            delivered,
+            delivered_at: now,
+            sent_at,
+        });
 
         // Acknowledgements can arrive bunched, so the data is taken to be no faster than it was sent.
         let sending = sent_at.saturating_duration_since(then.sent_at);
-        let interval = now.saturating_duration_since(then.delivered_at).max(sending).max(SLACK);
+        let interval = now
+            .saturating_duration_since(then.delivered_at)
+            .max(sending)
+            .max(SLACK);
         let rate = delivered.saturating_sub(then.delivered) as f64 / interval.as_secs_f64();
         self.round.best_rate = self.round.best_rate.max(rate);
         self.round.busy |= then.delivered > self.idle_until;
@@ -312,8 +353,16 @@ impl CongestionController for Controller {
         }
     }
 
-    fn on_explicit_congestion<P: Publisher>(&mut self, marked_packets: u64, _: Timestamp, _: &mut P) {
-        self.round.lost = self.round.lost.saturating_add(marked_packets.min(1024) * PACKET as u64);
+    fn on_explicit_congestion<P: Publisher>(
+        &mut self,
+        marked_packets: u64,
+        _: Timestamp,
+        _: &mut P,
+    ) {
+        self.round.lost = self
+            .round
+            .lost
+            .saturating_add(marked_packets.min(1024) * PACKET as u64);
     }
 
     fn on_mtu_update<P: Publisher>(&mut self, _: u16, _: &mut P) {}

@@ -82,7 +82,12 @@ impl Dialler {
 
     /// Makes one attempt at a handshake, which sends one packet unless it is answered.
     pub async fn dial(self, peer: SocketAddr) -> io::Result<Link> {
-        Link::new(self.0.connect(Connect::new(peer).with_server_name("siding")).await?, true)
+        Link::new(
+            self.0
+                .connect(Connect::new(peer).with_server_name("siding"))
+                .await?,
+            true,
+        )
     }
 }
 
@@ -118,7 +123,9 @@ struct Doorman;
 
 impl Limiter for Doorman {
     fn on_connection_attempt(&mut self, attempt: &ConnectionAttempt) -> Outcome {
-        if attempt.inflight_handshakes >= MOST_HANDSHAKES || attempt.connection_count >= MOST_CONNECTIONS {
+        if attempt.inflight_handshakes >= MOST_HANDSHAKES
+            || attempt.connection_count >= MOST_CONNECTIONS
+        {
             Outcome::drop()
         } else if attempt.inflight_handshakes >= UNPROVEN_HANDSHAKES {
             Outcome::retry()

@@ -47,24 +47,51 @@ pub struct Link {
 
 impl Link {
     pub(super) fn new(connection: Connection, dialled: bool) -> io::Result<Link> {
-        let meter = connection.query_event_context(|meter: &Meter| meter.clone()).map_err(io::Error::other)?;
-        let peer_key = meter.lock().peer_key.ok_or_else(|| io::Error::other("the peer showed no key"))?;
+        let meter = connection
+            .query_event_context(|meter: &Meter| meter.clone())
+            .map_err(io::Error::other)?;
+        let peer_key = meter
+            .lock()
+            .peer_key
+            .ok_or_else(|| io::Error::other("the peer showed no key"))?;
         let address = connection.remote_addr()?;
         let (handle, acceptor) = connection.split();
-        Ok(Link { line: Line { peer_key, address, dialled, handle, meter, doubted: Arc::default() }, acceptor })
+        Ok(Link {
+            line: Line {
+                peer_key,
+                address,
+                dialled,
+                handle,
+                meter,
+                doubted: Arc::default(),
+            },
+            acceptor,
+        })
     }
 
     /// Opens our lanes. The peer learns of them all with the first frame of the last, which is the hello.
     pub async fn open_lanes(&mut self) -> io::Result<Lanes<FrameWriter>> {
         let mut open = async || self.line.handle.open_send_stream().await.map(FrameWriter);
-        Ok(Lanes { control: open().await?, bulk: open().await?, strict: open().await?, greeting: open().await? })
+        Ok(Lanes {
+            control: open().await?,
+            bulk: open().await?,
+            strict: open().await?,
+            greeting: open().await?,
+        })
     }
 
     /// Waits for the peer's lanes.
     pub async fn accept_lanes(&mut self) -> io::Result<Lanes<FrameReader>> {
         let mut accept = async || -> io::Result<FrameReader> {
-            let stream = self.acceptor.accept_receive_stream().await?.ok_or_else(closed)?;
-            Ok(FrameReader { stream, unread: Bytes::new() })
+            let stream = self
+                .acceptor
+                .accept_receive_stream()
+                .await?
+                .ok_or_else(closed)?;
+            Ok(FrameReader {
+                stream,
+                unread: Bytes::new(),
+            })
         };
         Ok(Lanes {
             control: accept().await?,
@@ -112,7 +139,8 @@ impl Line {
 
     fn until_silent(&self) -> Duration {
         let reading = self.reading();
-        (HEARTBEAT + reading.round_trip + 2 * PROBE_INTERVAL).saturating_sub(reading.heard_at.elapsed())
+        (HEARTBEAT + reading.round_trip + 2 * PROBE_INTERVAL)
+            .saturating_sub(reading.heard_at.elapsed())
     }
 
     /// Gives the connection up at its first missed heartbeat: its peer seems to have restarted.
@@ -144,7 +172,9 @@ impl Line {
             if quiet > SILENCE_LIMIT + 2 * reading.round_trip || (doubted && self.is_silent()) {
                 return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent");
             }
-            let busy = reading.busy_at.is_some_and(|at| at + reading.round_trip / 2 > reading.heard_at);
+            let busy = reading
+                .busy_at
+                .is_some_and(|at| at + reading.round_trip / 2 > reading.heard_at);
             let patience = match (busy, self.dialled) {
                 (true, _) => reading.round_trip + PROBE_INTERVAL,
                 (false, true) => HEARTBEAT,
@@ -207,7 +237,10 @@ impl FrameReader {
         let mut frame = BytesMut::new();
         while frame.len() < length {
             self.fill().await?;
-            frame.put(self.unread.split_to(self.unread.len().min(length - frame.len())));
+            frame.put(
+                self.unread
+                    .split_to(self.unread.len().min(length - frame.len())),
+            );
         }
         Ok(frame.freeze())
     }
@@ -225,7 +258,10 @@ impl FrameReader {
                 break;
             }
         }
-        Err(io::Error::new(io::ErrorKind::InvalidData, format!("the peer sent a frame of more than {limit} bytes")))
+        Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("the peer sent a frame of more than {limit} bytes"),
+        ))
     }
 
     async fn fill(&mut self) -> io::Result<()> {
@@ -237,5 +273,8 @@ impl FrameReader {
 }
 
 fn closed() -> io::Error {
-    io::Error::new(io::ErrorKind::ConnectionReset, "the peer closed the connection")
+    io::Error::new(
+        io::ErrorKind::ConnectionReset,
+        "the peer closed the connection",
+    )
 }

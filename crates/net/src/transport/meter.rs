@@ -45,12 +45,22 @@ impl Subscriber for Meters {
         }))
     }
 
-    fn on_tls_exporter_ready(&mut self, meter: &mut Meter, _: &ConnectionMeta, event: &events::TlsExporterReady) {
+    fn on_tls_exporter_ready(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        event: &events::TlsExporterReady,
+    ) {
         let presented = event.session.peer_cert_chain_der().unwrap_or_default();
         meter.lock().peer_key = presented.first().and_then(|key| tls::public_key(key));
     }
 
-    fn on_datagram_sent(&mut self, meter: &mut Meter, _: &ConnectionMeta, event: &events::DatagramSent) {
+    fn on_datagram_sent(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        event: &events::DatagramSent,
+    ) {
         let mut reading = meter.lock();
         reading.bytes_sent += u64::from(event.len);
         if event.len > SMALL_PACKET {
@@ -58,15 +68,30 @@ impl Subscriber for Meters {
         }
     }
 
-    fn on_datagram_received(&mut self, meter: &mut Meter, _: &ConnectionMeta, event: &events::DatagramReceived) {
+    fn on_datagram_received(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        event: &events::DatagramReceived,
+    ) {
         meter.lock().bytes_received += u64::from(event.len);
     }
 
-    fn on_packet_received(&mut self, meter: &mut Meter, _: &ConnectionMeta, _: &events::PacketReceived) {
+    fn on_packet_received(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        _: &events::PacketReceived,
+    ) {
         meter.lock().heard_at = Instant::now();
     }
 
-    fn on_recovery_metrics(&mut self, meter: &mut Meter, _: &ConnectionMeta, event: &events::RecoveryMetrics) {
+    fn on_recovery_metrics(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        event: &events::RecoveryMetrics,
+    ) {
         meter.lock().round_trip = event.smoothed_rtt;
     }
 }

@@ -8,19 +8,24 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{
+    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
 };
 
 /// The protocol's version is not part of this name but of the hello, so that a mismatch can be explained.
 const APPLICATION_PROTOCOL: &[u8] = b"siding";
 
 /// The DER that precedes the 32 bytes of an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
-const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
+const KEY_PREFIX: [u8; 12] = [
+    0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00,
+];
 
 /// The Ed25519 key in what a peer presented in place of a certificate.
 pub fn public_key(presented: &[u8]) -> Option<[u8; 32]> {
@@ -33,8 +38,12 @@ pub fn client(pkcs8: &[u8]) -> Result<ClientConfig, Error> {
     let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(AnyNodeKey(provider.signature_verification_algorithms)))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own_key(pkcs8)?)));
+        .with_custom_certificate_verifier(Arc::new(AnyNodeKey(
+            provider.signature_verification_algorithms,
+        )))
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own_key(
+            pkcs8,
+        )?)));
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
     config.resumption = Resumption::disabled();
     Ok(config)
@@ -45,8 +54,12 @@ pub fn server(pkcs8: &[u8]) -> Result<ServerConfig, Error> {
     let provider = provider();
     let mut config = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(Arc::new(AnyNodeKey(provider.signature_verification_algorithms)))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key(pkcs8)?)));
+        .with_client_cert_verifier(Arc::new(AnyNodeKey(
+            provider.signature_verification_algorithms,
+        )))
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key(
+            pkcs8,
+        )?)));
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
     config.send_tls13_tickets = 0;
     Ok(config)
@@ -54,12 +67,18 @@ pub fn server(pkcs8: &[u8]) -> Result<ServerConfig, Error> {
 
 /// With X25519 alone each flight of the handshake is one packet, so a lossy link has fewer chances to delay it.
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..aws_lc_rs::default_provider() })
+    Arc::new(CryptoProvider {
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
 }
 
 fn own_key(pkcs8: &[u8]) -> Result<Arc<CertifiedKey>, Error> {
     let key = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(pkcs8))?;
-    let public = key.public_key().ok_or(CertificateError::BadEncoding)?.to_vec();
+    let public = key
+        .public_key()
+        .ok_or(CertificateError::BadEncoding)?
+        .to_vec();
     Ok(Arc::new(CertifiedKey::new(vec![public.into()], key)))
 }
 
@@ -69,7 +88,9 @@ struct AnyNodeKey(WebPkiSupportedAlgorithms);
 
 impl AnyNodeKey {
     fn check_key(presented: &CertificateDer) -> Result<(), Error> {
-        public_key(presented).map(drop).ok_or(CertificateError::BadEncoding.into())
+        public_key(presented)
+            .map(drop)
+            .ok_or(CertificateError::BadEncoding.into())
     }
 
     fn check_signature(

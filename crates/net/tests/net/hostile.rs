@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_members::{Credential, Refusal, Roster};
-use siding_net::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION, decode_opening, encode_opening};
+use siding_net::greeting::{
+    Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION, decode_opening, encode_opening,
+};
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
-    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Origin, Place, Publication,
-    RowId, RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
+    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Origin,
+    Place, Publication, RowId, RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
@@ -39,7 +41,12 @@ impl Scene {
         depot.put(2, "4", "secret");
         let honest = depot.tablet("honest", &["3"]).ready();
         let folder = depot.tablet("stolen", &["3"]).ready().stop();
-        Self { stolen: open_store(folder.folder.path()), depot, honest, folder }
+        Self {
+            stolen: open_store(folder.folder.path()),
+            depot,
+            honest,
+            folder,
+        }
     }
 
     fn credential(&self) -> Credential {
@@ -55,7 +62,9 @@ impl Scene {
 
     async fn greet(&self) -> Call {
         let mut call = Call::dial(self.depot.address(), self.stolen.key()).await;
-        call.greet(encode_opening(&hello(self.credential()))).await.unwrap();
+        call.greet(encode_opening(&hello(self.credential())))
+            .await
+            .unwrap();
         call
     }
 
@@ -64,9 +73,20 @@ impl Scene {
     fn sync(&self, claimed: Holdings, patience: Duration) -> Result<(), String> {
         let config = siding_sync::Config::new(self.folder.folder.path().join("thief"));
         let anarchy = Arc::new(Anarchy(self.stolen.node(), claimed));
-        let replica = Replica::open(self.stolen.clone(), anarchy, config, Box::new(|| {}), Instant::now()).unwrap();
+        let replica = Replica::open(
+            self.stolen.clone(),
+            anarchy,
+            config,
+            Box::new(|| {}),
+            Instant::now(),
+        )
+        .unwrap();
         let session = Session::new(replica.clone(), self.depot.store.node(), Role::Dialler);
-        block_on(async { timeout(patience, self.greet().await.drive(&replica, &session)).await.unwrap_or(Ok(())) })
+        block_on(async {
+            timeout(patience, self.greet().await.drive(&replica, &session))
+                .await
+                .unwrap_or(Ok(()))
+        })
     }
 
     fn sync_own_scope(&self) -> Result<(), String> {
@@ -91,8 +111,15 @@ impl Authority for Anarchy {
     }
 
     fn rights(&self, node: &NodeId) -> Option<Rights> {
-        let scopes = if *node == self.0 { self.1.clone() } else { Holdings::Everything };
-        Some(Rights { read: scopes.clone(), write: scopes })
+        let scopes = if *node == self.0 {
+            self.1.clone()
+        } else {
+            Holdings::Everything
+        };
+        Some(Rights {
+            read: scopes.clone(),
+            write: scopes,
+        })
     }
 
     fn review(&self, _: &[&Item]) -> Arc<dyn Review> {
@@ -115,11 +142,19 @@ impl Review for Anarchy {
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap().block_on(work)
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap()
+        .block_on(work)
 }
 
 fn hello(credential: Credential) -> Hello {
-    let run = Run { number: 1000, id: rand::random() };
+    let run = Run {
+        number: 1000,
+        id: rand::random(),
+    };
     Hello {
         credential,
         run,
@@ -139,8 +174,16 @@ struct Call {
 
 impl Call {
     async fn dial(depot: SocketAddr, key: &NodeKey) -> Self {
-        let mut link = Dialler::new(depot, &key.to_pkcs8()).unwrap().dial(depot).await.unwrap();
-        Self { ours: link.open_lanes().await.unwrap(), link, theirs: None }
+        let mut link = Dialler::new(depot, &key.to_pkcs8())
+            .unwrap()
+            .dial(depot)
+            .await
+            .unwrap();
+        Self {
+            ours: link.open_lanes().await.unwrap(),
+            link,
+            theirs: None,
+        }
     }
 
     async fn greet(&mut self, opening: Bytes) -> Result<Hello, Rejection> {
@@ -150,7 +193,11 @@ impl Call {
     }
 
     async fn send_strict(&mut self, message: Message) {
-        _ = self.ours.strict.write(postcard::to_stdvec(&message).unwrap().into()).await;
+        _ = self
+            .ours
+            .strict
+            .write(postcard::to_stdvec(&message).unwrap().into())
+            .await;
     }
 
     async fn farewell(lane: &mut FrameReader) -> String {
@@ -168,7 +215,12 @@ impl Call {
     }
 
     async fn hung_up(mut self) -> String {
-        timeout(PATIENCE, Self::farewell(&mut self.theirs.as_mut().unwrap().greeting)).await.unwrap()
+        timeout(
+            PATIENCE,
+            Self::farewell(&mut self.theirs.as_mut().unwrap().greeting),
+        )
+        .await
+        .unwrap()
     }
 
     /// Errors on the thief's own side are ignored, as they would be.
@@ -182,19 +234,27 @@ impl Call {
                 while let Ok(Some(job)) = session.next_bulk(Instant::now()) {
                     _ = ours.bulk.write(job.run().unwrap().0).await;
                 }
-                _ = replica.next_publication(Instant::now()).map(|publication| publication.run());
+                _ = replica
+                    .next_publication(Instant::now())
+                    .map(|publication| publication.run());
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         };
-        let hear = async |lane: &mut FrameReader, receive: fn(&Session, &[u8], Instant) -> siding_sync::Result<()>| {
-            while let Ok(frame) = lane.read(MAX_FRAME_BYTES).await {
-                let leaks =
-                    frame.windows(8).any(|id| id == scope("4").0.to_be_bytes() || id == scope("4").0.to_le_bytes());
-                assert!(!leaks, "the depot has named a scope that the tablet does not hold");
-                _ = receive(session, &frame, Instant::now());
-            }
-            std::future::pending().await
-        };
+        let hear =
+            async |lane: &mut FrameReader,
+                   receive: fn(&Session, &[u8], Instant) -> siding_sync::Result<()>| {
+                while let Ok(frame) = lane.read(MAX_FRAME_BYTES).await {
+                    let leaks = frame.windows(8).any(|id| {
+                        id == scope("4").0.to_be_bytes() || id == scope("4").0.to_le_bytes()
+                    });
+                    assert!(
+                        !leaks,
+                        "the depot has named a scope that the tablet does not hold"
+                    );
+                    _ = receive(session, &frame, Instant::now());
+                }
+                std::future::pending().await
+            };
         tokio::select! {
             () = speak => Ok(()),
             reason = Self::farewell(&mut theirs.greeting) => Err(reason),
@@ -220,7 +280,10 @@ fn it_cannot_read_another_scope() {
     scene.widen();
     _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
     let snapshot = scene.stolen.snapshot();
-    assert!(snapshot.document(row(2)).unwrap().is_empty() && !snapshot.scopes().unwrap().contains(&scope("4")));
+    assert!(
+        snapshot.document(row(2)).unwrap().is_empty()
+            && !snapshot.scopes().unwrap().contains(&scope("4"))
+    );
     scene.assert_unharmed();
 }
 
@@ -228,7 +291,11 @@ fn it_cannot_read_another_scope() {
 fn it_cannot_write_in_another_scope() {
     let scene = Scene::new();
     scene.widen();
-    write(&scene.stolen, &[(2, "4", "overwritten"), (3, "4", "planted")]).unwrap();
+    write(
+        &scene.stolen,
+        &[(2, "4", "overwritten"), (3, "4", "planted")],
+    )
+    .unwrap();
     _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
     assert!(!scene.depot.has(3));
     scene.assert_unharmed();
@@ -245,7 +312,13 @@ fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
 
 /// The thief's word that row `number` went from one scope to another, in a fragment of its own scope.
 fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
-    let version = Version { time: Time { era: 0, micros: siding_store::system_clock() }, author: WriterId(1) };
+    let version = Version {
+        time: Time {
+            era: 0,
+            micros: siding_store::system_clock(),
+        },
+        author: WriterId(1),
+    };
     let cell = |column, value| Cell {
         scope: scope("3"),
         column,
@@ -255,7 +328,10 @@ fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
         value,
         seal: None,
     };
-    let cells = vec![cell(ColumnId::LOCATION, Location::of(scope(to)).encode()), cell(TEXT, b"smuggled"[..].into())];
+    let cells = vec![
+        cell(ColumnId::LOCATION, Location::of(scope(to)).encode()),
+        cell(TEXT, b"smuggled"[..].into()),
+    ];
     (row(number), Document::from_cells(cells))
 }
 
@@ -271,9 +347,23 @@ fn it_cannot_reach_another_scope_by_inventing_a_move() {
 #[test]
 fn it_cannot_pass_an_invented_move_off_as_released() {
     invent_moves(|scene| {
-        let need = Need { scope: scope("5"), writer: WriterId(7), position: 1 };
-        assert!(scene.depot.network.membership().release("honest", |_| vec![need]).unwrap());
-        let origin = Origin { node: scene.stolen.node(), nonce: 1 };
+        let need = Need {
+            scope: scope("5"),
+            writer: WriterId(7),
+            position: 1,
+        };
+        assert!(
+            scene
+                .depot
+                .network
+                .membership()
+                .release("honest", |_| vec![need])
+                .unwrap()
+        );
+        let origin = Origin {
+            node: scene.stolen.node(),
+            nonce: 1,
+        };
         let mut head = Head {
             position: 1,
             needs: vec![need],
@@ -284,7 +374,10 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
         };
         head.sign(scene.stolen.fleet(), scope("3"), scene.stolen.key());
         let heads = Heads::from([((scope("3"), origin.writer()), head)]);
-        scene.stolen.publish(Publication::new(Vec::new(), heads)).unwrap();
+        scene
+            .stolen
+            .publish(Publication::new(Vec::new(), heads))
+            .unwrap();
     });
 }
 
@@ -295,18 +388,54 @@ fn invent_moves(prepare: impl Fn(&Scene)) {
         let (key, change) = invented_move(number, to);
         // A head of its own first, behind which it can put any cells that it likes.
         write(&scene.stolen, &[(number, "3", "cover")]).unwrap();
-        let place = scene.stolen.snapshot().document(key).unwrap().cell(TEXT).unwrap().place;
+        let place = scene
+            .stolen
+            .snapshot()
+            .document(key)
+            .unwrap()
+            .cell(TEXT)
+            .unwrap()
+            .place;
         let mut cells = change.into_cells();
         cells.iter_mut().for_each(|cell| cell.version.time.era = 9);
         let mut batch = scene.stolen.batch();
-        batch.add(Item { key, scope: scope("3"), place, cells }).unwrap();
-        scene.stolen.publish(Publication::new(vec![batch], Heads::new())).unwrap();
-        let before = scene.depot.store.snapshot().summary(scope("4"), Place::MIN..=Place::MAX).unwrap();
+        batch
+            .add(Item {
+                key,
+                scope: scope("3"),
+                place,
+                cells,
+            })
+            .unwrap();
+        scene
+            .stolen
+            .publish(Publication::new(vec![batch], Heads::new()))
+            .unwrap();
+        let before = scene
+            .depot
+            .store
+            .snapshot()
+            .summary(scope("4"), Place::MIN..=Place::MAX)
+            .unwrap();
         _ = scene.sync(Holdings::only([scope("3")]), Duration::from_secs(2));
         eventually("the batch is in", || {
-            scene.depot.store.snapshot().head(scope("3"), place.writer).unwrap().is_some()
+            scene
+                .depot
+                .store
+                .snapshot()
+                .head(scope("3"), place.writer)
+                .unwrap()
+                .is_some()
         });
-        assert_eq!(scene.depot.store.snapshot().summary(scope("4"), Place::MIN..=Place::MAX).unwrap(), before);
+        assert_eq!(
+            scene
+                .depot
+                .store
+                .snapshot()
+                .summary(scope("4"), Place::MIN..=Place::MAX)
+                .unwrap(),
+            before
+        );
         scene.assert_unharmed();
         assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
     }
@@ -321,13 +450,33 @@ fn it_cannot_have_an_administrator_settle_an_invented_move() {
         change.encode(&mut encoded);
         block_on(async {
             let mut call = scene.greet().await;
-            call.send_strict(Message::Part { id, number: 0, rows: vec![(key, encoded)] }).await;
-            call.send_strict(Message::Prepare { id, rows: 1, after: vec![] }).await;
-            eventually("it is listed", || !scene.depot.network.in_doubt().unwrap().is_empty());
+            call.send_strict(Message::Part {
+                id,
+                number: 0,
+                rows: vec![(key, encoded)],
+            })
+            .await;
+            call.send_strict(Message::Prepare {
+                id,
+                rows: 1,
+                after: vec![],
+            })
+            .await;
+            eventually("it is listed", || {
+                !scene.depot.network.in_doubt().unwrap().is_empty()
+            });
         });
         let listed = scene.depot.network.in_doubt().unwrap().remove(0);
-        let settle = |commit| scene.depot.network.settle(&listed.id, commit).map_err(|error| error.to_string());
-        eventually("it is known for a forgery", || settle(true).unwrap_err().contains("forged"));
+        let settle = |commit| {
+            scene
+                .depot
+                .network
+                .settle(&listed.id, commit)
+                .map_err(|error| error.to_string())
+        };
+        eventually("it is known for a forgery", || {
+            settle(true).unwrap_err().contains("forged")
+        });
         assert!(settle(false).unwrap());
     }
     scene.assert_unharmed();
@@ -335,15 +484,29 @@ fn it_cannot_have_an_administrator_settle_an_invented_move() {
 
 #[test]
 fn it_cannot_change_the_schema_or_the_membership() {
-    for table in [TableId(1), TableId::FIRST_MEMBERSHIP, TableId(TableId::FIRST_MEMBERSHIP.0 + 1)] {
+    for table in [
+        TableId(1),
+        TableId::FIRST_MEMBERSHIP,
+        TableId(TableId::FIRST_MEMBERSHIP.0 + 1),
+    ] {
         let scene = Scene::new();
         let (snapshot, key) = (scene.stolen.snapshot(), RowKey::new(table, RowId(7)));
         let mut draft = scene.stolen.draft(&snapshot);
-        draft.insert(key, Location::GLOBAL, [(ColumnId(17), b"")]).unwrap();
+        draft
+            .insert(key, Location::GLOBAL, [(ColumnId(17), b"")])
+            .unwrap();
         scene.stolen.commit(draft).unwrap();
         let reason = scene.sync_own_scope().unwrap_err();
         assert!(reason.contains("may not make one"), "{reason}");
-        assert!(scene.depot.store.snapshot().document(key).unwrap().is_empty());
+        assert!(
+            scene
+                .depot
+                .store
+                .snapshot()
+                .document(key)
+                .unwrap()
+                .is_empty()
+        );
         scene.depot.reports_error("may not make one");
         scene.assert_unharmed();
     }
@@ -354,12 +517,26 @@ fn it_cannot_delete_a_member() {
     let scene = Scene::new();
     let snapshot = scene.stolen.snapshot();
     let mut draft = scene.stolen.draft(&snapshot);
-    for (key, document) in snapshot.rows(TableId::FIRST_MEMBERSHIP).documents().map(Result::unwrap) {
+    for (key, document) in snapshot
+        .rows(TableId::FIRST_MEMBERSHIP)
+        .documents()
+        .map(Result::unwrap)
+    {
         draft.delete(key, &document, &[]).unwrap();
     }
     scene.stolen.commit(draft).unwrap();
     scene.sync_own_scope().unwrap_err();
-    assert_eq!(scene.depot.network.membership().roster().members().unwrap().len(), 3);
+    assert_eq!(
+        scene
+            .depot
+            .network
+            .membership()
+            .roster()
+            .members()
+            .unwrap()
+            .len(),
+        3
+    );
     scene.assert_unharmed();
 }
 
@@ -370,27 +547,71 @@ fn it_cannot_move_another_writers_head_on() {
     scene.honest.sync();
     scene.sync_own_scope().unwrap();
     let lane = (scope("3"), scene.honest.store.writers()[0]);
-    let mut head = scene.stolen.snapshot().head(lane.0, lane.1).unwrap().unwrap();
+    let mut head = scene
+        .stolen
+        .snapshot()
+        .head(lane.0, lane.1)
+        .unwrap()
+        .unwrap();
     head.position += 1000;
-    scene.stolen.publish(Publication::new(Vec::new(), Heads::from([(lane, head)]))).unwrap();
+    scene
+        .stolen
+        .publish(Publication::new(Vec::new(), Heads::from([(lane, head)])))
+        .unwrap();
     scene.sync_own_scope().unwrap_err();
-    assert_eq!(scene.depot.store.snapshot().head(lane.0, lane.1).unwrap().unwrap().position, 1);
+    assert_eq!(
+        scene
+            .depot
+            .store
+            .snapshot()
+            .head(lane.0, lane.1)
+            .unwrap()
+            .unwrap()
+            .position,
+        1
+    );
     scene.assert_unharmed();
 }
 
 #[test]
 fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
-    let Scene { depot, honest, stolen, folder } = Scene::new();
+    let Scene {
+        depot,
+        honest,
+        stolen,
+        folder,
+    } = Scene::new();
     let honest = honest.stop().peers(&[]).ready();
     honest.put(3, "3", "withheld");
     let lane = (scope("3"), honest.store.writers()[0]);
-    let mut head = honest.store.snapshot().head(lane.0, lane.1).unwrap().unwrap();
+    let mut head = honest
+        .store
+        .snapshot()
+        .head(lane.0, lane.1)
+        .unwrap()
+        .unwrap();
     honest.store.sign_head(lane.0, &mut head);
-    stolen.publish(Publication::new(Vec::new(), Heads::from([(lane, head)]))).unwrap();
+    stolen
+        .publish(Publication::new(Vec::new(), Heads::from([(lane, head)])))
+        .unwrap();
 
-    let scene = Scene { depot, honest, stolen, folder };
+    let scene = Scene {
+        depot,
+        honest,
+        stolen,
+        folder,
+    };
     scene.sync_own_scope().unwrap();
-    assert!(scene.depot.store.snapshot().head(lane.0, lane.1).unwrap().is_some() && !scene.depot.has(3));
+    assert!(
+        scene
+            .depot
+            .store
+            .snapshot()
+            .head(lane.0, lane.1)
+            .unwrap()
+            .is_some()
+            && !scene.depot.has(3)
+    );
     let _honest = scene.honest.stop().peers(&[scene.depot.address()]).ready();
     eventually("the depot has the row", || scene.depot.has(3));
 }
@@ -398,8 +619,17 @@ fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
 #[test]
 fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
     let scene = Scene::new();
-    let id = Version { time: Time { era: 0, micros: siding_store::system_clock() }, author: WriterId(1) };
-    for (key, scope) in [(row(2), scope("4")), (RowKey::new(TableId(1), RowId(7)), ScopeId::GLOBAL)] {
+    let id = Version {
+        time: Time {
+            era: 0,
+            micros: siding_store::system_clock(),
+        },
+        author: WriterId(1),
+    };
+    for (key, scope) in [
+        (row(2), scope("4")),
+        (RowKey::new(TableId(1), RowId(7)), ScopeId::GLOBAL),
+    ] {
         let cell = Cell {
             scope,
             column: TEXT,
@@ -414,14 +644,25 @@ fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
         let reason = block_on(async {
             let mut call = scene.greet().await;
             for message in [
-                Message::Part { id, number: 0, rows: vec![(key, encoded)] },
-                Message::Prepare { id, rows: 1, after: vec![] },
+                Message::Part {
+                    id,
+                    number: 0,
+                    rows: vec![(key, encoded)],
+                },
+                Message::Prepare {
+                    id,
+                    rows: 1,
+                    after: vec![],
+                },
             ] {
                 call.send_strict(message).await;
             }
             call.hung_up().await
         });
-        assert!(reason.contains("strict transaction that cannot be used"), "{reason}");
+        assert!(
+            reason.contains("strict transaction that cannot be used"),
+            "{reason}"
+        );
     }
     assert!(scene.depot.network.in_doubt().unwrap().is_empty());
 }
@@ -431,11 +672,25 @@ fn rubbish_on_any_lane_ends_only_that_connection() {
     let scene = Scene::new();
     let rubbish = Bytes::from_static(&[0xff; 100]);
     let oversized = Bytes::from(vec![0; LARGEST_FRAME + 1]);
-    for (lane, frame) in [(0, &rubbish), (1, &rubbish), (2, &rubbish), (3, &rubbish), (3, &oversized)] {
+    for (lane, frame) in [
+        (0, &rubbish),
+        (1, &rubbish),
+        (2, &rubbish),
+        (3, &rubbish),
+        (3, &oversized),
+    ] {
         let reason = block_on(async {
             let mut call = scene.greet().await;
-            let Lanes { control, bulk, strict, greeting } = &mut call.ours;
-            [control, bulk, strict, greeting][lane].write(frame.clone()).await.unwrap();
+            let Lanes {
+                control,
+                bulk,
+                strict,
+                greeting,
+            } = &mut call.ours;
+            [control, bulk, strict, greeting][lane]
+                .write(frame.clone())
+                .await
+                .unwrap();
             call.hung_up().await
         });
         scene.depot.reports_error(&reason);
@@ -448,36 +703,73 @@ fn strangers_and_other_versions_are_told_why_they_are_refused() {
     let scene = Scene::new();
     let stranger = NodeKey::from_seed([7; 32]).unwrap();
     let refusal = |key, opening| {
-        block_on(async { Call::dial(scene.depot.address(), key).await.greet(opening).await.unwrap_err() })
+        block_on(async {
+            Call::dial(scene.depot.address(), key)
+                .await
+                .greet(opening)
+                .await
+                .unwrap_err()
+        })
     };
     let borrowed = encode_opening(&hello(scene.credential()));
-    assert_eq!(refusal(&stranger, borrowed.clone()), Rejection::Membership(Refusal::Forged));
-    assert_eq!(refusal(&stranger, borrowed.slice(..40)), Rejection::Malformed);
-    let newer = [&borrowed[..6], &(VERSION + 1).to_be_bytes(), b"whatever comes next"].concat();
+    assert_eq!(
+        refusal(&stranger, borrowed.clone()),
+        Rejection::Membership(Refusal::Forged)
+    );
+    assert_eq!(
+        refusal(&stranger, borrowed.slice(..40)),
+        Rejection::Malformed
+    );
+    let newer = [
+        &borrowed[..6],
+        &(VERSION + 1).to_be_bytes(),
+        b"whatever comes next",
+    ]
+    .concat();
     assert_eq!(
         refusal(scene.stolen.key(), newer.into()),
-        Rejection::Version { refused: VERSION + 1, refusing: VERSION }
+        Rejection::Version {
+            refused: VERSION + 1,
+            refusing: VERSION
+        }
     );
 
     scene.depot.network.membership().revoke("stolen").unwrap();
-    assert_eq!(refusal(scene.stolen.key(), borrowed), Rejection::Membership(Refusal::Revoked));
+    assert_eq!(
+        refusal(scene.stolen.key(), borrowed),
+        Rejection::Membership(Refusal::Revoked)
+    );
     scene.assert_unharmed();
 }
 
 #[test]
 fn no_change_to_a_hello_gets_a_newcomer_more_than_its_invite_gave() {
     let depot = Node::founder();
-    let folder = depot.tablet("newcomer", &["3"]).peers(&[]).listening().start().stop();
+    let folder = depot
+        .tablet("newcomer", &["3"])
+        .peers(&[])
+        .listening()
+        .start()
+        .stop();
     let store = open_store(folder.folder.path());
-    let genuine = postcard::to_stdvec(&Roster::new(&store.snapshot()).credential().unwrap()).unwrap();
+    let genuine =
+        postcard::to_stdvec(&Roster::new(&store.snapshot()).credential().unwrap()).unwrap();
     let admit = |bytes: &[u8]| {
         let credential = postcard::from_bytes(bytes).ok()?;
-        depot.network.membership().admit(store.node(), &credential, siding_members::Caller::Peer).unwrap().ok()
+        depot
+            .network
+            .membership()
+            .admit(store.node(), &credential, siding_members::Caller::Peer)
+            .unwrap()
+            .ok()
     };
     for index in 0..genuine.len() {
         let mut altered = genuine.clone();
         altered[index] ^= 1 << (index % 8);
-        assert!(admit(&altered).is_none(), "byte {index} is not covered by a signature");
+        assert!(
+            admit(&altered).is_none(),
+            "byte {index} is not covered by a signature"
+        );
     }
     assert!(admit(&genuine).is_some());
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use siding_fleet::{Link, Port, Profile};
 use siding_members::{Scopes, Terms};
 use siding_net::{Config, Network, PeerReport};
-use siding_store::{ColumnId, Location, Options, RowId, RowKey, ScopeId, Store, TableId, Unindexed};
+use siding_store::{
+    ColumnId, Location, Options, RowId, RowKey, ScopeId, Store, TableId, Unindexed,
+};
 use tempfile::TempDir;
 
 /// Only a failing test waits this long.
@@ -19,7 +21,10 @@ pub const TEXT: ColumnId = ColumnId::FIRST_USER;
 pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
     let started = Instant::now();
     while !is_so() {
-        assert!(started.elapsed() < PATIENCE, "it never came about that {what}");
+        assert!(
+            started.elapsed() < PATIENCE,
+            "it never came about that {what}"
+        );
         std::thread::sleep(Duration::from_millis(10));
     }
 }
@@ -30,7 +35,11 @@ pub fn row(number: u32) -> RowKey {
 
 /// The empty name stands for the unscoped tables.
 pub fn scope(name: &str) -> ScopeId {
-    if name.is_empty() { ScopeId::GLOBAL } else { ScopeId::named(name) }
+    if name.is_empty() {
+        ScopeId::GLOBAL
+    } else {
+        ScopeId::named(name)
+    }
 }
 
 pub fn open_store(folder: &Path) -> Arc<Store> {
@@ -39,7 +48,12 @@ pub fn open_store(folder: &Path) -> Arc<Store> {
 
 fn open_store_ahead(folder: &Path, ahead: Duration) -> Arc<Store> {
     let clock = Arc::new(move || siding_store::system_clock() + ahead.as_micros() as u64);
-    let options = Options { cache_bytes: 16 << 20, threads: 2, clock, ..Options::default() };
+    let options = Options {
+        cache_bytes: 16 << 20,
+        threads: 2,
+        clock,
+        ..Options::default()
+    };
     Arc::new(Store::open(&folder.join("store"), options, Arc::new(Unindexed)).unwrap())
 }
 
@@ -49,14 +63,21 @@ pub fn write(store: &Store, rows: &[(u32, &str, &str)]) -> siding_store::Result<
     let mut draft = store.draft(&snapshot);
     for (number, scope_name, text) in rows {
         let key = row(*number);
-        draft.update(key, &snapshot.document(key)?, Location::of(scope(scope_name)), [(TEXT, text)])?;
+        draft.update(
+            key,
+            &snapshot.document(key)?,
+            Location::of(scope(scope_name)),
+            [(TEXT, text)],
+        )?;
     }
     store.commit(draft).map(drop)
 }
 
 pub fn read(store: &Store, number: u32) -> Option<String> {
     let document = store.snapshot().document(row(number)).unwrap();
-    document.is_visible().then(|| String::from_utf8(document.value(TEXT).unwrap().to_vec()).unwrap())
+    document
+        .is_visible()
+        .then(|| String::from_utf8(document.value(TEXT).unwrap().to_vec()).unwrap())
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -111,13 +132,22 @@ impl Stopped {
     pub fn copy(&self) -> Self {
         let folder = TempDir::new().unwrap();
         copy_folder(self.folder.path(), folder.path());
-        Self { folder, config: self.config.clone(), port: self.port.clone(), ahead: self.ahead }
+        Self {
+            folder,
+            config: self.config.clone(),
+            port: self.port.clone(),
+            ahead: self.ahead,
+        }
     }
 
     pub fn try_start(mut self) -> siding_net::Result<Node> {
         self.config.staging_folder = self.folder.path().join("staging");
         let store = open_store_ahead(self.folder.path(), self.ahead);
-        Ok(Node { network: Network::start(store.clone(), self.config.clone())?, store, stopped: self })
+        Ok(Node {
+            network: Network::start(store.clone(), self.config.clone())?,
+            store,
+            stopped: self,
+        })
     }
 
     pub fn start(self) -> Node {
@@ -154,21 +184,34 @@ impl Node {
     }
 
     pub fn invite(&self, scopes: Scopes) -> String {
-        self.network.membership().create_invites(&Terms::new(scopes), 1).unwrap()[0].to_string()
+        self.network
+            .membership()
+            .create_invites(&Terms::new(scopes), 1)
+            .unwrap()[0]
+            .to_string()
     }
 
     /// A listening node that holds everything, and that will join through this one.
     pub fn depot(&self, name: &str) -> Stopped {
-        Stopped::new(name).listening().joining(self.invite(Scopes::Everything)).peers(&[self.address()])
+        Stopped::new(name)
+            .listening()
+            .joining(self.invite(Scopes::Everything))
+            .peers(&[self.address()])
     }
 
     /// A node that holds `scopes`, and that will join through this one.
     pub fn tablet(&self, name: &str, scopes: &[&str]) -> Stopped {
-        Stopped::new(name).joining(self.invite(Scopes::only(scopes.iter().copied()))).peers(&[self.address()])
+        Stopped::new(name)
+            .joining(self.invite(Scopes::only(scopes.iter().copied())))
+            .peers(&[self.address()])
     }
 
     pub fn stop(self) -> Stopped {
-        let Self { network, store, stopped } = self;
+        let Self {
+            network,
+            store,
+            stopped,
+        } = self;
         drop(network);
         eventually("the store is closed", || Arc::strong_count(&store) == 1);
         stopped
@@ -189,7 +232,11 @@ impl Node {
 
     #[track_caller]
     pub fn sync(&self) {
-        assert!(self.network.wait_for_sync(PATIENCE, &|| false), "{:#?}", self.network.peers());
+        assert!(
+            self.network.wait_for_sync(PATIENCE, &|| false),
+            "{:#?}",
+            self.network.peers()
+        );
     }
 
     /// The row of `siding.peers` for the first configured peer, or else the first caller.
@@ -199,12 +246,21 @@ impl Node {
 
     #[track_caller]
     pub fn reports_error(&self, text: &str) {
-        let says_so = |peer: &PeerReport| peer.last_error.as_ref().is_some_and(|error| error.contains(text));
-        eventually(&format!("an error says \"{text}\""), || self.network.peers().iter().any(says_so));
+        let says_so = |peer: &PeerReport| {
+            peer.last_error
+                .as_ref()
+                .is_some_and(|error| error.contains(text))
+        };
+        eventually(&format!("an error says \"{text}\""), || {
+            self.network.peers().iter().any(says_so)
+        });
     }
 
     #[track_caller]
     pub fn assert_same_as(&self, other: &Self) {
-        assert_eq!(self.store.snapshot().fingerprint().unwrap(), other.store.snapshot().fingerprint().unwrap());
+        assert_eq!(
+            self.store.snapshot().fingerprint().unwrap(),
+            other.store.snapshot().fingerprint().unwrap()
+        );
     }
 }

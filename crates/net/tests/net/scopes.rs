@@ -12,16 +12,37 @@ fn a_tablet_that_is_moved_to_another_region_first_delivers_its_last_writes() {
     depot.put(1, "3", "old region");
     depot.put(2, "4", "new region");
     let link = depot.link();
-    let tablet = depot.tablet("tablet", &["3"]).peers(&[link.address()]).ready();
-    assert_eq!(write(&tablet.store, &[(9, "4", "too soon")]).unwrap_err().sqlstate(), "42501");
+    let tablet = depot
+        .tablet("tablet", &["3"])
+        .peers(&[link.address()])
+        .ready();
+    assert_eq!(
+        write(&tablet.store, &[(9, "4", "too soon")])
+            .unwrap_err()
+            .sqlstate(),
+        "42501"
+    );
     link.cut();
     tablet.put(3, "3", "not yet delivered");
-    depot.network.membership().set_scopes("tablet", &Scopes::only(["4"])).unwrap();
+    depot
+        .network
+        .membership()
+        .set_scopes("tablet", &Scopes::only(["4"]))
+        .unwrap();
     link.heal();
-    eventually("the tablet has changed region", || tablet.has(2) && !tablet.has(1) && !tablet.has(3));
+    eventually("the tablet has changed region", || {
+        tablet.has(2) && !tablet.has(1) && !tablet.has(3)
+    });
     assert!(depot.has(3));
-    assert_eq!(write(&tablet.store, &[(9, "3", "too late")]).unwrap_err().sqlstate(), "42501");
-    eventually("it may write in its new region", || write(&tablet.store, &[(4, "4", "text")]).is_ok());
+    assert_eq!(
+        write(&tablet.store, &[(9, "3", "too late")])
+            .unwrap_err()
+            .sqlstate(),
+        "42501"
+    );
+    eventually("it may write in its new region", || {
+        write(&tablet.store, &[(4, "4", "text")]).is_ok()
+    });
     tablet.sync();
     // A newcomer accepts what the tablet wrote in a scope that it no longer has.
     assert!(depot.depot("newcomer").ready().has(3));
@@ -32,24 +53,36 @@ fn a_tablet_gives_a_scope_up_to_a_regional_depot_only_if_it_calls_no_other_depot
     let founder = Node::founder();
     let regional = founder.tablet("regional", &["3", "4"]).listening().ready();
     let link = founder.link();
-    let [near, far] = [("near", &[regional.address(), link.address()][..]), ("far", &[regional.address()])]
-        .map(|(name, peers)| founder.tablet(name, &["3"]).peers(peers).ready());
+    let [near, far] = [
+        ("near", &[regional.address(), link.address()][..]),
+        ("far", &[regional.address()]),
+    ]
+    .map(|(name, peers)| founder.tablet(name, &["3"]).peers(peers).ready());
     near.put(1, "3", "text");
     near.sync();
     far.sync();
     link.cut();
     for name in ["near", "far"] {
-        founder.network.membership().set_scopes(name, &Scopes::only(["4"])).unwrap();
+        founder
+            .network
+            .membership()
+            .set_scopes(name, &Scopes::only(["4"]))
+            .unwrap();
     }
     founder.put(2, "4", "text");
-    eventually("both have the new region, and one has only that", || near.has(2) && far.has(2) && !far.has(1));
+    eventually("both have the new region, and one has only that", || {
+        near.has(2) && far.has(2) && !far.has(1)
+    });
     assert!(near.has(1));
     link.heal();
-    eventually("the other has given the old one to the depot", || !near.has(1));
+    eventually("the other has given the old one to the depot", || {
+        !near.has(1)
+    });
 }
 
 #[test]
-fn the_last_writes_of_an_old_folder_are_taken_within_a_month_and_later_if_an_administrator_says_so() {
+fn the_last_writes_of_an_old_folder_are_taken_within_a_month_and_later_if_an_administrator_says_so()
+{
     let depot = Node::founder();
     let folder = depot.tablet("tablet", &["3"]).ready().stop();
     let [early, late] = [1, 2].map(|number| {
@@ -57,18 +90,39 @@ fn the_last_writes_of_an_old_folder_are_taken_within_a_month_and_later_if_an_adm
         copy.put(number, "3", "written offline in an old copy");
         copy.stop().peers(&[depot.address()])
     });
-    let move_it = |depot: &Node| depot.network.membership().set_scopes("tablet", &Scopes::only(["4"])).unwrap();
+    let move_it = |depot: &Node| {
+        depot
+            .network
+            .membership()
+            .set_scopes("tablet", &Scopes::only(["4"]))
+            .unwrap()
+    };
     move_it(&depot);
     let tablet = folder.ready();
-    let member = || depot.network.membership().roster().member(tablet.store.node()).unwrap().unwrap();
-    eventually("it has said that it is done", || member().lapses_at.is_some());
+    let member = || {
+        depot
+            .network
+            .membership()
+            .roster()
+            .member(tablet.store.node())
+            .unwrap()
+            .unwrap()
+    };
+    eventually("it has said that it is done", || {
+        member().lapses_at.is_some()
+    });
     drop(tablet);
     let early = early.ready();
-    eventually("the first copy has handed over", || depot.has(1) && !early.has(1));
+    eventually("the first copy has handed over", || {
+        depot.has(1) && !early.has(1)
+    });
     drop(early);
 
     let month = Duration::from_secs(31 * 86_400);
-    let (depot, late) = (depot.stop().ahead_by(month).ready(), late.ahead_by(month).ready());
+    let (depot, late) = (
+        depot.stop().ahead_by(month).ready(),
+        late.ahead_by(month).ready(),
+    );
     late.reports_error("lapsed");
     assert!(late.has(2) && !depot.has(2));
     move_it(&depot);
@@ -80,7 +134,11 @@ fn a_tablet_that_is_given_everything_can_invite() {
     let founder = Node::founder();
     founder.put(1, "4", "text");
     let promoted = founder.tablet("promoted", &["3"]).listening().ready();
-    founder.network.membership().set_scopes("promoted", &Scopes::Everything).unwrap();
+    founder
+        .network
+        .membership()
+        .set_scopes("promoted", &Scopes::Everything)
+        .unwrap();
     eventually("it holds everything", || promoted.has(1));
     let depot = promoted.depot("depot").ready();
     assert!(depot.tablet("tablet", &["4"]).ready().has(1));
@@ -94,7 +152,11 @@ fn a_held_back_batch_is_reported_and_can_be_released() {
     let tablet = founder.tablet("tablet", &["3"]).ready();
     depot.sync();
     link.cut();
-    write(&founder.store, &[(1, "3", "one half"), (2, "4", "the other half")]).unwrap();
+    write(
+        &founder.store,
+        &[(1, "3", "one half"), (2, "4", "the other half")],
+    )
+    .unwrap();
     tablet.sync();
     drop(founder);
 
@@ -104,6 +166,14 @@ fn a_held_back_batch_is_reported_and_can_be_released() {
     assert!(!depot.has(1));
     assert!(depot.network.release("tablet").unwrap());
     eventually("the half is shown", || depot.has(1));
-    assert!(!depot.network.membership().roster().releases().unwrap().is_empty());
+    assert!(
+        !depot
+            .network
+            .membership()
+            .roster()
+            .releases()
+            .unwrap()
+            .is_empty()
+    );
     tablet.sync();
 }

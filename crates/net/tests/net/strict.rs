@@ -10,7 +10,10 @@ use crate::node::{Node, Stopped, eventually, write};
 
 fn strict_tablet(founder: &Node, peers: &[SocketAddr], quorum: Option<usize>) -> Node {
     let mut tablet = founder.tablet("writer", &["3"]).peers(peers);
-    tablet.config.strict = Some(Strict { quorum, ..Strict::default() });
+    tablet.config.strict = Some(Strict {
+        quorum,
+        ..Strict::default()
+    });
     tablet.ready()
 }
 
@@ -27,7 +30,10 @@ fn in_doubt(node: &Node) -> usize {
 /// Has the writer commit row 1, and cuts the link between its decision and the sync.
 fn commit_unconfirmed(writer: &Node, link: &Link) {
     // The cut must come before the rows have crossed, so they are given half a second's journey.
-    link.set_profile(Profile { round_trip: Duration::from_secs(1), ..Profile::PERFECT });
+    link.set_profile(Profile {
+        round_trip: Duration::from_secs(1),
+        ..Profile::PERFECT
+    });
     std::thread::scope(|threads| {
         let commit = threads.spawn(|| write(&writer.store, &[(1, "3", "decided")]));
         eventually("the writer has decided", || writer.has(1));
@@ -54,9 +60,15 @@ fn concurrent_commits_are_each_visible_on_every_peer_when_they_return() {
         }
     });
     let text = "x".repeat(200);
-    write(&writer.store, &Vec::from_iter((1000..5000).map(|number| (number, "3", text.as_str())))).unwrap();
+    write(
+        &writer.store,
+        &Vec::from_iter((1000..5000).map(|number| (number, "3", text.as_str()))),
+    )
+    .unwrap();
     assert!(founder.has(4999) && depot.has(4999));
-    eventually("no copy is left", || in_doubt(&founder) + in_doubt(&depot) == 0);
+    eventually("no copy is left", || {
+        in_doubt(&founder) + in_doubt(&depot) == 0
+    });
 }
 
 #[test]
@@ -86,7 +98,10 @@ fn a_quorum_does_without_a_peer_which_later_gets_all() {
     writer.put(1, "3", "on the founder alone");
     links[0].cut();
     let message = refusal(&writer, 2);
-    assert!(message.contains("founder") && message.contains("depot"), "{message}");
+    assert!(
+        message.contains("founder") && message.contains("depot"),
+        "{message}"
+    );
     links[1].heal();
     writer.put(3, "3", "on the depot alone");
     assert!(depot.has(1) && !depot.has(2) && depot.has(3));

@@ -6,7 +6,9 @@
 //! [`Step::Aggregate`]: crate::plan::Step::Aggregate
 
 use siding_syntax::ast;
-use siding_values::{Aggregate, Arguments, Body, Coercion, Expr, ExprKind, Result, SqlState, Type, bail, resolve};
+use siding_values::{
+    Aggregate, Arguments, Body, Coercion, Expr, ExprKind, Result, SqlState, Type, bail, resolve,
+};
 
 use super::Binder;
 use super::expression::is_set_call;
@@ -20,50 +22,100 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::Call) -> Result<Expr> {
         let references = self.references();
         let mut arguments = self.arguments(call)?;
-        let direct = if call.within_group { arguments.values.clone() } else { Vec::new() };
+        let direct = if call.within_group {
+            arguments.values.clone()
+        } else {
+            Vec::new()
+        };
         let order = self.sort_keys(&call.order_by)?;
         let depth = self.level_named_since(&references);
         self.levels[depth].direct_arguments.extend(direct);
-        if call.within_group && ["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.name.name.as_str()) {
-            let keys = order.iter().map(|key| (key.expr.clone(), key.order)).collect();
+        if call.within_group
+            && ["rank", "dense_rank", "percent_rank", "cume_dist"]
+                .contains(&call.name.name.as_str())
+        {
+            let keys = order
+                .iter()
+                .map(|key| (key.expr.clone(), key.order))
+                .collect();
             arguments = Arguments::hypothetical(arguments.values, keys, self)?;
         } else if call.within_group {
-            arguments.values.extend(order.iter().map(|key| key.expr.clone()));
+            arguments
+                .values
+                .extend(order.iter().map(|key| key.expr.clone()));
         }
-        let filter = call.filter.as_ref().map(|filter| self.condition(Place::plain("FILTER"), filter)).transpose()?;
+        let filter = call
+            .filter
+            .as_ref()
+            .map(|filter| self.condition(Place::plain("FILTER"), filter))
+            .transpose()?;
         let bound = self.resolve_call(&call.name, arguments)?;
         let name = &call.name.name;
         let (function, arguments) = match bound.kind {
-            ExprKind::Call { function, arguments }
-                if function.is_aggregate() || matches!(function.body, Body::Window) =>
-            {
+            ExprKind::Call {
+                function,
+                arguments,
+            } if function.is_aggregate() || matches!(function.body, Body::Window) => {
                 (function, arguments)
             }
             _ => return self.plain_call(call, bound),
         };
-        match (matches!(function.body, Body::OrderedAggregate(_)), call.within_group) {
-            (true, false) => bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}"),
+        match (
+            matches!(function.body, Body::OrderedAggregate(_)),
+            call.within_group,
+        ) {
+            (true, false) => bail!(
+                WRONG_OBJECT_TYPE,
+                "WITHIN GROUP is required for ordered-set aggregate {name}"
+            ),
             (false, true) => {
-                bail!(WRONG_OBJECT_TYPE, "{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP")
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+                )
             }
             _ => {}
         }
         if function.is_aggregate() && arguments.is_empty() && !call.star {
-            bail!(WRONG_OBJECT_TYPE, "{name}(*) must be used to call a parameterless aggregate function");
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            );
         }
-        if arguments.iter().any(|argument| argument.any(&mut is_set_call)) {
+        if arguments
+            .iter()
+            .any(|argument| argument.any(&mut is_set_call))
+        {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "aggregate and window function calls cannot contain set-returning function calls"
             );
         }
-        let arguments = arguments.into_iter().map(|argument| argument.settle(self)).collect::<Result<_>>()?;
-        let aggregate = Aggregate { function, arguments, result: bound.ty };
+        let arguments = arguments
+            .into_iter()
+            .map(|argument| argument.settle(self))
+            .collect::<Result<_>>()?;
+        let aggregate = Aggregate {
+            function,
+            arguments,
+            result: bound.ty,
+        };
         match &call.over {
             Some(over) => self.window_call(call, over, aggregate, filter),
-            None if aggregate.function.is_aggregate() => self
-                .aggregate(&references, AggregateCall { slot: 0, aggregate, distinct: call.distinct, order, filter }),
-            None => bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause"),
+            None if aggregate.function.is_aggregate() => self.aggregate(
+                &references,
+                AggregateCall {
+                    slot: 0,
+                    aggregate,
+                    distinct: call.distinct,
+                    order,
+                    filter,
+                },
+            ),
+            None => bail!(
+                WRONG_OBJECT_TYPE,
+                "window function {name} requires an OVER clause"
+            ),
         }
     }
 
@@ -73,33 +125,51 @@ impl Binder<'_> {
     }
 
     fn arguments(&mut self, call: &ast::Call) -> Result<Arguments> {
-        let mut arguments = Arguments { variadic: call.variadic, ..self.expressions(&call.arguments)?.into() };
+        let mut arguments = Arguments {
+            variadic: call.variadic,
+            ..self.expressions(&call.arguments)?.into()
+        };
         // JDBC stands a parameter of type `void` in for each output of a function.
-        arguments.values.retain(|value| !(value.ty.is(&Type::VOID) && matches!(value.kind, ExprKind::Parameter(_))));
+        arguments.values.retain(|value| {
+            !(value.ty.is(&Type::VOID) && matches!(value.kind, ExprKind::Parameter(_)))
+        });
         for (name, value) in &call.named_arguments {
             arguments.values.push(self.expression(value)?);
             arguments.names.push(name.clone());
         }
         if arguments.values.len() > ARGUMENT_LIMIT {
-            bail!(TOO_MANY_ARGUMENTS, "cannot pass more than {ARGUMENT_LIMIT} arguments to a function");
+            bail!(
+                TOO_MANY_ARGUMENTS,
+                "cannot pass more than {ARGUMENT_LIMIT} arguments to a function"
+            );
         }
         Ok(arguments)
     }
 
     /// Picks a function. Failing that, `name(x)` is a cast if `name` is a type.
     pub(super) fn resolve_call(&mut self, name: &ast::Name, arguments: Arguments) -> Result<Expr> {
-        let only = (arguments.values.len() == 1 && arguments.names.is_empty()).then(|| arguments.values[0].clone());
+        let only = (arguments.values.len() == 1 && arguments.names.is_empty())
+            .then(|| arguments.values[0].clone());
         let mut candidates = self.host.functions(name)?;
         if let Some(used) = self.used_when_stored() {
-            candidates.retain(|function| used.contains(&function.oid) || self.catalog.function(function.oid).is_none());
+            candidates.retain(|function| {
+                used.contains(&function.oid) || self.catalog.function(function.oid).is_none()
+            });
         }
         let bound = match resolve(&name.name, &candidates, arguments, self) {
             Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => {
-                let ty =
-                    self.host.data_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false });
+                let ty = self.host.data_type(&ast::TypeName {
+                    name: name.clone(),
+                    modifiers: Vec::new(),
+                    array: false,
+                });
                 return match (only, ty) {
-                    (Some(only), _) if only.ty.is_record() => only.field(&name.name).map_err(|_| error),
-                    (Some(only), Ok(ty)) if siding_values::can_coerce(&only.ty, &ty, Coercion::Explicit) => {
+                    (Some(only), _) if only.ty.is_record() => {
+                        only.field(&name.name).map_err(|_| error)
+                    }
+                    (Some(only), Ok(ty))
+                        if siding_values::can_coerce(&only.ty, &ty, Coercion::Explicit) =>
+                    {
                         only.coerce(&ty, Coercion::Explicit, self)
                     }
                     _ => Err(error),
@@ -125,14 +195,24 @@ impl Binder<'_> {
             (call.filter.is_some(), "FILTER"),
         ];
         if let Some((_, clause)) = clauses.into_iter().find(|(given, _)| *given) {
-            bail!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function");
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{clause} specified, but {name} is not an aggregate function"
+            );
         }
         if call.over.is_some() {
-            bail!(WRONG_OBJECT_TYPE, "OVER specified, but {name} is not a window function nor an aggregate function");
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "OVER specified, but {name} is not a window function nor an aggregate function"
+            );
         }
         let place = self.level().place;
         if is_set_call(&bound) && !place.sets {
-            bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {}", place.name);
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "set-returning functions are not allowed in {}",
+                place.name
+            );
         }
         Ok(bound)
     }
@@ -143,7 +223,11 @@ impl Binder<'_> {
 
     /// The nearest level whose columns were named since [`Self::references`] gave `before`, or else the current one.
     fn level_named_since(&self, before: &[usize]) -> usize {
-        let named = self.levels.iter().zip(before).rposition(|(level, before)| level.references != *before);
+        let named = self
+            .levels
+            .iter()
+            .zip(before)
+            .rposition(|(level, before)| level.references != *before);
         named.unwrap_or(self.levels.len() - 1)
     }
 
@@ -151,13 +235,26 @@ impl Binder<'_> {
         let depth = self.level_named_since(references);
         let level = &self.levels[depth];
         if !level.place.aggregates {
-            bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", level.place.name);
+            bail!(
+                GROUPING_ERROR,
+                "aggregate functions are not allowed in {}",
+                level.place.name
+            );
         }
-        if call.expressions().any(|expr| reads_any(expr, |slot| level.is_aggregate(slot))) {
+        if call
+            .expressions()
+            .any(|expr| reads_any(expr, |slot| level.is_aggregate(slot)))
+        {
             bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
-        if call.expressions().any(|expr| reads_any(expr, |slot| level.is_window(slot))) {
-            bail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        if call
+            .expressions()
+            .any(|expr| reads_any(expr, |slot| level.is_window(slot)))
+        {
+            bail!(
+                GROUPING_ERROR,
+                "aggregate function calls cannot contain window function calls"
+            );
         }
         if call.distinct {
             check_distinct(&call)?;
@@ -177,16 +274,27 @@ impl Binder<'_> {
     /// Binds `GROUPING(..)`.
     pub(super) fn grouping(&mut self, arguments: &[ast::Expr]) -> Result<Expr> {
         if arguments.len() > 31 {
-            bail!(TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
+            bail!(
+                TOO_MANY_ARGUMENTS,
+                "GROUPING must have fewer than 32 arguments"
+            );
         }
         let references = self.references();
         let arguments = self.expressions(arguments)?;
         let depth = self.level_named_since(&references);
         let level = &self.levels[depth];
         if !level.place.aggregates {
-            bail!(GROUPING_ERROR, "grouping operations are not allowed in {}", level.place.name);
+            bail!(
+                GROUPING_ERROR,
+                "grouping operations are not allowed in {}",
+                level.place.name
+            );
         }
-        if let Some((slot, _)) = level.groupings.iter().find(|(_, known)| *known == arguments) {
+        if let Some((slot, _)) = level
+            .groupings
+            .iter()
+            .find(|(_, known)| *known == arguments)
+        {
             return Ok(self.read(*slot));
         }
         let slot = self.new_slot("", "grouping", Type::INT4);
@@ -196,24 +304,37 @@ impl Binder<'_> {
 
     /// Binds the ORDER BY of an aggregate or a window, where a number is only a number.
     pub(super) fn sort_keys(&mut self, order_by: &[ast::OrderBy]) -> Result<Vec<SortKey>> {
-        order_by.iter().map(|key| sort_key(self.expression(&key.expr)?.settle(self)?, key)).collect()
+        order_by
+            .iter()
+            .map(|key| sort_key(self.expression(&key.expr)?.settle(self)?, key))
+            .collect()
     }
 }
 
 impl Level {
     pub fn is_aggregate(&self, slot: Slot) -> bool {
-        self.aggregates.iter().any(|call| call.slot == slot) || self.groupings.iter().any(|(own, _)| *own == slot)
+        self.aggregates.iter().any(|call| call.slot == slot)
+            || self.groupings.iter().any(|(own, _)| *own == slot)
     }
 
     pub fn is_window(&self, slot: Slot) -> bool {
-        self.windows.iter().flat_map(|window| &window.calls).any(|call| call.slot == slot)
+        self.windows
+            .iter()
+            .flat_map(|window| &window.calls)
+            .any(|call| call.slot == slot)
     }
 }
 
 fn check_distinct(call: &AggregateCall) -> Result<()> {
     let arguments = &call.aggregate.arguments;
-    arguments.iter().try_for_each(|argument| check_equality(&argument.ty))?;
-    if !call.order.iter().all(|key| arguments.iter().any(|argument| argument.peel() == key.expr.peel())) {
+    arguments
+        .iter()
+        .try_for_each(|argument| check_equality(&argument.ty))?;
+    if !call.order.iter().all(|key| {
+        arguments
+            .iter()
+            .any(|argument| argument.peel() == key.expr.peel())
+    }) {
         bail!(
             INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
@@ -224,15 +345,28 @@ fn check_distinct(call: &AggregateCall) -> Result<()> {
 
 pub fn sort_key(expr: Expr, key: &ast::OrderBy) -> Result<SortKey> {
     if !expr.ty.is_comparable() {
-        bail!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type {}", expr.ty);
+        bail!(
+            UNDEFINED_FUNCTION,
+            "could not identify an ordering operator for type {}",
+            expr.ty
+        );
     }
     let nulls_first = key.nulls_first.unwrap_or(key.descending);
-    Ok(SortKey { expr, order: siding_values::key::Order { descending: key.descending, nulls_first } })
+    Ok(SortKey {
+        expr,
+        order: siding_values::key::Order {
+            descending: key.descending,
+            nulls_first,
+        },
+    })
 }
 
 pub fn check_equality(ty: &Type) -> Result<()> {
     if !ty.is_comparable() {
-        bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
+        bail!(
+            UNDEFINED_FUNCTION,
+            "could not identify an equality operator for type {ty}"
+        );
     }
     Ok(())
 }

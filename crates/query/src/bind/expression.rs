@@ -11,7 +11,11 @@ const COPY_LIMIT: usize = 10_000;
 
 impl Binder<'_> {
     /// Binds something as part of the given clause.
-    pub(super) fn placed<T>(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn placed<T>(
+        &mut self,
+        place: Place,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let outer = std::mem::replace(&mut self.level().place, place);
         let bound = bind(self)?;
         self.level().place = outer;
@@ -23,12 +27,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn condition(&mut self, place: Place, expr: &ast::Expr) -> Result<Expr> {
-        self.expression_in(place, expr)?.require(&Type::BOOL, place.name, self)
+        self.expression_in(place, expr)?
+            .require(&Type::BOOL, place.name, self)
     }
 
     /// The parts of an optional WHERE clause.
     pub(super) fn filter(&mut self, filter: &Option<ast::Expr>) -> Result<Vec<Expr>> {
-        let Some(filter) = filter else { return Ok(Vec::new()) };
+        let Some(filter) = filter else {
+            return Ok(Vec::new());
+        };
         let mut condition = self.condition(Place::plain("WHERE"), filter)?;
         self.host.inline_functions(&mut condition);
         Ok(condition.conjuncts())
@@ -43,11 +50,16 @@ impl Binder<'_> {
         match expr {
             ast::Expr::Star(qualifiers, position) => self.star(qualifiers).map_err(at(*position)),
             ast::Expr::AllFields(record) => fields_of(copyable(self.expression(record)?)?),
-            ast::Expr::Column(names, position) => Ok(vec![self.column(names).map_err(at(*position))?]),
+            ast::Expr::Column(names, position) => {
+                Ok(vec![self.column(names).map_err(at(*position))?])
+            }
             ast::Expr::Subquery(query) if super::naming::starts_with_star(query) => {
                 Ok(vec![self.scalar_subquery(query)?])
             }
-            _ => Ok(vec![Column::new(&column_name(expr), self.expression(expr)?)]),
+            _ => Ok(vec![Column::new(
+                &column_name(expr),
+                self.expression(expr)?,
+            )]),
         }
     }
 
@@ -60,50 +72,108 @@ impl Binder<'_> {
             Ast::Parameter(number, position) => self.parameter(*number).map_err(at(*position)),
             Ast::Column(names, position) => Ok(self.column(names).map_err(at(*position))?.expr),
             Ast::Star(qualifiers, position) => self.star_as_row(qualifiers).map_err(at(*position)),
-            Ast::Default(position) => {
-                Err(at(*position)(error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")))
-            }
-            Ast::Operator { operator, left, right } => self.operator(expr, operator, left.as_deref(), right),
+            Ast::Default(position) => Err(at(*position)(error!(
+                SYNTAX_ERROR,
+                "DEFAULT is not allowed in this context"
+            ))),
+            Ast::Operator {
+                operator,
+                left,
+                right,
+            } => self.operator(expr, operator, left.as_deref(), right),
             Ast::And(operands) => Ok(Expr::and(self.booleans(operands, "AND")?)),
             Ast::Or(operands) => Ok(Expr::or(self.booleans(operands, "OR")?)),
-            Ast::Not(operand) => Ok(self.expression(operand)?.require(&Type::BOOL, "NOT", self)?.negate()),
-            Ast::Is { operand, test, negated } => self.is(operand, *test, *negated),
-            Ast::Distinct { left, right, negated, position } => {
-                let distinct = Expr::distinct(self.expression(left)?, self.expression(right)?, self);
+            Ast::Not(operand) => Ok(self
+                .expression(operand)?
+                .require(&Type::BOOL, "NOT", self)?
+                .negate()),
+            Ast::Is {
+                operand,
+                test,
+                negated,
+            } => self.is(operand, *test, *negated),
+            Ast::Distinct {
+                left,
+                right,
+                negated,
+                position,
+            } => {
+                let distinct =
+                    Expr::distinct(self.expression(left)?, self.expression(right)?, self);
                 Ok(negate_if(*negated, distinct.map_err(at(*position))?))
             }
-            Ast::Between { operand, low, high, negated, symmetric, position } => {
-                self.between([operand, low, high], *negated, *symmetric).map_err(at(*position))
-            }
-            Ast::InList { operand, list, negated, position } => {
+            Ast::Between {
+                operand,
+                low,
+                high,
+                negated,
+                symmetric,
+                position,
+            } => self
+                .between([operand, low, high], *negated, *symmetric)
+                .map_err(at(*position)),
+            Ast::InList {
+                operand,
+                list,
+                negated,
+                position,
+            } => {
                 let is_in = Expr::in_list(self.expression(operand)?, self.expressions(list)?, self);
                 Ok(negate_if(*negated, is_in.map_err(at(*position))?))
             }
-            Ast::QuantifiedArray { left, operator, quantifier, array } => {
+            Ast::QuantifiedArray {
+                left,
+                operator,
+                quantifier,
+                array,
+            } => {
                 let (left, array) = (self.expression(left)?, self.expression(array)?);
-                Expr::quantified(symbol(operator)?, *quantifier == Quantifier::All, left, array, self)
-                    .map_err(at(operator.position))
+                Expr::quantified(
+                    symbol(operator)?,
+                    *quantifier == Quantifier::All,
+                    left,
+                    array,
+                    self,
+                )
+                .map_err(at(operator.position))
             }
-            Ast::QuantifiedQuery { .. } | Ast::Exists(_) | Ast::Subquery(_) | Ast::ArraySubquery(_) => {
-                self.subquery_expression(expr)
-            }
+            Ast::QuantifiedQuery { .. }
+            | Ast::Exists(_)
+            | Ast::Subquery(_)
+            | Ast::ArraySubquery(_) => self.subquery_expression(expr),
             Ast::Array(items, position) => self.array(items, None).map_err(at(*position)),
             Ast::Row(items) => Ok(Expr::row(self.row_items(items)?)),
-            Ast::Case { operand, branches, otherwise } => self.case(operand.as_deref(), branches, otherwise.as_deref()),
+            Ast::Case {
+                operand,
+                branches,
+                otherwise,
+            } => self.case(operand.as_deref(), branches, otherwise.as_deref()),
             Ast::Cast { operand, target } => self.cast(operand, target),
-            Ast::Collate { operand, collation } => self.collate(operand, collation).map_err(at(collation.position)),
+            Ast::Collate { operand, collation } => self
+                .collate(operand, collation)
+                .map_err(at(collation.position)),
             Ast::Call(call) => self.call(call).map_err(at(call.name.position)),
-            Ast::Coalesce(items) => no_sets("COALESCE", Expr::coalesce(self.expressions(items)?, self)?),
-            Ast::NullIf(left, right) => Expr::null_if(self.expression(left)?, self.expression(right)?, self),
+            Ast::Coalesce(items) => {
+                no_sets("COALESCE", Expr::coalesce(self.expressions(items)?, self)?)
+            }
+            Ast::NullIf(left, right) => {
+                Expr::null_if(self.expression(left)?, self.expression(right)?, self)
+            }
             Ast::Greatest(items) => Expr::greatest(self.expressions(items)?, self),
             Ast::Least(items) => Expr::least(self.expressions(items)?, self),
             Ast::Grouping(arguments, position) => self.grouping(arguments).map_err(at(*position)),
             Ast::Current(current, precision) => self.current(*current, *precision),
-            Ast::Subscript { operand, subscripts } => {
-                self.expression(operand)?.subscript(self.subscripts(subscripts)?, self)
-            }
+            Ast::Subscript {
+                operand,
+                subscripts,
+            } => self
+                .expression(operand)?
+                .subscript(self.subscripts(subscripts)?, self),
             Ast::Field { operand, field } => self.expression(operand)?.field(field),
-            Ast::AllFields(_) => bail!(FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here"),
+            Ast::AllFields(_) => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "row expansion via \"*\" is not supported here"
+            ),
             Ast::CurrentOf(cursor) => self.current_of(cursor),
         }
     }
@@ -128,20 +198,39 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let bound = match (left, right) {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
-            (Some(left), _) => Expr::binary(symbol(name)?, self.expression(left)?, self.expression(right)?, self),
+            (Some(left), _) => Expr::binary(
+                symbol(name)?,
+                self.expression(left)?,
+                self.expression(right)?,
+                self,
+            ),
             (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
         };
         bound.map_err(at(name.position))
     }
 
     fn booleans(&mut self, operands: &[ast::Expr], construct: &str) -> Result<Vec<Expr>> {
-        operands.iter().map(|operand| self.expression(operand)?.require(&Type::BOOL, construct, self)).collect()
+        operands
+            .iter()
+            .map(|operand| {
+                self.expression(operand)?
+                    .require(&Type::BOOL, construct, self)
+            })
+            .collect()
     }
 
     fn is(&mut self, operand: &ast::Expr, test: IsTest, negated: bool) -> Result<Expr> {
         let mut operand = self.expression(operand)?;
         if test == IsTest::Unknown {
-            operand = operand.require(&Type::BOOL, if negated { "IS NOT UNKNOWN" } else { "IS UNKNOWN" }, self)?;
+            operand = operand.require(
+                &Type::BOOL,
+                if negated {
+                    "IS NOT UNKNOWN"
+                } else {
+                    "IS UNKNOWN"
+                },
+                self,
+            )?;
         }
         let tests = match test {
             IsTest::Null | IsTest::Unknown => [Test::Null, Test::NotNull],
@@ -151,10 +240,19 @@ impl Binder<'_> {
         operand.is(tests[usize::from(negated)], self)
     }
 
-    fn between(&mut self, [operand, low, high]: [&ast::Expr; 3], negated: bool, symmetric: bool) -> Result<Expr> {
+    fn between(
+        &mut self,
+        [operand, low, high]: [&ast::Expr; 3],
+        negated: bool,
+        symmetric: bool,
+    ) -> Result<Expr> {
         let operand = copyable(self.expression(operand)?)?;
-        let (low, high) = (copyable(self.expression(low)?)?, copyable(self.expression(high)?)?);
-        let compare = |symbol, bound: &Expr| Expr::binary(symbol, operand.clone(), bound.clone(), self);
+        let (low, high) = (
+            copyable(self.expression(low)?)?,
+            copyable(self.expression(high)?)?,
+        );
+        let compare =
+            |symbol, bound: &Expr| Expr::binary(symbol, operand.clone(), bound.clone(), self);
         let test = |low, high| match negated {
             false => Ok::<_, Error>(Expr::and(vec![compare(">=", low)?, compare("<=", high)?])),
             true => Ok(Expr::or(vec![compare("<", low)?, compare(">", high)?])),
@@ -193,10 +291,16 @@ impl Binder<'_> {
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let operand = operand.map(|operand| self.expression(operand)).transpose()?;
-        let branch = |(when, then): &(ast::Expr, ast::Expr)| Ok((self.expression(when)?, self.expression(then)?));
+        let operand = operand
+            .map(|operand| self.expression(operand))
+            .transpose()?;
+        let branch = |(when, then): &(ast::Expr, ast::Expr)| {
+            Ok((self.expression(when)?, self.expression(then)?))
+        };
         let branches = branches.iter().map(branch).collect::<Result<_>>()?;
-        let otherwise = otherwise.map(|otherwise| self.expression(otherwise)).transpose()?;
+        let otherwise = otherwise
+            .map(|otherwise| self.expression(otherwise))
+            .transpose()?;
         no_sets("CASE", Expr::case(operand, branches, otherwise, self)?)
     }
 
@@ -209,7 +313,9 @@ impl Binder<'_> {
             ast::Expr::Literal(_, position) => (self.expression(operand)?, *position),
             _ => (self.expression(operand)?, target.name.position),
         };
-        operand.coerce(&ty, Coercion::Explicit, self).map_err(at(position))
+        operand
+            .coerce(&ty, Coercion::Explicit, self)
+            .map_err(at(position))
     }
 
     pub(super) fn data_type(&mut self, name: &ast::TypeName) -> Result<Type> {
@@ -224,7 +330,11 @@ impl Binder<'_> {
     fn collate(&mut self, operand: &ast::Expr, collation: &ast::Name) -> Result<Expr> {
         let operand = self.expression(operand)?;
         if !operand.ty.is_collatable() && !operand.ty.is_unknown() {
-            bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", operand.ty);
+            bail!(
+                DATATYPE_MISMATCH,
+                "collations are not supported by type {}",
+                operand.ty
+            );
         }
         super::check_collation(&collation.name).map(|()| operand)
     }
@@ -236,20 +346,25 @@ impl Binder<'_> {
             Current::Timestamp => (current.keyword(), Type::TIMESTAMPTZ),
             Current::LocalTime => (current.keyword(), Type::TIME),
             Current::LocalTimestamp => (current.keyword(), Type::TIMESTAMP),
-            Current::CurrentRole | Current::CurrentUser | Current::User => ("current_user", Type::NAME),
+            Current::CurrentRole | Current::CurrentUser | Current::User => {
+                ("current_user", Type::NAME)
+            }
             Current::SessionUser => ("session_user", Type::NAME),
             Current::Catalog => ("current_database", Type::NAME),
             Current::Schema => ("current_schema", Type::NAME),
         };
         let ty = ty.with_typmod(precision.map_or(-1, |digits| digits.min(6)));
-        self.system_call(function, Vec::new())?.coerce(&ty, Coercion::Explicit, self)
+        self.system_call(function, Vec::new())?
+            .coerce(&ty, Coercion::Explicit, self)
     }
 
     pub(super) fn subscripts(&mut self, subscripts: &[ast::Subscript]) -> Result<Vec<Subscript>> {
         let bind = |subscript: &ast::Subscript| match subscript {
             ast::Subscript::Index(index) => Ok(Subscript::Index(self.expression(index)?)),
             ast::Subscript::Slice { lower, upper } => {
-                let mut bound = |bound: &Option<ast::Expr>| bound.as_ref().map(|it| self.expression(it)).transpose();
+                let mut bound = |bound: &Option<ast::Expr>| {
+                    bound.as_ref().map(|it| self.expression(it)).transpose()
+                };
                 Ok(Subscript::Slice(bound(lower)?, bound(upper)?))
             }
         };
@@ -261,12 +376,20 @@ impl Binder<'_> {
 pub fn symbol(operator: &ast::Name) -> Result<&str> {
     match operator.schema.as_deref() {
         None | Some("pg_catalog") => Ok(&operator.name),
-        Some(schema) => bail!(UNDEFINED_FUNCTION, "operator does not exist: {schema}.{}", operator.name),
+        Some(schema) => bail!(
+            UNDEFINED_FUNCTION,
+            "operator does not exist: {schema}.{}",
+            operator.name
+        ),
     }
 }
 
 pub fn negate_if(negated: bool, condition: Expr) -> Expr {
-    if negated { condition.negate() } else { condition }
+    if negated {
+        condition.negate()
+    } else {
+        condition
+    }
 }
 
 pub fn is_set_call(expr: &Expr) -> bool {
@@ -276,7 +399,10 @@ pub fn is_set_call(expr: &Expr) -> bool {
 /// A set-returning function runs whether or not its branch is taken, so conditional expressions refuse it.
 fn no_sets(construct: &str, expr: Expr) -> Result<Expr> {
     if expr.any(&mut is_set_call) {
-        bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {construct}");
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "set-returning functions are not allowed in {construct}"
+        );
     }
     Ok(expr)
 }

@@ -18,7 +18,9 @@ impl Binder<'_> {
         for item in items {
             let node = self.source(item)?;
             product = Some(match product {
-                Some(left) => check_height(&left).map(|()| left.join(JoinKind::Inner, node, Vec::new()))?,
+                Some(left) => {
+                    check_height(&left).map(|()| left.join(JoinKind::Inner, node, Vec::new()))?
+                }
                 None => node,
             });
         }
@@ -32,18 +34,35 @@ impl Binder<'_> {
         let (node, mut item, alias) = match source {
             FromItem::Join(join) => return self.join(join),
             FromItem::Table { name, alias } => {
-                let (node, item) = self.named(name, alias_name(alias)).map_err(at(name.position))?;
+                let (node, item) = self
+                    .named(name, alias_name(alias))
+                    .map_err(at(name.position))?;
                 (node, item, alias)
             }
-            FromItem::Subquery { query, lateral, alias } => {
-                let first = if *lateral { self.level().first_visible } else { self.level().items.len() };
+            FromItem::Subquery {
+                query,
+                lateral,
+                alias,
+            } => {
+                let first = if *lateral {
+                    self.level().first_visible
+                } else {
+                    self.level().items.len()
+                };
                 let place = Place::plain("FROM clause of their own query level");
-                let output = self.seeing_from(first, |binder| binder.placed(place, |binder| binder.query(query)))?;
+                let output = self.seeing_from(first, |binder| {
+                    binder.placed(place, |binder| binder.query(query))
+                })?;
                 let name = alias_name(alias).unwrap_or_default();
                 let Output { node, columns } = self.put_in_slots(output, name)?;
                 (node, Item::new(name, columns), alias)
             }
-            FromItem::Functions { functions, ordinality, alias, .. } => {
+            FromItem::Functions {
+                functions,
+                ordinality,
+                alias,
+                ..
+            } => {
                 let (node, item) = self.functions(functions, *ordinality, alias_name(alias))?;
                 (node, item, alias)
             }
@@ -54,9 +73,14 @@ impl Binder<'_> {
                 rename(all, &alias.columns, "table", &alias.name)?;
             }
             // These names go by position, so none of their columns may be dropped under a view.
-            item.columns[..alias.columns.len()].iter().for_each(|column| self.depend_on_column(column));
+            item.columns[..alias.columns.len()]
+                .iter()
+                .for_each(|column| self.depend_on_column(column));
         }
-        self.add_item(Item { slots: first_slot..self.slots.len(), ..item })?;
+        self.add_item(Item {
+            slots: first_slot..self.slots.len(),
+            ..item
+        })?;
         Ok(node)
     }
 
@@ -80,48 +104,98 @@ impl Binder<'_> {
         let name = alias.map_or_else(|| column_name(&functions[0].call), str::to_owned);
         let mut bound = Vec::new();
         for function in functions {
-            let place = Place { sets: true, ..Place::plain("functions in FROM") };
+            let place = Place {
+                sets: true,
+                ..Place::plain("functions in FROM")
+            };
             let calls = self.placed(place, |binder| binder.function_calls(&function.call))?;
             bound.extend(calls.into_iter().map(|call| (call, function)));
         }
         let (mut calls, mut columns, is_alone) = (Vec::new(), Vec::new(), bound.len() == 1);
         for (mut call, function) in bound {
-            if call.children().into_iter().any(|argument| argument.any(&mut is_set_call)) {
-                bail!(FEATURE_NOT_SUPPORTED, "set-returning functions must appear at top level of FROM");
+            if call
+                .children()
+                .into_iter()
+                .any(|argument| argument.any(&mut is_set_call))
+            {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "set-returning functions must appear at top level of FROM"
+                );
             }
             self.define_record(&mut call, &function.columns)?;
             let own_name = match &call.kind {
-                ExprKind::Call { function, .. } if function.result_name.is_some() => function.result_name.clone(),
+                ExprKind::Call { function, .. } if function.result_name.is_some() => {
+                    function.result_name.clone()
+                }
                 _ => alias.filter(|_| is_alone).map(str::to_owned),
             };
-            let scalar = || vec![Field::new(own_name.unwrap_or_else(|| column_name(&function.call)), call.ty.clone())];
+            let scalar = || {
+                vec![Field::new(
+                    own_name.unwrap_or_else(|| column_name(&function.call)),
+                    call.ty.clone(),
+                )]
+            };
             let fields = call.ty.fields().map_or_else(scalar, <[Field]>::to_vec);
-            let own: Vec<Column> =
-                fields.into_iter().map(|field| self.new_column(&name, &field.name, field.ty)).collect();
+            let own: Vec<Column> = fields
+                .into_iter()
+                .map(|field| self.new_column(&name, &field.name, field.ty))
+                .collect();
             let is_kept = is_volatile(&call, &self.subqueries) && !reads_any(&call, |_| true);
-            calls.push(SetCall { slots: slots_of(&own), spread: call.ty.fields().is_some(), is_kept, call });
+            calls.push(SetCall {
+                slots: slots_of(&own),
+                spread: call.ty.fields().is_some(),
+                is_kept,
+                call,
+            });
             columns.extend(own);
         }
         let is_scalar = is_alone && !ordinality && !calls[0].spread;
         let ordinality = ordinality.then(|| self.new_slot(&name, "ordinality", Type::INT8));
         columns.extend(ordinality.map(|slot| Column::new("ordinality", self.read(slot))));
-        let whole_row = if is_scalar { WholeRow::Scalar } else { WholeRow::Fields(columns.clone()) };
+        let whole_row = if is_scalar {
+            WholeRow::Scalar
+        } else {
+            WholeRow::Fields(columns.clone())
+        };
         if let [only] = &calls[..] {
             self.keep_to_stored_columns(&only.call.ty, &mut columns);
         }
-        let item = Item { name: Text::new(name), columns, whole_row, ..Item::default() };
-        Ok((Node::leaf(Step::Unit).then(Step::Expand(Expand { calls, ordinality })), item))
+        let item = Item {
+            name: Text::new(name),
+            columns,
+            whole_row,
+            ..Item::default()
+        };
+        Ok((
+            Node::leaf(Step::Unit).then(Step::Expand(Expand { calls, ordinality })),
+            item,
+        ))
     }
 
     /// Where a function gives the rows of a table, a view depends on the columns that it had, and does not see later ones.
     fn keep_to_stored_columns(&mut self, ty: &Type, columns: &mut Vec<Column>) {
         let catalog = self.catalog.clone();
-        let Some(table) = ty.oid().checked_sub(row_type_oid(0)).and_then(|oid| catalog.table(oid)) else { return };
-        let is_seen = |column: &&TableColumn| self.used_when_stored().is_none_or(|used| used.contains(&column.oid));
+        let Some(table) = ty
+            .oid()
+            .checked_sub(row_type_oid(0))
+            .and_then(|oid| catalog.table(oid))
+        else {
+            return;
+        };
+        let is_seen = |column: &&TableColumn| {
+            self.used_when_stored()
+                .is_none_or(|used| used.contains(&column.oid))
+        };
         let seen = table.columns.iter().take_while(is_seen).count();
-        if ty.fields().is_some_and(|fields| fields.len() == table.columns.len()) {
+        if ty
+            .fields()
+            .is_some_and(|fields| fields.len() == table.columns.len())
+        {
             columns.drain(seen..table.columns.len());
-            table.columns[..seen].iter().for_each(|column| self.depend_on(column.oid));
+            table.columns[..seen]
+                .iter()
+                .for_each(|column| self.depend_on(column.oid));
         }
     }
 
@@ -130,24 +204,42 @@ impl Binder<'_> {
         match expr {
             ast::Expr::Call(call) if call.name.name == "unnest" && call.arguments.len() > 1 => {
                 let arrays = self.expressions(&call.arguments)?;
-                arrays.into_iter().map(|array| self.system_call("unnest", vec![array])).collect()
+                arrays
+                    .into_iter()
+                    .map(|array| self.system_call("unnest", vec![array]))
+                    .collect()
             }
             _ => Ok(vec![self.expression(expr)?.settle(self)?]),
         }
     }
 
     /// Gives a function that returns a bare `record` the type in its column definition list.
-    fn define_record(&mut self, call: &mut Expr, definitions: &[(String, ast::TypeName)]) -> Result<()> {
-        match (call.ty.is_record() && call.ty.fields().is_none(), definitions.is_empty()) {
+    fn define_record(
+        &mut self,
+        call: &mut Expr,
+        definitions: &[(String, ast::TypeName)],
+    ) -> Result<()> {
+        match (
+            call.ty.is_record() && call.ty.fields().is_none(),
+            definitions.is_empty(),
+        ) {
             (true, true) => {
-                bail!(SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"")
+                bail!(
+                    SYNTAX_ERROR,
+                    "a column definition list is required for functions returning \"record\""
+                )
             }
             (false, false) => {
-                bail!(SYNTAX_ERROR, "a column definition list is only allowed for functions returning \"record\"")
+                bail!(
+                    SYNTAX_ERROR,
+                    "a column definition list is only allowed for functions returning \"record\""
+                )
             }
             (false, true) => {}
             (true, false) => {
-                let fields = definitions.iter().map(|(name, ty)| Ok(Field::new(name, self.data_type(ty)?)));
+                let fields = definitions
+                    .iter()
+                    .map(|(name, ty)| Ok(Field::new(name, self.data_type(ty)?)));
                 call.ty = Type::new_record(fields.collect::<Result<_>>()?);
             }
         }

@@ -27,22 +27,37 @@ pub struct GroupBy {
 /// With no GROUP BY, all rows are one group.
 impl Default for GroupBy {
     fn default() -> Self {
-        Self { keys: Vec::new(), sets: vec![Vec::new()] }
+        Self {
+            keys: Vec::new(),
+            sets: vec![Vec::new()],
+        }
     }
 }
 
 impl Binder<'_> {
-    pub(super) fn group_by(&mut self, select: &ast::Select, columns: &mut [Column]) -> Result<Option<GroupBy>> {
+    pub(super) fn group_by(
+        &mut self,
+        select: &ast::Select,
+        columns: &mut [Column],
+    ) -> Result<Option<GroupBy>> {
         if select.group_by.is_empty() {
             return Ok(None);
         }
         let GroupBy { mut keys, mut sets } = GroupBy::default();
         for entry in &select.group_by {
-            let more = self.placed(Place::GROUP_BY, |binder| binder.grouping_sets(entry, &mut keys, columns))?;
+            let more = self.placed(Place::GROUP_BY, |binder| {
+                binder.grouping_sets(entry, &mut keys, columns)
+            })?;
             if sets.len() * more.len() > SET_LIMIT {
-                bail!(STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum {SET_LIMIT})");
+                bail!(
+                    STATEMENT_TOO_COMPLEX,
+                    "too many grouping sets present (maximum {SET_LIMIT})"
+                );
             }
-            sets = sets.iter().flat_map(|set| more.iter().map(move |more| [set.as_slice(), more].concat())).collect();
+            sets = sets
+                .iter()
+                .flat_map(|set| more.iter().map(move |more| [set.as_slice(), more].concat()))
+                .collect();
         }
         for set in &mut sets {
             set.sort_unstable();
@@ -55,70 +70,129 @@ impl Binder<'_> {
         Ok(Some(GroupBy { keys, sets }))
     }
 
-    fn grouping_sets(&mut self, entry: &ast::GroupBy, keys: &mut Vec<Expr>, columns: &mut [Column]) -> Result<Sets> {
-        let mut bind =
-            |all: &[ast::Expr]| all.iter().map(|it| self.group_keys(it, keys, columns)).collect::<Result<Sets>>();
+    fn grouping_sets(
+        &mut self,
+        entry: &ast::GroupBy,
+        keys: &mut Vec<Expr>,
+        columns: &mut [Column],
+    ) -> Result<Sets> {
+        let mut bind = |all: &[ast::Expr]| {
+            all.iter()
+                .map(|it| self.group_keys(it, keys, columns))
+                .collect::<Result<Sets>>()
+        };
         match entry {
             ast::GroupBy::Empty => Ok(vec![Vec::new()]),
             ast::GroupBy::Expr(expr) => bind(std::slice::from_ref(expr)),
             ast::GroupBy::Rollup(parts) => {
                 let parts = bind(parts)?;
-                Ok((0..=parts.len()).rev().map(|count| parts[..count].concat()).collect())
+                Ok((0..=parts.len())
+                    .rev()
+                    .map(|count| parts[..count].concat())
+                    .collect())
             }
-            ast::GroupBy::Cube(parts) if parts.len() > 12 => bail!(TOO_MANY_COLUMNS, "CUBE is limited to 12 elements"),
-            ast::GroupBy::Cube(parts) => Ok(bind(parts)?.iter().rev().fold(vec![Vec::new()], |without, part| {
-                without.iter().map(|set| [part.as_slice(), set].concat()).chain(without.iter().cloned()).collect()
-            })),
+            ast::GroupBy::Cube(parts) if parts.len() > 12 => {
+                bail!(TOO_MANY_COLUMNS, "CUBE is limited to 12 elements")
+            }
+            ast::GroupBy::Cube(parts) => {
+                Ok(bind(parts)?
+                    .iter()
+                    .rev()
+                    .fold(vec![Vec::new()], |without, part| {
+                        without
+                            .iter()
+                            .map(|set| [part.as_slice(), set].concat())
+                            .chain(without.iter().cloned())
+                            .collect()
+                    }))
+            }
             ast::GroupBy::Sets(entries) => {
-                let sets = entries.iter().map(|entry| self.grouping_sets(entry, keys, columns));
+                let sets = entries
+                    .iter()
+                    .map(|entry| self.grouping_sets(entry, keys, columns));
                 Ok(sets.collect::<Result<Vec<_>>>()?.concat())
             }
         }
     }
 
     /// The keys that an expression, or a bracketed list of them, stands for. An input column's name wins here.
-    fn group_keys(&mut self, expr: &ast::Expr, keys: &mut Vec<Expr>, columns: &mut [Column]) -> Result<Vec<usize>> {
+    fn group_keys(
+        &mut self,
+        expr: &ast::Expr,
+        keys: &mut Vec<Expr>,
+        columns: &mut [Column],
+    ) -> Result<Vec<usize>> {
         let key = match expr {
             ast::Expr::Row(parts) => {
-                let parts = parts.iter().map(|part| self.group_keys(part, keys, columns));
+                let parts = parts
+                    .iter()
+                    .map(|part| self.group_keys(part, keys, columns));
                 return Ok(parts.collect::<Result<Vec<_>>>()?.concat());
             }
-            ast::Expr::Column(names, _) if names.len() == 1 && self.level().column(&names[0])?.is_some() => {
+            ast::Expr::Column(names, _)
+                if names.len() == 1 && self.level().column(&names[0])?.is_some() =>
+            {
                 self.expression(expr)?
             }
             _ => {
                 // Two result columns are two keys even if they are equal, since a grouping set may have only one.
                 if let Some(index) = output_position(expr, columns, "GROUP BY")?
                     && let ([earlier @ .., column], _) = columns.split_at_mut(index + 1)
-                    && earlier.iter().any(|other| other.expr == column.expr && keys.contains(&other.expr))
+                    && earlier
+                        .iter()
+                        .any(|other| other.expr == column.expr && keys.contains(&other.expr))
                 {
-                    column.expr = Expr::new(ExprKind::Relabel(Box::new(column.expr.clone())), column.expr.ty.clone());
+                    column.expr = Expr::new(
+                        ExprKind::Relabel(Box::new(column.expr.clone())),
+                        column.expr.ty.clone(),
+                    );
                 }
                 self.output_or_expression(expr, columns, "GROUP BY")?
             }
         };
         let level = self.level();
         if reads_any(&key, |slot| level.is_aggregate(slot)) {
-            bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+            bail!(
+                GROUPING_ERROR,
+                "aggregate functions are not allowed in GROUP BY"
+            );
         }
         if reads_any(&key, |slot| level.is_window(slot)) {
-            bail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+            bail!(
+                WINDOWING_ERROR,
+                "window functions are not allowed in GROUP BY"
+            );
         }
         check_equality(&key.ty)?;
-        Ok(vec![keys.iter().position(|known| *known == key).unwrap_or_else(|| {
-            keys.push(key);
-            keys.len() - 1
-        })])
+        Ok(vec![
+            keys.iter()
+                .position(|known| *known == key)
+                .unwrap_or_else(|| {
+                    keys.push(key);
+                    keys.len() - 1
+                }),
+        ])
     }
 
     /// Groups a node's rows, and makes the expressions `above` read the keys from their slots.
-    pub(super) fn group(&mut self, node: Node, group_by: GroupBy, above: Vec<&mut Expr>) -> Result<Node> {
-        let GroupBy { keys: written, sets } = group_by;
+    pub(super) fn group(
+        &mut self,
+        node: Node,
+        group_by: GroupBy,
+        above: Vec<&mut Expr>,
+    ) -> Result<Node> {
+        let GroupBy {
+            keys: written,
+            sets,
+        } = group_by;
         let mut keys = written.clone();
         let node = self.expand_sets(node, &mut keys.iter_mut().collect::<Vec<_>>());
         let input = node.writes();
-        let mut aggregate =
-            Aggregate { sets, calls: std::mem::take(&mut self.level().aggregates), ..Aggregate::default() };
+        let mut aggregate = Aggregate {
+            sets,
+            calls: std::mem::take(&mut self.level().aggregates),
+            ..Aggregate::default()
+        };
         for key in keys {
             let slot = match key.kind {
                 ExprKind::Column(slot) if input.contains(&slot) => slot,
@@ -138,9 +212,13 @@ impl Binder<'_> {
         }
         let mut direct = std::mem::take(&mut self.level().direct_arguments);
         // They are read from the group's rows, where no key is ever NULL for being left out.
-        let optional = (0..written.len()).filter(|key| aggregate.sets.iter().any(|set| !set.contains(key)));
+        let optional =
+            (0..written.len()).filter(|key| aggregate.sets.iter().any(|set| !set.contains(key)));
         let optional: Vec<Slot> = optional.flat_map(|key| written[key].columns()).collect();
-        if direct.iter().any(|argument| reads_any(argument, |slot| optional.contains(&slot))) {
+        if direct
+            .iter()
+            .any(|argument| reads_any(argument, |slot| optional.contains(&slot)))
+        {
             return Err(Error::unsupported(
                 "a direct argument of an ordered-set aggregate that a grouping set leaves out",
             ));
@@ -163,27 +241,55 @@ impl Binder<'_> {
 
     /// A view that groups by a primary key means nothing once that is dropped.
     fn depend_on_primary_keys(&mut self, aggregate: &Aggregate) {
-        let tables = self.level().items.iter().filter_map(|item| item.table.as_ref());
+        let tables = self
+            .level()
+            .items
+            .iter()
+            .filter_map(|item| item.table.as_ref());
         let tables = tables.filter(|it| aggregate.dependents.iter().any(|slot| it.contains(*slot)));
-        let keys: Vec<_> =
-            tables.filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid)).collect();
+        let keys: Vec<_> = tables
+            .filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid))
+            .collect();
         keys.into_iter().for_each(|key| self.depend_on(key));
     }
 
     /// Allows a column that is not a key, if its table's primary key is in every grouping set.
     fn add_dependent(&self, aggregate: &mut Aggregate, slot: Slot) -> Result<()> {
-        let items = self.levels.last().into_iter().flat_map(|level| &level.items);
-        let table = items.filter_map(|item| item.table.as_ref()).find(|table| table.contains(slot));
+        let items = self
+            .levels
+            .last()
+            .into_iter()
+            .flat_map(|level| &level.items);
+        let table = items
+            .filter_map(|item| item.table.as_ref())
+            .find(|table| table.contains(slot));
         let table = table.ok_or_else(|| self.ungrouped(slot))?;
-        let is_in_all_sets =
-            |slot| aggregate.sets.iter().all(|set| set.iter().any(|key| aggregate.keys[*key].0 == slot));
+        let is_in_all_sets = |slot| {
+            aggregate
+                .sets
+                .iter()
+                .all(|set| set.iter().any(|key| aggregate.keys[*key].0 == slot))
+        };
         if !is_in_all_sets(table.row_id()) {
-            let mut key = table.table.primary_key().ok_or_else(|| self.ungrouped(slot))?.keys.iter();
-            if !key.all(|part| part.position().is_some_and(|position| is_in_all_sets(table.first + position))) {
+            let mut key = table
+                .table
+                .primary_key()
+                .ok_or_else(|| self.ungrouped(slot))?
+                .keys
+                .iter();
+            if !key.all(|part| {
+                part.position()
+                    .is_some_and(|position| is_in_all_sets(table.first + position))
+            }) {
                 return Err(self.ungrouped(slot));
             }
-            aggregate.sets.iter_mut().for_each(|set| set.push(aggregate.keys.len()));
-            aggregate.keys.push((table.row_id(), self.read(table.row_id())));
+            aggregate
+                .sets
+                .iter_mut()
+                .for_each(|set| set.push(aggregate.keys.len()));
+            aggregate
+                .keys
+                .push((table.row_id(), self.read(table.row_id())));
         }
         if slot != table.row_id() && !aggregate.dependents.contains(&slot) {
             aggregate.dependents.push(slot);
@@ -192,9 +298,15 @@ impl Binder<'_> {
     }
 
     fn ungrouped(&self, slot: Slot) -> Error {
-        let items = self.levels.last().into_iter().flat_map(|level| &level.items);
-        let mut named = items.flat_map(|item| item.columns.iter().map(move |column| (item, column)));
-        let (relation, name) = match named.find(|(_, column)| column.expr.as_column() == Some(slot)) {
+        let items = self
+            .levels
+            .last()
+            .into_iter()
+            .flat_map(|level| &level.items);
+        let mut named =
+            items.flat_map(|item| item.columns.iter().map(move |column| (item, column)));
+        let (relation, name) = match named.find(|(_, column)| column.expr.as_column() == Some(slot))
+        {
             Some((item, column)) => (&item.name, &column.name),
             None => (&self.slots[slot].relation, &self.slots[slot].name),
         };

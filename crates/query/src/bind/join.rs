@@ -28,21 +28,37 @@ impl Binder<'_> {
             JoinCondition::Cross => (Vec::new(), sides.concat(), 0),
             JoinCondition::On(condition) => {
                 let place = Place::plain("JOIN conditions");
-                let condition = self.seeing_from(first_item, |binder| binder.expression_in(place, condition))?;
-                (condition.require(&Type::BOOL, "JOIN/ON", self)?.conjuncts(), sides.concat(), 0)
+                let condition =
+                    self.seeing_from(first_item, |binder| binder.expression_in(place, condition))?;
+                (
+                    condition.require(&Type::BOOL, "JOIN/ON", self)?.conjuncts(),
+                    sides.concat(),
+                    0,
+                )
             }
             JoinCondition::Using { columns, .. } => self.using(join.kind, sides, columns)?,
             JoinCondition::Natural => {
-                let shared = sides[0].iter().filter(|left| sides[1].iter().any(|right| right.name == left.name));
+                let shared = sides[0]
+                    .iter()
+                    .filter(|left| sides[1].iter().any(|right| right.name == left.name));
                 let names: Vec<String> = shared.map(|column| column.name.to_string()).collect();
                 self.using(join.kind, sides, &names)?
             }
         };
         if matches!(join.kind, ast::JoinKind::Right | ast::JoinKind::Full) {
             let written = left.writes();
-            if right.outer_reads([]).iter().any(|slot| written.contains(slot)) {
-                let error = error!(INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry");
-                return Err(error.with_detail("The combining JOIN type must be INNER or LEFT for a LATERAL reference."));
+            if right
+                .outer_reads([])
+                .iter()
+                .any(|slot| written.contains(slot))
+            {
+                let error = error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "invalid reference to FROM-clause entry"
+                );
+                return Err(error.with_detail(
+                    "The combining JOIN type must be INNER or LEFT for a LATERAL reference.",
+                ));
             }
             left = self.make_nullable(left, first_item..middle);
         }
@@ -50,9 +66,17 @@ impl Binder<'_> {
             right = self.make_nullable(right, middle..end);
         }
 
-        self.level().items[first_item..].iter_mut().for_each(|item| item.qualified_only = true);
-        if let JoinCondition::Using { alias: Some(alias), .. } = &join.condition {
-            self.add_item(Item { qualified_only: true, ..Item::new(alias, columns[..merged].to_vec()) })?;
+        self.level().items[first_item..]
+            .iter_mut()
+            .for_each(|item| item.qualified_only = true);
+        if let JoinCondition::Using {
+            alias: Some(alias), ..
+        } = &join.condition
+        {
+            self.add_item(Item {
+                qualified_only: true,
+                ..Item::new(alias, columns[..merged].to_vec())
+            })?;
         }
         let mut name = Text::default();
         if let Some(alias) = &join.alias {
@@ -61,7 +85,10 @@ impl Binder<'_> {
             rename(&mut columns, &alias.columns, "join expression", &alias.name)?;
             name = Text::new(&alias.name);
         }
-        self.add_item(Item { slots: first_slot..self.slots.len(), ..Item::new(&name, columns) })?;
+        self.add_item(Item {
+            slots: first_slot..self.slots.len(),
+            ..Item::new(&name, columns)
+        })?;
         Ok(match join.kind {
             ast::JoinKind::Inner => left.join(JoinKind::Inner, right, conditions),
             ast::JoinKind::Left => left.join(JoinKind::Left, right, conditions),
@@ -81,24 +108,39 @@ impl Binder<'_> {
         let (mut conditions, mut columns) = (Vec::new(), Vec::<Column>::new());
         for name in names {
             if columns.iter().any(|column| column.name == name) {
-                bail!(DUPLICATE_COLUMN, "column name \"{name}\" appears more than once in USING clause");
+                bail!(
+                    DUPLICATE_COLUMN,
+                    "column name \"{name}\" appears more than once in USING clause"
+                );
             }
-            let (left, right) = (take_column(&mut lefts, name, "left")?, take_column(&mut rights, name, "right")?);
+            let (left, right) = (
+                take_column(&mut lefts, name, "left")?,
+                take_column(&mut rights, name, "right")?,
+            );
             self.depend_on_column(&left);
             self.depend_on_column(&right);
             let ty = shared_type([&left.expr.ty, &right.expr.ty].into_iter(), "JOIN/USING")?;
-            conditions.push(Expr::binary("=", left.expr.clone(), right.expr.clone(), self)?);
+            conditions.push(Expr::binary(
+                "=",
+                left.expr.clone(),
+                right.expr.clone(),
+                self,
+            )?);
             let convert = |column: Column| match column.expr.ty == ty {
                 true => Ok(column),
-                false => column.expr.coerce(&ty, Coercion::Implicit, self).map(|expr| Column::new(name, expr)),
+                false => column
+                    .expr
+                    .coerce(&ty, Coercion::Implicit, self)
+                    .map(|expr| Column::new(name, expr)),
             };
             columns.push(match kind {
                 ast::JoinKind::Inner if left.expr.ty != ty && right.expr.ty == ty => right,
                 ast::JoinKind::Inner | ast::JoinKind::Left => convert(left)?,
                 ast::JoinKind::Right => convert(right)?,
-                ast::JoinKind::Full => {
-                    Column::new(name, Expr::coalesce(vec![convert(left)?.expr, convert(right)?.expr], self)?)
-                }
+                ast::JoinKind::Full => Column::new(
+                    name,
+                    Expr::coalesce(vec![convert(left)?.expr, convert(right)?.expr], self)?,
+                ),
             });
         }
         Ok((conditions, [columns, lefts, rights].concat(), names.len()))
@@ -118,17 +160,28 @@ impl Binder<'_> {
             };
             self.level().items[index].presence = Some(self.read(slot));
         }
-        node.project(marker.map(|slot| (slot, Expr::boolean(true))).into_iter().collect())
+        node.project(
+            marker
+                .map(|slot| (slot, Expr::boolean(true)))
+                .into_iter()
+                .collect(),
+        )
     }
 }
 
 fn take_column(columns: &mut Vec<Column>, name: &str, side: &str) -> Result<Column> {
     let Some(position) = columns.iter().position(|column| column.name == name) else {
-        bail!(UNDEFINED_COLUMN, "column \"{name}\" specified in USING clause does not exist in {side} table");
+        bail!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" specified in USING clause does not exist in {side} table"
+        );
     };
     let column = columns.remove(position);
     if columns.iter().any(|other| other.name == name) {
-        bail!(AMBIGUOUS_COLUMN, "common column name \"{name}\" appears more than once in {side} table");
+        bail!(
+            AMBIGUOUS_COLUMN,
+            "common column name \"{name}\" appears more than once in {side} table"
+        );
     }
     Ok(column)
 }

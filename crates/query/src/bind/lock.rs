@@ -26,10 +26,17 @@ impl Binder<'_> {
             for table in self.tables_to_lock(&node, clause, name)? {
                 self.need_lock(table.table.oid, TableLock::RowShare);
                 self.uses.writes |= !table.table.is_temporary();
-                match tables.iter_mut().find(|(known, ..)| known.first == table.first) {
+                match tables
+                    .iter_mut()
+                    .find(|(known, ..)| known.first == table.first)
+                {
                     Some((_, known_mode, known_wait)) => {
                         *known_mode = mode.max(*known_mode);
-                        *known_wait = if *known_wait == Wait::Fail || wait == Wait::Block { *known_wait } else { wait };
+                        *known_wait = if *known_wait == Wait::Fail || wait == Wait::Block {
+                            *known_wait
+                        } else {
+                            wait
+                        };
                     }
                     None => tables.push((table, mode, wait)),
                 }
@@ -42,16 +49,35 @@ impl Binder<'_> {
         Ok(node.then(Step::Lock(Lock { tables, recheck })))
     }
 
-    fn tables_to_lock(&mut self, node: &Node, clause: &ast::Locking, name: &str) -> Result<Vec<TableSlots>> {
+    fn tables_to_lock(
+        &mut self,
+        node: &Node,
+        clause: &ast::Locking,
+        name: &str,
+    ) -> Result<Vec<TableSlots>> {
         let mut ranges = Vec::new();
         for relation in &clause.of {
-            let item = self.level().items.iter().find(|item| item.name == relation.name);
-            let missing =
-                || error!(UNDEFINED_TABLE, "relation \"{}\" in {name} clause not found in FROM clause", relation.name);
-            ranges.push(item.ok_or_else(missing).map_err(at(relation.position))?.slots.clone());
+            let item = self
+                .level()
+                .items
+                .iter()
+                .find(|item| item.name == relation.name);
+            let missing = || {
+                error!(
+                    UNDEFINED_TABLE,
+                    "relation \"{}\" in {name} clause not found in FROM clause", relation.name
+                )
+            };
+            ranges.push(
+                item.ok_or_else(missing)
+                    .map_err(at(relation.position))?
+                    .slots
+                    .clone(),
+            );
         }
-        let is_chosen =
-            |table: &TableSlots| ranges.is_empty() || ranges.iter().any(|range| range.contains(&table.first));
+        let is_chosen = |table: &TableSlots| {
+            ranges.is_empty() || ranges.iter().any(|range| range.contains(&table.first))
+        };
         let mut found = Vec::new();
         find_tables(node, None, &mut found);
         let mut tables = Vec::new();
@@ -79,9 +105,16 @@ fn find_tables<'a>(
             Step::Aggregate(_) => Some("is not allowed with GROUP BY or aggregate functions"),
             Step::Window(_) => Some("is not allowed with window functions"),
             Step::Distinct { .. } => Some("is not allowed with DISTINCT clause"),
-            Step::Expand(_) => Some("is not allowed with set-returning functions in the target list"),
-            Step::Append | Step::Compare { .. } => Some("is not allowed with UNION/INTERSECT/EXCEPT"),
-            Step::Join(join) if join.kind == JoinKind::Full || (join.kind == JoinKind::Left && position == 1) => {
+            Step::Expand(_) => {
+                Some("is not allowed with set-returning functions in the target list")
+            }
+            Step::Append | Step::Compare { .. } => {
+                Some("is not allowed with UNION/INTERSECT/EXCEPT")
+            }
+            Step::Join(join)
+                if join.kind == JoinKind::Full
+                    || (join.kind == JoinKind::Left && position == 1) =>
+            {
                 Some("cannot be applied to the nullable side of an outer join")
             }
             _ => None,
@@ -92,12 +125,17 @@ fn find_tables<'a>(
 
 /// The conditions and computations that led to a node's rows, in order.
 pub fn recheck(node: &Node) -> Vec<Recheck> {
-    let tests = |conditions: &[siding_values::Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
+    let tests = |conditions: &[siding_values::Expr]| {
+        conditions.iter().cloned().map(Recheck::Test).collect()
+    };
     let (inputs, own): (&[Node], Vec<Recheck>) = match &node.step {
         Step::Filter(conditions) => (&node.inputs, tests(conditions)),
-        Step::Project(all) => {
-            (&node.inputs, all.iter().map(|(slot, expr)| Recheck::Compute(*slot, expr.clone())).collect())
-        }
+        Step::Project(all) => (
+            &node.inputs,
+            all.iter()
+                .map(|(slot, expr)| Recheck::Compute(*slot, expr.clone()))
+                .collect(),
+        ),
         Step::Join(join) if join.kind == JoinKind::Inner => (&node.inputs, tests(&join.conditions)),
         Step::Join(join) if join.kind == JoinKind::Left => (&node.inputs[..1], Vec::new()),
         Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => (&node.inputs, Vec::new()),

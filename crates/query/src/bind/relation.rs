@@ -18,19 +18,31 @@ use crate::plan::{Access, Node, Scan, Step, TableSlots, VirtualScan};
 impl Binder<'_> {
     pub(super) fn relation(&mut self, name: &ast::Name) -> Result<Relation> {
         let used = self.used_when_stored().unwrap_or_default().iter();
-        let mut named = used.filter_map(|oid| self.catalog.relation(*oid)).filter(|it| it.name() == name.name);
+        let mut named = used
+            .filter_map(|oid| self.catalog.relation(*oid))
+            .filter(|it| it.name() == name.name);
         let relation = match (named.next(), named.next()) {
-            (Some(catalog::Relation::Table(table)), None) if name.schema.is_none() => Relation::Table(table.clone()),
-            (Some(catalog::Relation::View(view)), None) if name.schema.is_none() => Relation::View(view.clone()),
+            (Some(catalog::Relation::Table(table)), None) if name.schema.is_none() => {
+                Relation::Table(table.clone())
+            }
+            (Some(catalog::Relation::View(view)), None) if name.schema.is_none() => {
+                Relation::View(view.clone())
+            }
             _ => self.host.relation(name)?,
         };
         if self.catalog.relation(relation.oid()).is_some() {
             // What was stored while another node renamed its table must not read whatever has the old name now.
-            if self.used_when_stored().is_some_and(|used| !used.contains(&relation.oid())) {
-                let user =
-                    self.views.last().map_or("the function".to_owned(), |view| format!("view \"{}\"", view.name));
-                let stale =
-                    error!(UNDEFINED_TABLE, "the \"{}\" that {user} reads has been renamed or dropped", name.name);
+            if self
+                .used_when_stored()
+                .is_some_and(|used| !used.contains(&relation.oid()))
+            {
+                let user = self.views.last().map_or("the function".to_owned(), |view| {
+                    format!("view \"{}\"", view.name)
+                });
+                let stale = error!(
+                    UNDEFINED_TABLE,
+                    "the \"{}\" that {user} reads has been renamed or dropped", name.name
+                );
                 return Err(stale.with_hint("Define it again with CREATE OR REPLACE."));
             }
             self.depend_on(relation.oid());
@@ -39,13 +51,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn need_lock(&mut self, relation: Oid, mode: TableLock) {
-        if self.catalog.relation(relation).is_some() && !self.uses.locks.contains(&(relation, mode)) {
+        if self.catalog.relation(relation).is_some() && !self.uses.locks.contains(&(relation, mode))
+        {
             self.uses.locks.push((relation, mode));
         }
     }
 
     /// The node that reads a relation, and the item by which it is known.
-    pub(super) fn read_relation(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Node, Item)> {
+    pub(super) fn read_relation(
+        &mut self,
+        relation: &Relation,
+        alias: Option<&str>,
+    ) -> Result<(Node, Item)> {
         let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
         self.need_lock(oid, TableLock::AccessShare);
         let (node, item) = match relation {
@@ -66,40 +83,84 @@ impl Binder<'_> {
                     origin: Some((oid, number)),
                     ..self.new_column(name, &field.name, field.ty.clone())
                 };
-                (Node::leaf(Step::Virtual(scan)), Item::new(name, (1..).zip(&relation.columns).map(column).collect()))
+                (
+                    Node::leaf(Step::Virtual(scan)),
+                    Item::new(name, (1..).zip(&relation.columns).map(column).collect()),
+                )
             }
         };
-        Ok((node, Item { relation: alias.is_none().then_some(oid), whole_row: WholeRow::Relation(oid), ..item }))
+        Ok((
+            node,
+            Item {
+                relation: alias.is_none().then_some(oid),
+                whole_row: WholeRow::Relation(oid),
+                ..item
+            },
+        ))
     }
 
     fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {
         let (slots, mut columns) = self.table_slots(table, alias);
-        if let Some(used) = self.used_when_stored().filter(|used| used.contains(&table.oid)) {
+        if let Some(used) = self
+            .used_when_stored()
+            .filter(|used| used.contains(&table.oid))
+        {
             // An alias may rename columns by position, so only those after the last one used are left out.
-            let last_used = table.columns.iter().rposition(|column| used.contains(&column.oid));
+            let last_used = table
+                .columns
+                .iter()
+                .rposition(|column| used.contains(&column.oid));
             columns.truncate(last_used.map_or(0, |last| last + 1));
         }
-        let scan = Scan { slots: slots.clone(), alias: Text::new(alias), access: Access::Full, wanted: Vec::new() };
-        (Node::leaf(Step::Scan(scan)), Item { table: Some(slots), ..Item::new(alias, columns) })
+        let scan = Scan {
+            slots: slots.clone(),
+            alias: Text::new(alias),
+            access: Access::Full,
+            wanted: Vec::new(),
+        };
+        (
+            Node::leaf(Step::Scan(scan)),
+            Item {
+                table: Some(slots),
+                ..Item::new(alias, columns)
+            },
+        )
     }
 
     /// Hands out slots for a table's columns and its row id.
-    pub(super) fn table_slots(&mut self, table: &Arc<Table>, alias: &str) -> (TableSlots, Vec<Column>) {
+    pub(super) fn table_slots(
+        &mut self,
+        table: &Arc<Table>,
+        alias: &str,
+    ) -> (TableSlots, Vec<Column>) {
         let first = self.slots.len();
         self.slots.reserve(table.columns.len() + 1);
         let mut columns = Vec::with_capacity(table.columns.len());
         for (position, column) in table.columns.iter().enumerate() {
             let origin = Some((table.oid, column.number));
-            columns.push(Column { origin, ..self.new_column(alias, &column.name, column.data_type.clone()) });
+            columns.push(Column {
+                origin,
+                ..self.new_column(alias, &column.name, column.data_type.clone())
+            });
             self.slots[first + position].source = Some((table.clone(), position));
         }
         self.new_slot(alias, ROW_ID, Type::UUID);
-        (TableSlots { table: table.clone(), first }, columns)
+        (
+            TableSlots {
+                table: table.clone(),
+                first,
+            },
+            columns,
+        )
     }
 
     /// Binds a view's query, out of sight of the query that reads it.
     pub(super) fn view(&mut self, view: &Arc<View>) -> Result<Output> {
-        self.within_view(view, |binder, query| binder.query(query).and_then(|output| binder.as_declared(view, output)))
+        self.within_view(view, |binder, query| {
+            binder
+                .query(query)
+                .and_then(|output| binder.as_declared(view, output))
+        })
     }
 
     pub(super) fn within_view<T>(
@@ -108,11 +169,19 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
     ) -> Result<T> {
         if self.views.iter().any(|outer| outer.oid == view.oid) {
-            bail!(INVALID_OBJECT_DEFINITION, "infinite recursion detected in rules for relation \"{}\"", view.name);
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "infinite recursion detected in rules for relation \"{}\"",
+                view.name
+            );
         }
-        let ast::Statement::Data(ast::DataStatement::Query(query)) = siding_syntax::parse_statement(&view.query.sql)?
+        let ast::Statement::Data(ast::DataStatement::Query(query)) =
+            siding_syntax::parse_statement(&view.query.sql)?
         else {
-            return Err(Error::corrupt(format_args!("the definition of view \"{}\" is not a query", view.name)));
+            return Err(Error::corrupt(format_args!(
+                "the definition of view \"{}\" is not a query",
+                view.name
+            )));
         };
         let levels = std::mem::take(&mut self.levels);
         self.views.push(view.clone());
@@ -125,15 +194,29 @@ impl Binder<'_> {
     /// Gives a view's columns the names and types that the catalog has for them.
     pub(super) fn as_declared(&self, view: &View, output: Output) -> Result<Output> {
         if output.columns.len() != view.query.columns.len() {
-            bail!(INVALID_OBJECT_DEFINITION, "view \"{}\" no longer fits its tables; create it again", view.name);
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "view \"{}\" no longer fits its tables; create it again",
+                view.name
+            );
         }
         let mut columns = Vec::new();
         for ((number, (name, ty)), column) in (1..).zip(&view.query.columns).zip(output.columns) {
             let fits = column.expr.ty.is(ty);
-            let expr: Expr = if fits { column.expr } else { column.expr.coerce(ty, Coercion::Assignment, self)? };
-            columns.push(Column { origin: Some((view.oid, number)), ..Column::new(name, expr) });
+            let expr: Expr = if fits {
+                column.expr
+            } else {
+                column.expr.coerce(ty, Coercion::Assignment, self)?
+            };
+            columns.push(Column {
+                origin: Some((view.oid, number)),
+                ..Column::new(name, expr)
+            });
         }
-        Ok(Output { node: output.node, columns })
+        Ok(Output {
+            node: output.node,
+            columns,
+        })
     }
 }
 
@@ -141,17 +224,30 @@ impl Binder<'_> {
 pub fn row_type(catalog: &Catalog, relation: Oid) -> Option<Type> {
     let found = catalog.relation(relation)?;
     let fields = match found {
-        catalog::Relation::Table(table) => {
-            table.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone())).collect()
-        }
-        catalog::Relation::View(view) => {
-            view.query.columns.iter().map(|(name, ty)| Field::new(name, ty.clone())).collect()
-        }
+        catalog::Relation::Table(table) => table
+            .columns
+            .iter()
+            .map(|it| Field::new(&it.name, it.data_type.clone()))
+            .collect(),
+        catalog::Relation::View(view) => view
+            .query
+            .columns
+            .iter()
+            .map(|(name, ty)| Field::new(name, ty.clone()))
+            .collect(),
         catalog::Relation::Index(_) | catalog::Relation::Sequence(_) => return None,
     };
-    let (oid, schema) = (row_type_oid(relation), catalog.schema_name(catalog.schema_of(found)).to_owned());
+    let (oid, schema) = (
+        row_type_oid(relation),
+        catalog.schema_name(catalog.schema_of(found)).to_owned(),
+    );
     Some(Type::new_composite(
-        TypeName { oid, array_oid: array_type_oid(oid), schema, name: found.name().to_owned() },
+        TypeName {
+            oid,
+            array_oid: array_type_oid(oid),
+            schema,
+            name: found.name().to_owned(),
+        },
         fields,
     ))
 }

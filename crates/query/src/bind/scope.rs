@@ -54,16 +54,36 @@ pub struct Place {
 }
 
 impl Place {
-    pub const SELECT_LIST: Self = Self { aggregates: true, windows: true, sets: true, ..Self::plain("SELECT") };
-    pub const HAVING: Self = Self { aggregates: true, ..Self::plain("HAVING") };
-    pub const GROUP_BY: Self = Self { sets: true, ..Self::plain("GROUP BY") };
+    pub const SELECT_LIST: Self = Self {
+        aggregates: true,
+        windows: true,
+        sets: true,
+        ..Self::plain("SELECT")
+    };
+    pub const HAVING: Self = Self {
+        aggregates: true,
+        ..Self::plain("HAVING")
+    };
+    pub const GROUP_BY: Self = Self {
+        sets: true,
+        ..Self::plain("GROUP BY")
+    };
 
     pub const fn plain(name: &'static str) -> Self {
-        Self { subqueries: true, ..Self::stored(name) }
+        Self {
+            subqueries: true,
+            ..Self::stored(name)
+        }
     }
 
     pub const fn stored(name: &'static str) -> Self {
-        Self { name, aggregates: false, windows: false, sets: false, subqueries: false }
+        Self {
+            name,
+            aggregates: false,
+            windows: false,
+            sets: false,
+            subqueries: false,
+        }
     }
 }
 
@@ -109,24 +129,36 @@ pub struct Column {
 
 impl Column {
     pub fn new(name: &str, expr: Expr) -> Self {
-        Self { name: Text::new(name), expr, origin: None }
+        Self {
+            name: Text::new(name),
+            expr,
+            origin: None,
+        }
     }
 }
 
 impl Item {
     pub fn new(name: &str, columns: Vec<Column>) -> Self {
-        Self { name: Text::new(name), columns, ..Self::default() }
+        Self {
+            name: Text::new(name),
+            columns,
+            ..Self::default()
+        }
     }
 
     fn column(&self, name: &str) -> Result<Option<Column>> {
         let mut named = self.columns.iter().filter(|column| column.name == name);
         match (named.next(), named.next(), &self.table) {
             (Some(_), Some(_), _) => Err(ambiguous(name)),
-            (None, _, Some(table)) if name == ROW_ID => {
-                Ok(Some(Column::new(name, Expr::column(table.row_id(), Type::UUID))))
-            }
+            (None, _, Some(table)) if name == ROW_ID => Ok(Some(Column::new(
+                name,
+                Expr::column(table.row_id(), Type::UUID),
+            ))),
             (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
-                Ok(Some(Column::new(name, self.where_present(Expr::constant(*oid, Type::OID)))))
+                Ok(Some(Column::new(
+                    name,
+                    self.where_present(Expr::constant(*oid, Type::OID)),
+                )))
             }
             (found, ..) => Ok(found.or_else(|| self.hidden_column(name)).cloned()),
         }
@@ -138,10 +170,24 @@ impl Item {
 
     /// `value`, or NULL where an outer join made this item's row up.
     fn where_present(&self, value: Expr) -> Expr {
-        let Some(presence) = &self.presence else { return value };
-        let present = Expr::new(ExprKind::Is { operand: Box::new(presence.clone()), test: Test::NotNull }, Type::BOOL);
+        let Some(presence) = &self.presence else {
+            return value;
+        };
+        let present = Expr::new(
+            ExprKind::Is {
+                operand: Box::new(presence.clone()),
+                test: Test::NotNull,
+            },
+            Type::BOOL,
+        );
         let ty = value.ty.clone();
-        Expr::new(ExprKind::Case { branches: vec![(present, value)], otherwise: Box::new(Expr::null(ty.clone())) }, ty)
+        Expr::new(
+            ExprKind::Case {
+                branches: vec![(present, value)],
+                otherwise: Box::new(Expr::null(ty.clone())),
+            },
+            ty,
+        )
     }
 }
 
@@ -155,7 +201,10 @@ impl Level {
         let mut found = None;
         for item in self.visible() {
             // A join lists its sides' columns, but not their hidden ones.
-            if (!item.qualified_only || name == ROW_ID || name == TABLE_OID || item.hidden_column(name).is_some())
+            if (!item.qualified_only
+                || name == ROW_ID
+                || name == TABLE_OID
+                || item.hidden_column(name).is_some())
                 && let Some(column) = item.column(name)?
                 && found.replace(column).is_some()
             {
@@ -173,7 +222,9 @@ fn ambiguous(name: &str) -> Error {
 impl Binder<'_> {
     /// Resolves `a`, `t.a` or `s.t.a`, which may also be a variable, a variable's field or a whole row.
     pub(super) fn column(&mut self, names: &[String]) -> Result<Column> {
-        let Some((name, qualifiers)) = names.split_last() else { bail!(SYNTAX_ERROR, "a column has no name") };
+        let Some((name, qualifiers)) = names.split_last() else {
+            bail!(SYNTAX_ERROR, "a column has no name")
+        };
         let column = match qualifiers {
             [] => self.unqualified_column(name)?,
             _ => self.qualified_column(qualifiers, name)?,
@@ -195,10 +246,18 @@ impl Binder<'_> {
                 Err(Error::unsupported(format_args!("the system column {name}"))
                     .with_hint("A row is identified by _row_id."))
             }
-            (None, None) if qualifiers.is_empty() => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+            (None, None) if qualifiers.is_empty() => {
+                bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
+            }
             (None, None) => match self.item(qualifiers)? {
-                Some(place) if let Some(call) = self.call_as_field(place, name) => Ok(Column::new(name, call)),
-                Some(_) => bail!(UNDEFINED_COLUMN, "column {} does not exist", names[names.len() - 2..].join(".")),
+                Some(place) if let Some(call) = self.call_as_field(place, name) => {
+                    Ok(Column::new(name, call))
+                }
+                Some(_) => bail!(
+                    UNDEFINED_COLUMN,
+                    "column {} does not exist",
+                    names[names.len() - 2..].join(".")
+                ),
                 None => Err(self.missing_item(qualifiers)),
             },
         }
@@ -207,13 +266,19 @@ impl Binder<'_> {
     /// `t.f` can mean `f(t)`, if that is a plain function.
     fn call_as_field(&mut self, item: (usize, usize), name: &str) -> Option<Expr> {
         let row = self.whole_row(item).ok()?;
-        let call = self.resolve_call(&ast::Name::bare(name), vec![row].into()).ok()?;
-        let is_plain = |function: &siding_values::Function| !function.is_aggregate() && !function.returns_set;
+        let call = self
+            .resolve_call(&ast::Name::bare(name), vec![row].into())
+            .ok()?;
+        let is_plain =
+            |function: &siding_values::Function| !function.is_aggregate() && !function.returns_set;
         matches!(&call.kind, ExprKind::Call { function, .. } if is_plain(function)).then_some(call)
     }
 
     fn has_tables(&self) -> bool {
-        self.levels.iter().flat_map(|level| &level.items).any(|item| matches!(item.whole_row, WholeRow::Relation(_)))
+        self.levels
+            .iter()
+            .flat_map(|level| &level.items)
+            .any(|item| matches!(item.whole_row, WholeRow::Relation(_)))
     }
 
     fn unqualified_column(&mut self, name: &String) -> Result<Option<Column>> {
@@ -223,12 +288,16 @@ impl Binder<'_> {
                 return Ok(Some(column));
             }
         }
-        let Some(place) = self.item(std::slice::from_ref(name))? else { return Ok(None) };
+        let Some(place) = self.item(std::slice::from_ref(name))? else {
+            return Ok(None);
+        };
         Ok(Some(Column::new(name, self.whole_row(place)?)))
     }
 
     fn qualified_column(&mut self, qualifiers: &[String], name: &str) -> Result<Option<Column>> {
-        let Some((level, item)) = self.item(qualifiers)? else { return Ok(None) };
+        let Some((level, item)) = self.item(qualifiers)? else {
+            return Ok(None);
+        };
         self.levels[level].references += 1;
         self.levels[level].items[item].column(name)
     }
@@ -237,18 +306,34 @@ impl Binder<'_> {
     fn item(&self, qualifiers: &[String]) -> Result<Option<(usize, usize)>> {
         let (name, relation) = match qualifiers {
             [name] => (name, None),
-            [schema, name] | [_, schema, name] => match self.host.relation(&ast::Name::qualified(schema, name)) {
-                Ok(relation) => (name, Some(relation.oid())),
-                Err(_) => return Ok(None),
-            },
-            _ => bail!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {}", qualifiers.join(".")),
+            [schema, name] | [_, schema, name] => {
+                match self.host.relation(&ast::Name::qualified(schema, name)) {
+                    Ok(relation) => (name, Some(relation.oid())),
+                    Err(_) => return Ok(None),
+                }
+            }
+            _ => bail!(
+                SYNTAX_ERROR,
+                "improper qualified name (too many dotted names): {}",
+                qualifiers.join(".")
+            ),
         };
         for (depth, level) in self.levels.iter().enumerate().rev() {
-            let fits = |item: &Item| item.name == name && (relation.is_none() || relation == item.relation);
-            let mut named = level.visible().iter().enumerate().filter(|(_, item)| fits(item));
+            let fits = |item: &Item| {
+                item.name == name && (relation.is_none() || relation == item.relation)
+            };
+            let mut named = level
+                .visible()
+                .iter()
+                .enumerate()
+                .filter(|(_, item)| fits(item));
             match (named.next(), named.next()) {
-                (Some(_), Some(_)) => bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous"),
-                (Some((position, _)), None) => return Ok(Some((depth, level.first_visible + position))),
+                (Some(_), Some(_)) => {
+                    bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous")
+                }
+                (Some((position, _)), None) => {
+                    return Ok(Some((depth, level.first_visible + position)));
+                }
                 _ => {}
             }
         }
@@ -257,28 +342,58 @@ impl Binder<'_> {
 
     fn missing_item(&self, qualifiers: &[String]) -> Error {
         let name = qualifiers.last().map_or("", String::as_str);
-        let is_named = |item: &Item| item.name == name || item.table.as_ref().is_some_and(|it| it.table.name == name);
-        if self.levels.iter().flat_map(|level| &level.items).any(is_named) {
-            return error!(UNDEFINED_TABLE, "invalid reference to FROM-clause entry for table \"{name}\"");
+        let is_named = |item: &Item| {
+            item.name == name || item.table.as_ref().is_some_and(|it| it.table.name == name)
+        };
+        if self
+            .levels
+            .iter()
+            .flat_map(|level| &level.items)
+            .any(is_named)
+        {
+            return error!(
+                UNDEFINED_TABLE,
+                "invalid reference to FROM-clause entry for table \"{name}\""
+            );
         }
-        error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
+        error!(
+            UNDEFINED_TABLE,
+            "missing FROM-clause entry for table \"{name}\""
+        )
     }
 
     /// The variable that the first one or two names mean, with the field that any further name picks.
     pub(super) fn variable(&self, names: &[String]) -> Option<Result<Expr>> {
-        let variables = if self.views.is_empty() { self.parameters.variables.as_slice() } else { &[] };
+        let variables = if self.views.is_empty() {
+            self.parameters.variables.as_slice()
+        } else {
+            &[]
+        };
         variables.iter().rev().find_map(|variable| {
-            let value = || Expr::parameter(variable.index, self.parameters.types[variable.index].clone());
+            let value = || {
+                Expr::parameter(
+                    variable.index,
+                    self.parameters.types[variable.index].clone(),
+                )
+            };
             let fields = match names {
-                [label, name, fields @ ..] if variable.label.as_ref() == Some(label) && variable.name == *name => {
+                [label, name, fields @ ..]
+                    if variable.label.as_ref() == Some(label) && variable.name == *name =>
+                {
                     fields
                 }
-                [name, fields @ ..] if variable.name == *name && (fields.is_empty() || value().ty.is_record()) => {
+                [name, fields @ ..]
+                    if variable.name == *name && (fields.is_empty() || value().ty.is_record()) =>
+                {
                     fields
                 }
                 _ => return None,
             };
-            Some(fields.iter().try_fold(value(), |record, field| record.field(field)))
+            Some(
+                fields
+                    .iter()
+                    .try_fold(value(), |record, field| record.field(field)),
+            )
         })
     }
 
@@ -287,17 +402,30 @@ impl Binder<'_> {
         let columns = if qualifiers.is_empty() {
             let level = self.level();
             if level.items.is_empty() {
-                bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+                bail!(
+                    SYNTAX_ERROR,
+                    "SELECT * with no tables specified is not valid"
+                );
             }
             level.references += 1;
-            level.visible().iter().filter(|item| !item.qualified_only).flat_map(|item| item.columns.clone()).collect()
+            level
+                .visible()
+                .iter()
+                .filter(|item| !item.qualified_only)
+                .flat_map(|item| item.columns.clone())
+                .collect()
         } else if let Some((level, item)) = self.item(qualifiers)? {
             self.levels[level].references += 1;
             self.levels[level].items[item].columns.clone()
         } else {
-            fields_of(self.variable(qualifiers).ok_or_else(|| self.missing_item(qualifiers))??)?
+            fields_of(
+                self.variable(qualifiers)
+                    .ok_or_else(|| self.missing_item(qualifiers))??,
+            )?
         };
-        columns.iter().for_each(|column| self.depend_on_column(column));
+        columns
+            .iter()
+            .for_each(|column| self.depend_on_column(column));
         Ok(columns)
     }
 
@@ -305,7 +433,9 @@ impl Binder<'_> {
     pub(super) fn star_as_row(&mut self, qualifiers: &[String]) -> Result<Expr> {
         match self.item(qualifiers)? {
             Some(place) => self.whole_row(place),
-            None => self.variable(qualifiers).ok_or_else(|| self.missing_item(qualifiers))?,
+            None => self
+                .variable(qualifiers)
+                .ok_or_else(|| self.missing_item(qualifiers))?,
         }
     }
 
@@ -316,13 +446,20 @@ impl Binder<'_> {
             // Even in a view, this is the row as the table has it now, whatever columns have come or gone.
             Some(slots) => {
                 let columns = (slots.first..).zip(&slots.table.columns);
-                item.columns = columns.map(|(slot, column)| Column::new(&column.name, self.read(slot))).collect();
+                item.columns = columns
+                    .map(|(slot, column)| Column::new(&column.name, self.read(slot)))
+                    .collect();
             }
-            None => item.columns.iter().for_each(|column| self.depend_on_column(column)),
+            None => item
+                .columns
+                .iter()
+                .for_each(|column| self.depend_on_column(column)),
         }
         let named = match item.whole_row {
             WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
-            WholeRow::Relation(oid) => super::row_type(&self.catalog, oid).inspect(|ty| self.depend_on(ty.oid())),
+            WholeRow::Relation(oid) => {
+                super::row_type(&self.catalog, oid).inspect(|ty| self.depend_on(ty.oid()))
+            }
             WholeRow::Record => None,
             WholeRow::Fields(ref all) => {
                 item.columns.clone_from(all);
@@ -331,16 +468,25 @@ impl Binder<'_> {
         };
         let field = |column: &Column| Field::new(column.name.as_str(), column.expr.ty.clone());
         let ty = named
-            .filter(|ty| ty.fields().is_some_and(|fields| fields.len() == item.columns.len()))
+            .filter(|ty| {
+                ty.fields()
+                    .is_some_and(|fields| fields.len() == item.columns.len())
+            })
             .unwrap_or_else(|| Type::new_record(item.columns.iter().map(field).collect()));
-        let values = item.columns.iter().map(|column| column.expr.clone()).collect();
+        let values = item
+            .columns
+            .iter()
+            .map(|column| column.expr.clone())
+            .collect();
         Ok(item.where_present(Expr::new(ExprKind::Row(values), ty)))
     }
 
     pub(super) fn depend_on_column(&mut self, column: &Column) {
         if let ExprKind::Column(slot) = column.expr.kind
             && let Some((table, position)) = &self.slots[slot].source
-            && column.origin.is_some_and(|(relation, _)| relation == table.oid)
+            && column
+                .origin
+                .is_some_and(|(relation, _)| relation == table.oid)
         {
             self.depend_on(table.columns[*position].oid);
         }
@@ -349,18 +495,27 @@ impl Binder<'_> {
     /// Adds an item to the current level, whose other items must have other names.
     pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
         let clashes = |other: &Item| {
-            other.name == item.name && !matches!((other.relation, item.relation), (Some(a), Some(b)) if a != b)
+            other.name == item.name
+                && !matches!((other.relation, item.relation), (Some(a), Some(b)) if a != b)
         };
         let level = self.level();
         if !item.name.is_empty() && level.items[level.first_rival..].iter().any(clashes) {
-            bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", item.name);
+            bail!(
+                DUPLICATE_ALIAS,
+                "table name \"{}\" specified more than once",
+                item.name
+            );
         }
         level.items.push(item);
         Ok(())
     }
 
     /// Binds something from which only the current level's items from `first` on can be seen.
-    pub(super) fn seeing_from<T>(&mut self, first: usize, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn seeing_from<T>(
+        &mut self,
+        first: usize,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let before = std::mem::replace(&mut self.level().first_visible, first);
         let bound = bind(self)?;
         self.level().first_visible = before;
@@ -376,7 +531,18 @@ pub fn fields_of(record: Expr) -> Result<Vec<Column>> {
             false => bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty),
         }
     };
-    let field =
-        |index, field: &Field| Expr::new(ExprKind::Field { record: Box::new(record.clone()), index }, field.ty.clone());
-    Ok(fields.iter().enumerate().map(|(index, it)| Column::new(&it.name, field(index, it))).collect())
+    let field = |index, field: &Field| {
+        Expr::new(
+            ExprKind::Field {
+                record: Box::new(record.clone()),
+                index,
+            },
+            field.ty.clone(),
+        )
+    };
+    Ok(fields
+        .iter()
+        .enumerate()
+        .map(|(index, it)| Column::new(&it.name, field(index, it)))
+        .collect())
 }

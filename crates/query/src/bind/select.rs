@@ -27,7 +27,9 @@ struct Clauses {
 impl Clauses {
     fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
         let columns = self.columns.iter_mut().map(|column| &mut column.expr);
-        columns.chain(self.order.iter_mut().map(|key| &mut key.expr)).chain(&mut self.distinct_on)
+        columns
+            .chain(self.order.iter_mut().map(|key| &mut key.expr))
+            .chain(&mut self.distinct_on)
     }
 }
 
@@ -42,24 +44,50 @@ impl Binder<'_> {
         let remembered = self.level().subqueries.take();
         let mut node = source.filter(self.filter(&select.filter)?);
         self.level().subqueries = remembered;
-        let mut having = select.having.as_ref().map(|having| self.condition(Place::HAVING, having)).transpose()?;
-        let order = self.placed(Place::SELECT_LIST, |binder| binder.order_by(&query.order_by, &mut columns))?;
+        let mut having = select
+            .having
+            .as_ref()
+            .map(|having| self.condition(Place::HAVING, having))
+            .transpose()?;
+        let order = self.placed(Place::SELECT_LIST, |binder| {
+            binder.order_by(&query.order_by, &mut columns)
+        })?;
         let group_by = self.group_by(select, &mut columns)?;
         let distinct_on = self.distinct_on(&select.distinct, &mut columns)?;
-        let mut clauses = Clauses { columns, order, distinct_on };
+        let mut clauses = Clauses {
+            columns,
+            order,
+            distinct_on,
+        };
 
         let level = self.level();
         let mut windows = std::mem::take(&mut level.windows);
-        if group_by.is_some() || having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
-            let above =
-                clauses.expressions().chain(&mut having).chain(windows.iter_mut().flat_map(|it| it.expressions_mut()));
+        if group_by.is_some()
+            || having.is_some()
+            || !level.aggregates.is_empty()
+            || !level.groupings.is_empty()
+        {
+            let above = clauses
+                .expressions()
+                .chain(&mut having)
+                .chain(windows.iter_mut().flat_map(|it| it.expressions_mut()));
             node = self.group(node, group_by.unwrap_or_default(), above.collect())?;
         }
-        node = apply_windows(node.filter(having.map(Expr::conjuncts).unwrap_or_default()), windows);
+        node = apply_windows(
+            node.filter(having.map(Expr::conjuncts).unwrap_or_default()),
+            windows,
+        );
         // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
         let is_unordered = clauses.order.is_empty() && !clauses.distinct_on.is_empty();
-        let mut keys = clauses.order.iter().map(|key| &key.expr).chain(&clauses.distinct_on);
-        if select.distinct == ast::Distinct::Rows || keys.any(|key| key.any(&mut is_set_call)) || is_unordered {
+        let mut keys = clauses
+            .order
+            .iter()
+            .map(|key| &key.expr)
+            .chain(&clauses.distinct_on);
+        if select.distinct == ast::Distinct::Rows
+            || keys.any(|key| key.any(&mut is_set_call))
+            || is_unordered
+        {
             node = self.expand_sets(node, &mut clauses.expressions().collect::<Vec<_>>());
         }
         node = match &select.distinct {
@@ -67,10 +95,19 @@ impl Binder<'_> {
             ast::Distinct::Rows => self.distinct_rows(node, &mut clauses)?,
             ast::Distinct::On(_) => self.first_of_each(node, &mut clauses)?,
         };
-        node =
-            self.expand_sets(node, &mut clauses.columns.iter_mut().map(|column| &mut column.expr).collect::<Vec<_>>());
+        node = self.expand_sets(
+            node,
+            &mut clauses
+                .columns
+                .iter_mut()
+                .map(|column| &mut column.expr)
+                .collect::<Vec<_>>(),
+        );
         node = self.lock(node, &query.locking)?;
-        Ok(Output { node: self.limit(node, query, &clauses.order)?, columns: clauses.columns })
+        Ok(Output {
+            node: self.limit(node, query, &clauses.order)?,
+            columns: clauses.columns,
+        })
     }
 
     /// Binds a select list or RETURNING.
@@ -78,23 +115,35 @@ impl Binder<'_> {
         let mut columns = Vec::with_capacity(targets.len());
         for target in targets {
             let mut bound = self.placed(place, |binder| binder.columns(&target.expr))?;
-            if let (Some(alias), false) =
-                (&target.alias, matches!(target.expr, ast::Expr::Star(..) | ast::Expr::AllFields(_)))
-            {
+            if let (Some(alias), false) = (
+                &target.alias,
+                matches!(target.expr, ast::Expr::Star(..) | ast::Expr::AllFields(_)),
+            ) {
                 bound[0].name = alias.into();
             }
             columns.append(&mut bound);
             if columns.len() > TARGET_LIMIT {
-                bail!(TOO_MANY_COLUMNS, "target lists can have at most {TARGET_LIMIT} entries");
+                bail!(
+                    TOO_MANY_COLUMNS,
+                    "target lists can have at most {TARGET_LIMIT} entries"
+                );
             }
         }
         Ok(columns)
     }
 
-    fn distinct_on(&mut self, distinct: &ast::Distinct, columns: &mut [Column]) -> Result<Vec<Expr>> {
-        let ast::Distinct::On(keys) = distinct else { return Ok(Vec::new()) };
+    fn distinct_on(
+        &mut self,
+        distinct: &ast::Distinct,
+        columns: &mut [Column],
+    ) -> Result<Vec<Expr>> {
+        let ast::Distinct::On(keys) = distinct else {
+            return Ok(Vec::new());
+        };
         self.placed(Place::SELECT_LIST, |binder| {
-            keys.iter().map(|key| binder.output_or_expression(key, columns, "DISTINCT ON")).collect()
+            keys.iter()
+                .map(|key| binder.output_or_expression(key, columns, "DISTINCT ON"))
+                .collect()
         })
     }
 
@@ -108,7 +157,10 @@ impl Binder<'_> {
             if calls.is_empty() {
                 return node;
             }
-            node = node.then(Step::Expand(Expand { calls, ordinality: None }));
+            node = node.then(Step::Expand(Expand {
+                calls,
+                ordinality: None,
+            }));
         }
     }
 
@@ -121,11 +173,20 @@ impl Binder<'_> {
         if found || !is_set_call(expr) {
             return found;
         }
-        let slot = calls.iter().find(|known| known.call == *expr).map(|known| known.slots[0]).unwrap_or_else(|| {
-            let slot = self.new_slot("", "", expr.ty.clone());
-            calls.push(SetCall { call: expr.clone(), slots: vec![slot], spread: false, is_kept: false });
-            slot
-        });
+        let slot = calls
+            .iter()
+            .find(|known| known.call == *expr)
+            .map(|known| known.slots[0])
+            .unwrap_or_else(|| {
+                let slot = self.new_slot("", "", expr.ty.clone());
+                calls.push(SetCall {
+                    call: expr.clone(),
+                    slots: vec![slot],
+                    spread: false,
+                    is_kept: false,
+                });
+                slot
+            });
         *expr = self.read(slot);
         true
     }
@@ -133,7 +194,10 @@ impl Binder<'_> {
     /// Computes some expressions into slots, and makes all the clauses read them there.
     fn compute(&mut self, node: Node, expressions: Vec<Expr>, clauses: &mut Clauses) -> Node {
         let mut assignments = Vec::new();
-        for expr in expressions.into_iter().filter(|expr| !matches!(expr.kind, ExprKind::Column(_))) {
+        for expr in expressions
+            .into_iter()
+            .filter(|expr| !matches!(expr.kind, ExprKind::Column(_)))
+        {
             let slot = self.new_slot("", "", expr.ty.clone());
             let mut is_used = false;
             for user in clauses.expressions().filter(|user| **user == expr) {
@@ -147,10 +211,18 @@ impl Binder<'_> {
     /// A key that is volatile must not be evaluated again for the select list, and one with a subquery should not be.
     fn sort(&mut self, node: Node, clauses: &mut Clauses) -> Node {
         let is_costly = |expr: &&Expr| {
-            is_volatile(expr, &self.subqueries) || expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { .. }))
+            is_volatile(expr, &self.subqueries)
+                || expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { .. }))
         };
-        let costly = clauses.order.iter().map(|key| &key.expr).filter(is_costly).cloned().collect();
-        self.compute(node, costly, clauses).sort(clauses.order.clone())
+        let costly = clauses
+            .order
+            .iter()
+            .map(|key| &key.expr)
+            .filter(is_costly)
+            .cloned()
+            .collect();
+        self.compute(node, costly, clauses)
+            .sort(clauses.order.clone())
     }
 
     fn distinct_rows(&mut self, node: Node, clauses: &mut Clauses) -> Result<Node> {
@@ -158,22 +230,42 @@ impl Binder<'_> {
             column.expr = column.expr.clone().settle(self)?;
             check_equality(&column.expr.ty)?;
         }
-        let selected = |clauses: &Clauses| clauses.columns.iter().map(|column| column.expr.clone()).collect::<Vec<_>>();
+        let selected = |clauses: &Clauses| {
+            clauses
+                .columns
+                .iter()
+                .map(|column| column.expr.clone())
+                .collect::<Vec<_>>()
+        };
         let keys = selected(clauses);
         if !clauses.order.iter().all(|key| keys.contains(&key.expr)) {
-            bail!(INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+            );
         }
         let node = self.compute(node, keys, clauses);
-        Ok(node.then(Step::Distinct { keys: selected(clauses), adjacent: false }).sort(clauses.order.clone()))
+        Ok(node
+            .then(Step::Distinct {
+                keys: selected(clauses),
+                adjacent: false,
+            })
+            .sort(clauses.order.clone()))
     }
 
     /// DISTINCT ON. Its keys must lead the order, and those that the order lacks are added to it.
     fn first_of_each(&mut self, node: Node, clauses: &mut Clauses) -> Result<Node> {
-        let leading = clauses.order.iter().take_while(|key| clauses.distinct_on.contains(&key.expr)).count();
+        let leading = clauses
+            .order
+            .iter()
+            .take_while(|key| clauses.distinct_on.contains(&key.expr))
+            .count();
         let has_others = leading < clauses.order.len();
         for key in &clauses.distinct_on {
             check_equality(&key.ty)?;
-            let is_leading = clauses.order[..leading].iter().any(|known| known.expr == *key);
+            let is_leading = clauses.order[..leading]
+                .iter()
+                .any(|known| known.expr == *key);
             if !is_leading && has_others {
                 bail!(
                     INVALID_COLUMN_REFERENCE,
@@ -183,6 +275,9 @@ impl Binder<'_> {
                 clauses.order.push(SortKey::ascending(key.clone()));
             }
         }
-        Ok(self.sort(node, clauses).then(Step::Distinct { keys: clauses.distinct_on.clone(), adjacent: true }))
+        Ok(self.sort(node, clauses).then(Step::Distinct {
+            keys: clauses.distinct_on.clone(),
+            adjacent: true,
+        }))
     }
 }

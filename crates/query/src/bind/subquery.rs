@@ -13,13 +13,25 @@ use crate::plan::{Node, Slot, Subquery, SubqueryKind};
 
 impl Binder<'_> {
     pub(super) fn subquery_expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        if let Some((_, known)) = self.level().subqueries.iter().flatten().find(|(known, _)| known == expr) {
+        if let Some((_, known)) = self
+            .level()
+            .subqueries
+            .iter()
+            .flatten()
+            .find(|(known, _)| known == expr)
+        {
             return Ok(known.clone());
         }
         let bound = match expr {
             ast::Expr::Exists(query) => {
                 let output = self.subquery(query)?;
-                self.note_subquery(SubqueryKind::Exists, output.node, Expr::boolean(true), Vec::new(), Type::BOOL)
+                self.note_subquery(
+                    SubqueryKind::Exists,
+                    output.node,
+                    Expr::boolean(true),
+                    Vec::new(),
+                    Type::BOOL,
+                )
             }
             ast::Expr::Subquery(query) => self.scalar_subquery(query)?.expr,
             ast::Expr::ArraySubquery(query) => {
@@ -27,10 +39,19 @@ impl Binder<'_> {
                 let ty = element.expr.ty.array()?;
                 self.note_subquery(SubqueryKind::Array, node, element.expr, Vec::new(), ty)
             }
-            ast::Expr::QuantifiedQuery { left, operator, quantifier, query } => {
-                self.comparison(left, operator, Some(*quantifier), query).map_err(at(operator.position))?
-            }
-            ast::Expr::Operator { operator, left: Some(left), right } if let ast::Expr::Subquery(query) = &**right => {
+            ast::Expr::QuantifiedQuery {
+                left,
+                operator,
+                quantifier,
+                query,
+            } => self
+                .comparison(left, operator, Some(*quantifier), query)
+                .map_err(at(operator.position))?,
+            ast::Expr::Operator {
+                operator,
+                left: Some(left),
+                right,
+            } if let ast::Expr::Subquery(query) = &**right => {
                 self.comparison(left, operator, None, query)?
             }
             _ => return Err(Error::internal("an expression was taken for a subquery")),
@@ -45,13 +66,22 @@ impl Binder<'_> {
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Column> {
         let (node, Column { name, expr, .. }) = only_column(self.subquery(query)?)?;
         let ty = expr.ty.clone();
-        Ok(Column::new(&name, self.note_subquery(SubqueryKind::Scalar, node, expr, Vec::new(), ty)))
+        Ok(Column::new(
+            &name,
+            self.note_subquery(SubqueryKind::Scalar, node, expr, Vec::new(), ty),
+        ))
     }
 
     /// Binds a query that yields one row at most, as a record.
     pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
         let output = self.subquery(query)?;
-        let row = Expr::row(output.columns.into_iter().map(|column| column.expr).collect());
+        let row = Expr::row(
+            output
+                .columns
+                .into_iter()
+                .map(|column| column.expr)
+                .collect(),
+        );
         let ty = row.ty.clone();
         Ok(self.note_subquery(SubqueryKind::Scalar, output.node, row, Vec::new(), ty))
     }
@@ -59,7 +89,11 @@ impl Binder<'_> {
     fn subquery(&mut self, query: &ast::Query) -> Result<Output> {
         let place = self.level().place;
         if !place.subqueries {
-            bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {}", place.name);
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot use subquery in {}",
+                place.name
+            );
         }
         let mut output = self.query(query)?;
         for column in &mut output.columns {
@@ -81,9 +115,21 @@ impl Binder<'_> {
             _ => vec![self.expression(left)?],
         };
         let output = self.subquery(query)?;
-        let mut right: Vec<Expr> = output.columns.into_iter().map(|column| column.expr).collect();
+        let mut right: Vec<Expr> = output
+            .columns
+            .into_iter()
+            .map(|column| column.expr)
+            .collect();
         if left.len() != right.len() {
-            bail!(SYNTAX_ERROR, "subquery has too {} columns", if left.len() < right.len() { "many" } else { "few" });
+            bail!(
+                SYNTAX_ERROR,
+                "subquery has too {} columns",
+                if left.len() < right.len() {
+                    "many"
+                } else {
+                    "few"
+                }
+            );
         }
         // A literal or parameter of unknown type stays in the test, which gives it its type.
         let mut operands = Vec::new();
@@ -96,12 +142,29 @@ impl Binder<'_> {
             _ => Expr::binary(symbol(operator)?, Expr::row(left), Expr::row(right), self)?,
         };
         if !test.ty.is(&Type::BOOL) {
-            bail!(DATATYPE_MISMATCH, "row comparison operator must yield type boolean, not type {}", test.ty);
+            bail!(
+                DATATYPE_MISMATCH,
+                "row comparison operator must yield type boolean, not type {}",
+                test.ty
+            );
         }
         // ALL is true when no row is a counter-example, and has the same unknown cases.
         let all = quantifier == Some(Quantifier::All);
-        let kind = if quantifier.is_some() { SubqueryKind::Any } else { SubqueryKind::Scalar };
-        Ok(negate_if(all, self.note_subquery(kind, output.node, negate_if(all, test), operands, Type::BOOL)))
+        let kind = if quantifier.is_some() {
+            SubqueryKind::Any
+        } else {
+            SubqueryKind::Scalar
+        };
+        Ok(negate_if(
+            all,
+            self.note_subquery(
+                kind,
+                output.node,
+                negate_if(all, test),
+                operands,
+                Type::BOOL,
+            ),
+        ))
     }
 
     fn note_subquery(
@@ -115,10 +178,27 @@ impl Binder<'_> {
         let (operands, values): (Vec<Slot>, Vec<Expr>) = operands.into_iter().unzip();
         let mut outer = node.outer_reads([&result]);
         outer.retain(|slot| !operands.contains(slot));
-        let arguments = outer.iter().map(|slot| self.read(*slot)).chain(values).collect();
+        let arguments = outer
+            .iter()
+            .map(|slot| self.read(*slot))
+            .chain(values)
+            .collect();
         let volatile = self.is_volatile(&node, [&result]);
-        self.subqueries.push(Some(Subquery { kind, node, result, outer, operands, volatile }));
-        Expr::new(ExprKind::Subquery { id: self.subqueries.len() - 1, arguments }, ty)
+        self.subqueries.push(Some(Subquery {
+            kind,
+            node,
+            result,
+            outer,
+            operands,
+            volatile,
+        }));
+        Expr::new(
+            ExprKind::Subquery {
+                id: self.subqueries.len() - 1,
+                arguments,
+            },
+            ty,
+        )
     }
 }
 

@@ -45,7 +45,9 @@ fn part_of(column: &ast::TargetColumn) -> Part<'_> {
 impl Target {
     fn position_of(&self, column: &Column) -> Result<usize> {
         match column.expr.kind {
-            ExprKind::Column(slot) if (self.first..self.first + self.relation.width()).contains(&slot) => {
+            ExprKind::Column(slot)
+                if (self.first..self.first + self.relation.width()).contains(&slot) =>
+            {
                 Ok(slot - self.first)
             }
             _ => bail!(
@@ -66,40 +68,81 @@ impl Target {
                 self.relation.name()
             )
         };
-        let found = self.item.columns.iter().find(|known| known.name == column.name).ok_or_else(missing);
-        found.and_then(|found| self.position_of(found)).map_err(at(column.position))
+        let found = self
+            .item
+            .columns
+            .iter()
+            .find(|known| known.name == column.name)
+            .ok_or_else(missing);
+        found
+            .and_then(|found| self.position_of(found))
+            .map_err(at(column.position))
     }
 
     fn column(&self, position: usize) -> (&str, &Type) {
         match &self.relation {
-            WriteTarget::Table(table) => (&table.columns[position].name, &table.columns[position].data_type),
-            WriteTarget::View(view) => (&view.query.columns[position].0, &view.query.columns[position].1),
+            WriteTarget::Table(table) => (
+                &table.columns[position].name,
+                &table.columns[position].data_type,
+            ),
+            WriteTarget::View(view) => (
+                &view.query.columns[position].0,
+                &view.query.columns[position].1,
+            ),
         }
     }
 
     fn stored(&self, position: usize) -> Option<&siding_tables::catalog::Column> {
-        if let WriteTarget::Table(table) = &self.relation { Some(&table.columns[position]) } else { None }
+        if let WriteTarget::Table(table) = &self.relation {
+            Some(&table.columns[position])
+        } else {
+            None
+        }
     }
 
     /// The columns that an INSERT of `count` values fills.
-    pub fn insert_columns<'a>(&self, named: &'a [ast::TargetColumn], count: usize) -> Result<Vec<InsertColumn<'a>>> {
+    pub fn insert_columns<'a>(
+        &self,
+        named: &'a [ast::TargetColumn],
+        count: usize,
+    ) -> Result<Vec<InsertColumn<'a>>> {
         let mut columns: Vec<InsertColumn> = Vec::with_capacity(count);
         for column in named {
             let position = self.position(column)?;
-            if columns.iter().any(|it| it.position == position && (it.part == WHOLE || part_of(column) == WHOLE)) {
+            if columns
+                .iter()
+                .any(|it| it.position == position && (it.part == WHOLE || part_of(column) == WHOLE))
+            {
                 return Err(at(column.position)(error!(
                     DUPLICATE_COLUMN,
                     "column \"{}\" specified more than once", column.name
                 )));
             }
-            columns.push(InsertColumn { position, part: part_of(column) });
+            columns.push(InsertColumn {
+                position,
+                part: part_of(column),
+            });
         }
-        for column in self.item.columns.iter().take(if named.is_empty() { count } else { 0 }) {
-            columns.push(InsertColumn { position: self.position_of(column)?, part: WHOLE });
+        for column in self
+            .item
+            .columns
+            .iter()
+            .take(if named.is_empty() { count } else { 0 })
+        {
+            columns.push(InsertColumn {
+                position: self.position_of(column)?,
+                part: WHOLE,
+            });
         }
         match count.cmp(&columns.len()) {
-            std::cmp::Ordering::Greater => bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns"),
-            std::cmp::Ordering::Less => bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions"),
+            std::cmp::Ordering::Greater => bail!(
+                SYNTAX_ERROR,
+                "INSERT has more expressions than target columns"
+            ),
+            std::cmp::Ordering::Less => bail!(
+                SYNTAX_ERROR,
+                "INSERT has more target columns than expressions"
+            ),
             std::cmp::Ordering::Equal => Ok(columns),
         }
     }
@@ -107,16 +150,27 @@ impl Target {
 
 impl Binder<'_> {
     pub(super) fn target(&mut self, table: &ast::TargetTable, event: Event) -> Result<Target> {
-        let relation = self.relation(&table.name).map_err(at(table.name.position))?;
+        let relation = self
+            .relation(&table.name)
+            .map_err(at(table.name.position))?;
         self.target_relation(&relation, table.alias.as_deref(), event)
     }
 
-    fn target_relation(&mut self, relation: &Relation, alias: Option<&str>, event: Event) -> Result<Target> {
+    fn target_relation(
+        &mut self,
+        relation: &Relation,
+        alias: Option<&str>,
+        event: Event,
+    ) -> Result<Target> {
         let (oid, locks) = (relation.oid(), self.uses.locks.len());
         let instead = |trigger: &Arc<_>| crate::fires(trigger, Timing::InsteadOf, event);
         let mut target = match relation {
             Relation::Table(view) if view.materialized.is_some() => {
-                bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", view.name)
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "cannot change materialized view \"{}\"",
+                    view.name
+                )
             }
             Relation::Table(table) => {
                 self.uses.writes |= !table.is_temporary();
@@ -124,19 +178,32 @@ impl Binder<'_> {
                 let (node, item) = self.read_relation(relation, alias)?;
                 // The stronger lock covers it.
                 self.uses.locks.truncate(locks);
-                Target { relation: WriteTarget::Table(table.clone()), first, node, item, view_conditions: Vec::new() }
+                Target {
+                    relation: WriteTarget::Table(table.clone()),
+                    first,
+                    node,
+                    item,
+                    view_conditions: Vec::new(),
+                }
             }
-            Relation::View(view) if self.catalog.triggers(oid).iter().any(instead) => self.triggered_view(view)?,
-            Relation::View(view) => {
-                self.within_view(view, |binder, query| binder.updatable_view(view, query, event))?
+            Relation::View(view) if self.catalog.triggers(oid).iter().any(instead) => {
+                self.triggered_view(view)?
             }
+            Relation::View(view) => self.within_view(view, |binder, query| {
+                binder.updatable_view(view, query, event)
+            })?,
             Relation::Virtual(relation) => {
-                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for table {}", relation.name)
+                bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied for table {}",
+                    relation.name
+                )
             }
         };
         self.need_lock(oid, TableLock::RowExclusive);
         target.item.name = Text::new(alias.unwrap_or(relation.name()));
-        (target.item.relation, target.item.whole_row) = (alias.is_none().then_some(oid), WholeRow::Relation(oid));
+        (target.item.relation, target.item.whole_row) =
+            (alias.is_none().then_some(oid), WholeRow::Relation(oid));
         Ok(target)
     }
 
@@ -148,8 +215,17 @@ impl Binder<'_> {
             assignments.push((slot, std::mem::replace(&mut column.expr, self.read(slot))));
         }
         assignments.push((self.new_slot("", "", Type::BOOL), Expr::boolean(true)));
-        let (relation, item) = (WriteTarget::View(view.clone()), Item::new(&view.name, columns));
-        Ok(Target { relation, first, node: node.project(assignments), item, view_conditions: Vec::new() })
+        let (relation, item) = (
+            WriteTarget::View(view.clone()),
+            Item::new(&view.name, columns),
+        );
+        Ok(Target {
+            relation,
+            first,
+            node: node.project(assignments),
+            item,
+            view_conditions: Vec::new(),
+        })
     }
 
     fn updatable_view(&mut self, view: &View, query: &ast::Query, event: Event) -> Result<Target> {
@@ -158,14 +234,26 @@ impl Binder<'_> {
             error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot {verb} view \"{}\"", view.name)
                 .with_hint("Only a view of one table's rows can be written, unless it has an INSTEAD OF trigger.")
         };
-        let ast::QueryBody::Select(select) = &query.body else { return Err(not_updatable()) };
-        let [ast::FromItem::Table { name, alias }] = select.from.as_slice() else { return Err(not_updatable()) };
+        let ast::QueryBody::Select(select) = &query.body else {
+            return Err(not_updatable());
+        };
+        let [ast::FromItem::Table { name, alias }] = select.from.as_slice() else {
+            return Err(not_updatable());
+        };
         let is_plain = query.with.is_none() && query.limit.is_none() && query.offset.is_none();
-        if !is_plain || select.distinct != ast::Distinct::No || !select.group_by.is_empty() || select.having.is_some() {
+        if !is_plain
+            || select.distinct != ast::Distinct::No
+            || !select.group_by.is_empty()
+            || select.having.is_some()
+        {
             return Err(not_updatable());
         }
         let relation = self.relation(name)?;
-        let mut target = self.target_relation(&relation, alias.as_ref().map(|alias| alias.name.as_str()), event)?;
+        let mut target = self.target_relation(
+            &relation,
+            alias.as_ref().map(|alias| alias.name.as_str()),
+            event,
+        )?;
         super::with::rename(
             &mut target.item.columns,
             alias.as_ref().map_or(&[], |it| &it.columns),
@@ -175,34 +263,64 @@ impl Binder<'_> {
         self.levels.push(Level::default());
         self.add_item(target.item)?;
         // The list was sound when the view was made, so what fails here is an aggregate, a window or a set.
-        let columns = self.targets(Place::plain("SELECT"), &select.targets).map_err(|_| not_updatable())?;
+        let columns = self
+            .targets(Place::plain("SELECT"), &select.targets)
+            .map_err(|_| not_updatable())?;
         let conditions = self.filter(&select.filter)?;
-        let Output { node, columns } =
-            self.as_declared(view, Output { node: target.node.filter(conditions.clone()), columns })?;
+        let Output { node, columns } = self.as_declared(
+            view,
+            Output {
+                node: target.node.filter(conditions.clone()),
+                columns,
+            },
+        )?;
 
-        let option = view.options.iter().find(|(name, _)| name == "check_option").map(|(_, value)| value.as_str());
+        let option = view
+            .options
+            .iter()
+            .find(|(name, _)| name == "check_option")
+            .map(|(_, value)| value.as_str());
         let mut view_conditions = target.view_conditions;
-        view_conditions.iter_mut().for_each(|(.., checked)| *checked |= option == Some("cascaded"));
-        view_conditions.push((Text::new(&view.name), Expr::and(conditions), option.is_some()));
-        Ok(Target { node, item: Item::new(&view.name, columns), view_conditions, ..target })
+        view_conditions
+            .iter_mut()
+            .for_each(|(.., checked)| *checked |= option == Some("cascaded"));
+        view_conditions.push((
+            Text::new(&view.name),
+            Expr::and(conditions),
+            option.is_some(),
+        ));
+        Ok(Target {
+            node,
+            item: Item::new(&view.name, columns),
+            view_conditions,
+            ..target
+        })
     }
 
     /// The value that a column takes when it is given none.
     pub fn default_of(&mut self, table: &Table, position: usize) -> Result<Expr> {
         let column = &table.columns[position];
         let ty = &column.data_type;
-        let (levels, used) = (std::mem::replace(&mut self.levels, vec![Level::default()]), self.used.take());
+        let (levels, used) = (
+            std::mem::replace(&mut self.levels, vec![Level::default()]),
+            self.used.take(),
+        );
         let value = match (&column.default, column.identity) {
             _ if column.generated.is_some() => Ok(None),
-            (_, Some(identity)) => {
-                self.system_call("nextval", vec![Expr::constant(identity.sequence, Type::REGCLASS)]).map(Some)
-            }
-            (Some(sql), None) => siding_syntax::parse_expression(sql)
-                .and_then(|default| self.expression_in(Place::stored("DEFAULT expressions"), &default))
+            (_, Some(identity)) => self
+                .system_call(
+                    "nextval",
+                    vec![Expr::constant(identity.sequence, Type::REGCLASS)],
+                )
                 .map(Some),
-            (None, None) => {
-                Ok(ty.as_domain().map(|domain| domain.default.clone().unwrap_or(Expr::null(Type::UNKNOWN))))
-            }
+            (Some(sql), None) => siding_syntax::parse_expression(sql)
+                .and_then(|default| {
+                    self.expression_in(Place::stored("DEFAULT expressions"), &default)
+                })
+                .map(Some),
+            (None, None) => Ok(ty
+                .as_domain()
+                .map(|domain| domain.default.clone().unwrap_or(Expr::null(Type::UNKNOWN)))),
         };
         (self.levels, self.used) = (levels, used);
         match value.map_err(Error::without_position)? {
@@ -219,14 +337,23 @@ impl Binder<'_> {
     }
 
     /// Binds a list of values in which `DEFAULT`, which becomes `None`, may appear.
-    pub(super) fn values_or_defaults(&mut self, place: Place, values: &[ast::Expr]) -> Result<Vec<Option<Expr>>> {
+    pub(super) fn values_or_defaults(
+        &mut self,
+        place: Place,
+        values: &[ast::Expr],
+    ) -> Result<Vec<Option<Expr>>> {
         self.placed(place, |binder| {
             let mut bound = Vec::with_capacity(values.len());
             for value in values {
                 match value {
                     ast::Expr::Default(_) => bound.push(None),
                     ast::Expr::Star(..) | ast::Expr::AllFields(_) => {
-                        bound.extend(binder.columns(value)?.into_iter().map(|column| Some(column.expr)));
+                        bound.extend(
+                            binder
+                                .columns(value)?
+                                .into_iter()
+                                .map(|column| Some(column.expr)),
+                        );
                     }
                     _ => bound.push(Some(binder.expression(value)?)),
                 }
@@ -245,32 +372,53 @@ impl Binder<'_> {
     ) -> Result<Vec<Option<Expr>>> {
         let mut row = vec![None; target.relation.width()];
         for (column, value) in columns.iter().zip(values) {
-            target.stored(column.position).inspect(|stored| self.depend_on(stored.oid));
-            let (Some(value), position) = (value, column.position) else { continue };
+            target
+                .stored(column.position)
+                .inspect(|stored| self.depend_on(stored.oid));
+            let (Some(value), position) = (value, column.position) else {
+                continue;
+            };
             let (name, ty) = target.column(position);
-            match target.stored(position).map(|stored| (stored.generated.is_some(), stored.identity, overriding)) {
+            match target
+                .stored(position)
+                .map(|stored| (stored.generated.is_some(), stored.identity, overriding))
+            {
                 Some((_, Some(_), Some(Overriding::User))) => continue,
                 Some((true, ..)) => return Err(not_insertable(name, "is a generated column")),
                 Some((_, Some(identity), None)) if identity.always => {
-                    let error = not_insertable(name, "is an identity column defined as GENERATED ALWAYS");
+                    let error =
+                        not_insertable(name, "is an identity column defined as GENERATED ALWAYS");
                     return Err(error.with_hint("Use OVERRIDING SYSTEM VALUE to override."));
                 }
                 _ => {}
             }
-            let before = row[position].take().unwrap_or_else(|| Expr::null(ty.clone()));
+            let before = row[position]
+                .take()
+                .unwrap_or_else(|| Expr::null(ty.clone()));
             row[position] = Some(self.assign(before, name, column.part, value)?);
         }
         Ok(row)
     }
 
-    pub(super) fn with_defaults(&mut self, target: &Target, row: Vec<Option<Expr>>) -> Result<Vec<Expr>> {
-        let fill =
-            |(position, value): (usize, Option<Expr>)| value.map_or_else(|| self.default_value(target, position), Ok);
+    pub(super) fn with_defaults(
+        &mut self,
+        target: &Target,
+        row: Vec<Option<Expr>>,
+    ) -> Result<Vec<Expr>> {
+        let fill = |(position, value): (usize, Option<Expr>)| {
+            value.map_or_else(|| self.default_value(target, position), Ok)
+        };
         row.into_iter().enumerate().map(fill).collect()
     }
 
     /// What a column that holds `before` holds once it, or a part of it, is given `value`.
-    fn assign(&mut self, before: Expr, name: &str, (fields, subscripts): Part, value: Expr) -> Result<Expr> {
+    fn assign(
+        &mut self,
+        before: Expr,
+        name: &str,
+        (fields, subscripts): Part,
+        value: Expr,
+    ) -> Result<Expr> {
         if let [field, deeper @ ..] = fields {
             let ty = before.ty.clone();
             if ty.fields().is_none() {
@@ -287,19 +435,32 @@ impl Binder<'_> {
                 );
             };
             let mut values: Vec<Expr> = columns.into_iter().map(|column| column.expr).collect();
-            values[index] = self.assign(values[index].clone(), field, (deeper, subscripts), value)?;
-            return Expr::new(ExprKind::Row(values), ty.base().clone()).coerce(&ty, Coercion::Assignment, self);
+            values[index] =
+                self.assign(values[index].clone(), field, (deeper, subscripts), value)?;
+            return Expr::new(ExprKind::Row(values), ty.base().clone()).coerce(
+                &ty,
+                Coercion::Assignment,
+                self,
+            );
         }
         if subscripts.is_empty() {
             return value.assign_to(name, &before.ty, self);
         }
-        let subscripts = self.placed(Place::plain("UPDATE"), |binder| binder.subscripts(subscripts))?;
+        let subscripts = self.placed(Place::plain("UPDATE"), |binder| {
+            binder.subscripts(subscripts)
+        })?;
         let ty = before.ty.clone();
-        before.assign_subscript(subscripts, value, self)?.coerce(&ty, Coercion::Assignment, self)
+        before
+            .assign_subscript(subscripts, value, self)?
+            .coerce(&ty, Coercion::Assignment, self)
     }
 
     /// Binds a SET clause.
-    pub(super) fn assignments(&mut self, target: &Target, assignments: &[ast::Assignment]) -> Result<Action> {
+    pub(super) fn assignments(
+        &mut self,
+        target: &Target,
+        assignments: &[ast::Assignment],
+    ) -> Result<Action> {
         let (mut shared, mut columns) = (Vec::new(), Vec::new());
         for assignment in assignments {
             match assignment {
@@ -311,11 +472,15 @@ impl Binder<'_> {
                     self.set(target, column, Some(value), &mut columns)?;
                 }
                 ast::Assignment::Subquery(several, query) => {
-                    let row = self.placed(Place::plain("UPDATE"), |binder| binder.row_subquery(query))?;
+                    let row =
+                        self.placed(Place::plain("UPDATE"), |binder| binder.row_subquery(query))?;
                     let slot = self.new_slot("", "", row.ty.clone());
                     let fields = super::scope::fields_of(self.read(slot))?;
                     if fields.len() != several.len() {
-                        bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+                        bail!(
+                            SYNTAX_ERROR,
+                            "number of columns does not match number of values"
+                        );
                     }
                     shared.push((slot, row));
                     for (column, field) in several.iter().zip(fields) {
@@ -337,21 +502,35 @@ impl Binder<'_> {
     ) -> Result<()> {
         let position = target.position(column)?;
         let name = target.column(position).0;
-        target.stored(position).inspect(|stored| self.depend_on(stored.oid));
+        target
+            .stored(position)
+            .inspect(|stored| self.depend_on(stored.oid));
         let before = match set.iter().position(|(known, _)| *known == position) {
             Some(_) if part_of(column) == WHOLE => {
-                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
+                bail!(
+                    SYNTAX_ERROR,
+                    "multiple assignments to same column \"{name}\""
+                )
             }
             Some(earlier) => set.remove(earlier).1,
             None => self.read(target.first + position),
         };
-        let is_computed =
-            target.stored(position).is_some_and(|it| it.generated.is_some() || it.identity.is_some_and(|it| it.always));
+        let is_computed = target
+            .stored(position)
+            .is_some_and(|it| it.generated.is_some() || it.identity.is_some_and(|it| it.always));
         let value = match value {
-            Some(_) if is_computed => bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"),
-            Some(value) => self.assign(before, name, part_of(column), value).map_err(at(column.position))?,
+            Some(_) if is_computed => bail!(
+                GENERATED_ALWAYS,
+                "column \"{name}\" can only be updated to DEFAULT"
+            ),
+            Some(value) => self
+                .assign(before, name, part_of(column), value)
+                .map_err(at(column.position))?,
             None if part_of(column) != WHOLE => {
-                bail!(FEATURE_NOT_SUPPORTED, "cannot set a part of a column to DEFAULT")
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot set a part of a column to DEFAULT"
+                )
             }
             None => self.default_value(target, position)?,
         };
@@ -361,8 +540,11 @@ impl Binder<'_> {
 }
 
 fn not_insertable(column: &str, reason: &str) -> Error {
-    error!(GENERATED_ALWAYS, "cannot insert a non-DEFAULT value into column \"{column}\"")
-        .with_detail(format!("Column \"{column}\" {reason}."))
+    error!(
+        GENERATED_ALWAYS,
+        "cannot insert a non-DEFAULT value into column \"{column}\""
+    )
+    .with_detail(format!("Column \"{column}\" {reason}."))
 }
 
 /// A node with one row and no columns.

@@ -27,7 +27,14 @@ pub struct NamedQuery {
 
 impl NamedQuery {
     fn new(name: Text, meaning: Meaning, columns: Vec<Column>) -> Self {
-        Self { name, meaning, columns, references: 0, added: 0, trail: Vec::new() }
+        Self {
+            name,
+            meaning,
+            columns,
+            references: 0,
+            added: 0,
+            trail: Vec::new(),
+        }
     }
 }
 
@@ -50,20 +57,31 @@ enum Meaning {
 impl Binder<'_> {
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
         for table in in_binding_order(with)? {
-            self.common_table(table, with.recursive).map_err(at(table.position))?;
+            self.common_table(table, with.recursive)
+                .map_err(at(table.position))?;
         }
         Ok(())
     }
 
     fn common_table(&mut self, table: &ast::CommonTable, recursive: bool) -> Result<()> {
         let name = Text::new(&table.name);
-        if self.level().named_queries.iter().any(|known| known.name == name) {
-            bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+        if self
+            .level()
+            .named_queries
+            .iter()
+            .any(|known| known.name == name)
+        {
+            bail!(
+                DUPLICATE_ALIAS,
+                "WITH query name \"{name}\" specified more than once"
+            );
         }
         let output = match &table.statement {
             DataStatement::Query(query) if recursive => self.recursive(table, query)?,
             DataStatement::Query(query) => self.query(query)?,
-            DataStatement::Merge(_) => bail!(FEATURE_NOT_SUPPORTED, "MERGE not supported in WITH query"),
+            DataStatement::Merge(_) => {
+                bail!(FEATURE_NOT_SUPPORTED, "MERGE not supported in WITH query")
+            }
             _ if self.levels.len() > 1 => {
                 bail!(
                     FEATURE_NOT_SUPPORTED,
@@ -72,20 +90,33 @@ impl Binder<'_> {
             }
             write => self.statement(write)?,
         };
-        if (table.search.is_some() || table.cycle.is_some()) && !matches!(output.node.step, Step::Recursive { .. }) {
+        if (table.search.is_some() || table.cycle.is_some())
+            && !matches!(output.node.step, Step::Recursive { .. })
+        {
             bail!(SYNTAX_ERROR, "WITH query is not recursive");
         }
         let Output { node, mut columns } = self.put_in_slots(output, &name)?;
         rename(&mut columns, &table.columns, "WITH query", &name)?;
         let is_query = matches!(table.statement, DataStatement::Query(_));
-        let mut inline = is_query && table.materialized != Some(true) && !self.is_volatile(&node, []);
+        let mut inline =
+            is_query && table.materialized != Some(true) && !self.is_volatile(&node, []);
         node.walk(&mut |node| inline &= !matches!(node.step, Step::Lock(_)));
         let meaning = match is_query || !columns.is_empty() {
-            true => Meaning::Bound { id: self.common_tables.len(), outer: node.outer_reads([]) },
+            true => Meaning::Bound {
+                id: self.common_tables.len(),
+                outer: node.outer_reads([]),
+            },
             false => Meaning::NoRows,
         };
-        self.common_tables.push(Some(CommonTable { name: name.clone(), node, slots: slots_of(&columns), inline }));
-        self.level().named_queries.push(NamedQuery::new(name, meaning, columns));
+        self.common_tables.push(Some(CommonTable {
+            name: name.clone(),
+            node,
+            slots: slots_of(&columns),
+            inline,
+        }));
+        self.level()
+            .named_queries
+            .push(NamedQuery::new(name, meaning, columns));
         Ok(())
     }
 
@@ -97,11 +128,13 @@ impl Binder<'_> {
         let depth = self.levels.len() - 1;
         let is_bare = query.order_by.is_empty() && query.limit.is_none() && query.offset.is_none();
         let output = match &query.body {
-            QueryBody::SetOperation { operator: SetOperator::Union, all, operands }
-                if is_bare && query.locking.is_empty() =>
-            {
-                self.within(&query.with, |binder| binder.recursive_union(table, depth, *all, operands))?
-            }
+            QueryBody::SetOperation {
+                operator: SetOperator::Union,
+                all,
+                operands,
+            } if is_bare && query.locking.is_empty() => self.within(&query.with, |binder| {
+                binder.recursive_union(table, depth, *all, operands)
+            })?,
             _ => self.query(query)?,
         };
         self.level().named_queries.pop();
@@ -116,13 +149,18 @@ impl Binder<'_> {
         operands: &[ast::Query],
     ) -> Result<Output> {
         let (last, seeds) = operands.split_last().expect("a set operation has operands");
-        let mut seeds = seeds.iter().map(|seed| self.query(seed)).collect::<Result<Vec<_>>>()?;
+        let mut seeds = seeds
+            .iter()
+            .map(|seed| self.query(seed))
+            .collect::<Result<Vec<_>>>()?;
         let mut columns = self.shared_columns(&seeds, "UNION")?;
         rename(&mut columns, &table.columns, "WITH query", &table.name)?;
         let (generation, declared) = (self.new_slot("", "", Type::INT8), columns.len());
         if table.search.is_some() || table.cycle.is_some() {
-            seeds =
-                seeds.into_iter().map(|seed| self.with_trail(table, seed, &columns, None)).collect::<Result<_>>()?;
+            seeds = seeds
+                .into_iter()
+                .map(|seed| self.with_trail(table, seed, &columns, None))
+                .collect::<Result<_>>()?;
             columns = self.shared_columns(&seeds, "UNION")?;
         }
         let own = self.levels[depth].named_queries.len() - 1;
@@ -141,48 +179,112 @@ impl Binder<'_> {
             term = self.with_trail(table, term, &columns[..declared], Some(trail))?;
         }
         if !all {
-            columns.iter().try_for_each(|column| check_equality(&column.expr.ty))?;
+            columns
+                .iter()
+                .try_for_each(|column| check_equality(&column.expr.ty))?;
         }
-        let seeds = seeds.into_iter().map(|seed| self.write_to(seed, &columns)).collect::<Result<_>>()?;
-        let inputs = vec![Node::new(Step::Append, seeds), self.write_to(term, &columns)?];
-        Ok(Output { node: Node::new(Step::Recursive { all, generation, slots: slots_of(&columns) }, inputs), columns })
+        let seeds = seeds
+            .into_iter()
+            .map(|seed| self.write_to(seed, &columns))
+            .collect::<Result<_>>()?;
+        let inputs = vec![
+            Node::new(Step::Append, seeds),
+            self.write_to(term, &columns)?,
+        ];
+        Ok(Output {
+            node: Node::new(
+                Step::Recursive {
+                    all,
+                    generation,
+                    slots: slots_of(&columns),
+                },
+                inputs,
+            ),
+            columns,
+        })
     }
 
     /// Reads the query that a WITH clause in sight calls `name`, if there is one.
     pub(super) fn named_query(&mut self, name: &str, alias: &str) -> Result<Option<(Node, Item)>> {
-        let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
-        let Some(named) = in_sight.find(|named| named.name == name) else { return Ok(None) };
+        let mut in_sight = self
+            .levels
+            .iter_mut()
+            .rev()
+            .flat_map(|level| &mut level.named_queries);
+        let Some(named) = in_sight.find(|named| named.name == name) else {
+            return Ok(None);
+        };
         named.references += 1;
-        let NamedQuery { name, meaning, mut columns, references, added, .. } = named.clone();
+        let NamedQuery {
+            name,
+            meaning,
+            mut columns,
+            references,
+            added,
+            ..
+        } = named.clone();
         // The first reference has the query's own slots, so that the query can take its place if it is the only one.
         if references > 1 || matches!(meaning, Meaning::Work { .. }) {
             for column in &mut columns {
-                column.expr = self.new_column(alias, &column.name, column.expr.ty.clone()).expr;
+                column.expr = self
+                    .new_column(alias, &column.name, column.expr.ty.clone())
+                    .expr;
             }
         }
         let (slots, trail) = (slots_of(&columns), columns.split_off(columns.len() - added));
-        let mut in_sight = self.levels.iter_mut().rev().flat_map(|level| &mut level.named_queries);
-        in_sight.find(|named| named.name == name).expect("it was just found").trail.clone_from(&trail);
+        let mut in_sight = self
+            .levels
+            .iter_mut()
+            .rev()
+            .flat_map(|level| &mut level.named_queries);
+        in_sight
+            .find(|named| named.name == name)
+            .expect("it was just found")
+            .trail
+            .clone_from(&trail);
         let node = match meaning {
             Meaning::Bound { id, outer } => {
-                let table = self.common_tables[id].as_mut().expect("nothing is dropped before planning");
+                let table = self.common_tables[id]
+                    .as_mut()
+                    .expect("nothing is dropped before planning");
                 table.inline &= references == 1;
                 Node {
                     height: table.node.height + 1,
-                    ..Node::leaf(Step::Common(CommonScan { id, name, slots, outer }))
+                    ..Node::leaf(Step::Common(CommonScan {
+                        id,
+                        name,
+                        slots,
+                        outer,
+                    }))
                 }
             }
-            Meaning::Work { generation } if references == 1 => Node::leaf(Step::Work { name, generation, slots }),
+            Meaning::Work { generation } if references == 1 => Node::leaf(Step::Work {
+                name,
+                generation,
+                slots,
+            }),
             Meaning::Work { .. } => {
-                bail!(INVALID_RECURSION, "recursive reference to query \"{name}\" must not appear more than once")
+                bail!(
+                    INVALID_RECURSION,
+                    "recursive reference to query \"{name}\" must not appear more than once"
+                )
             }
-            Meaning::NoRows => bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause"),
+            Meaning::NoRows => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "WITH query \"{name}\" does not have a RETURNING clause"
+            ),
             Meaning::Unfinished => bail!(
                 INVALID_RECURSION,
                 "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
             ),
         };
-        Ok(Some((node, Item { hidden: trail, ..Item::new(alias, columns) })))
+        Ok(Some((
+            node,
+            Item {
+                hidden: trail,
+                ..Item::new(alias, columns)
+            },
+        )))
     }
 }
 
@@ -191,15 +293,23 @@ fn in_binding_order(with: &ast::With) -> Result<Vec<&ast::CommonTable>> {
     if !with.recursive || with.tables.len() == 1 {
         return Ok(with.tables.iter().collect());
     }
-    let mut waiting: Vec<_> =
-        with.tables.iter().map(|table| (table, TableNames::in_statement(&table.statement))).collect();
+    let mut waiting: Vec<_> = with
+        .tables
+        .iter()
+        .map(|table| (table, TableNames::in_statement(&table.statement)))
+        .collect();
     let mut order = Vec::new();
     while !waiting.is_empty() {
         let is_ready = |(table, reads): &(&ast::CommonTable, TableNames)| {
-            waiting.iter().all(|(other, _)| other.name == table.name || !reads.0.contains(&other.name))
+            waiting
+                .iter()
+                .all(|(other, _)| other.name == table.name || !reads.0.contains(&other.name))
         };
         let Some(next) = waiting.iter().position(is_ready) else {
-            bail!(FEATURE_NOT_SUPPORTED, "mutual recursion between WITH items is not implemented");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "mutual recursion between WITH items is not implemented"
+            );
         };
         order.push(waiting.remove(next).0);
     }
@@ -223,7 +333,9 @@ impl TableNames {
 impl Visitor for TableNames {
     fn source(&mut self, source: &mut ast::FromItem) {
         match source {
-            ast::FromItem::Table { name, .. } => self.0.extend(name.schema.is_none().then(|| name.name.clone())),
+            ast::FromItem::Table { name, .. } => self
+                .0
+                .extend(name.schema.is_none().then(|| name.name.clone())),
             _ => walk_source(self, source),
         }
     }
@@ -232,10 +344,16 @@ impl Visitor for TableNames {
 /// Checks that a recursive term has the seed's types, and that it is monotonic as PostgreSQL demands.
 fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -> Result<()> {
     if term.columns.len() != columns.len() {
-        bail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
+        bail!(
+            SYNTAX_ERROR,
+            "each UNION query must have the same number of columns"
+        );
     }
     for (number, (seed, later)) in (1..).zip(columns.iter().zip(&term.columns)) {
-        let (seed, overall) = (&seed.expr.ty, shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?);
+        let (seed, overall) = (
+            &seed.expr.ty,
+            shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?,
+        );
         if !seed.is(&overall) || seed.typmod() != overall.typmod() {
             let (seed, overall) = (seed.full_name(), overall.full_name());
             bail!(
@@ -247,19 +365,30 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
     let recurses = |node: &Node| node.outer_reads([]).contains(&generation);
     let mut within = None;
     term.node.walk(&mut |node| match &node.step {
-        Step::Aggregate(aggregate) if !aggregate.calls.is_empty() && recurses(node) => within = Some("an aggregate"),
+        Step::Aggregate(aggregate) if !aggregate.calls.is_empty() && recurses(node) => {
+            within = Some("an aggregate")
+        }
         Step::Join(join) if join.kind == JoinKind::Left && recurses(&node.inputs[1]) => {
             within = Some("an outer join");
         }
-        Step::Join(join) if join.kind == JoinKind::Full && recurses(node) => within = Some("an outer join"),
-        Step::Filter(conditions) if conditions.iter().any(|it| it.columns().contains(&generation)) => {
+        Step::Join(join) if join.kind == JoinKind::Full && recurses(node) => {
+            within = Some("an outer join")
+        }
+        Step::Filter(conditions)
+            if conditions
+                .iter()
+                .any(|it| it.columns().contains(&generation)) =>
+        {
             within = Some("a subquery");
         }
         _ => {}
     });
     match within {
         Some(place) => {
-            bail!(INVALID_RECURSION, "recursive reference to query \"{name}\" must not appear within {place}")
+            bail!(
+                INVALID_RECURSION,
+                "recursive reference to query \"{name}\" must not appear within {place}"
+            )
         }
         None => Ok(()),
     }
@@ -274,6 +403,9 @@ pub fn rename(columns: &mut [Column], names: &[String], kind: &str, relation: &s
             "{kind} \"{relation}\" has {available} columns available but {specified} columns specified"
         );
     }
-    columns.iter_mut().zip(names).for_each(|(column, name)| column.name = Text::new(name));
+    columns
+        .iter_mut()
+        .zip(names)
+        .for_each(|(column, name)| column.name = Text::new(name));
     Ok(())
 }

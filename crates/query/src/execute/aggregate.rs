@@ -54,7 +54,13 @@ struct Held {
 
 impl State {
     #[inline]
-    fn add(&mut self, call: &AggregateCall, row: &[Value], reservation: &mut Reservation, run: &Run) -> Result<()> {
+    fn add(
+        &mut self,
+        call: &AggregateCall,
+        row: &[Value],
+        reservation: &mut Reservation,
+        run: &Run,
+    ) -> Result<()> {
         if call.distinct || !call.order.is_empty() {
             let held = self.held.get_or_insert_default();
             match call.distinct {
@@ -78,8 +84,10 @@ impl State {
             let mut rows = held.all;
             rows.extend(held.distinct);
             rows.sort_by(|left, right| compare(&call.order, left, right));
-            rows.iter()
-                .try_for_each(|row| call.aggregate.add(&mut *self.accumulator, &row[call.order.len()..], run))?;
+            rows.iter().try_for_each(|row| {
+                call.aggregate
+                    .add(&mut *self.accumulator, &row[call.order.len()..], run)
+            })?;
         }
         call.aggregate.finish(&*self.accumulator, run)
     }
@@ -120,15 +128,24 @@ impl<'p> Grouping<'p> {
         } else if positions.len() == self.keys.len() {
             groups.keys.insert(&self.keys)?
         } else {
-            groups.keys.insert(&saved(&self.keys, positions).collect::<Vec<_>>())?
+            groups
+                .keys
+                .insert(&saved(&self.keys, positions).collect::<Vec<_>>())?
         };
         if is_new {
-            groups.dependents.push(saved(frame, &self.aggregate.dependents))?;
+            groups
+                .dependents
+                .push(saved(frame, &self.aggregate.dependents))?;
             for call in &self.aggregate.calls {
                 let accumulator = call.aggregate.start()?;
                 let size = accumulator.memory_size();
                 self.reservation.grow(size_of::<State>() + size)?;
-                groups.states.push(State { accumulator, rows: 0, size, held: None });
+                groups.states.push(State {
+                    accumulator,
+                    rows: 0,
+                    size,
+                    held: None,
+                });
             }
         }
         Ok(number)
@@ -139,8 +156,16 @@ impl<'p> Grouping<'p> {
         for set in 0..self.sets.len() {
             let first = self.group(set, frame)? * calls.len();
             for (call, state) in calls.iter().zip(&mut self.sets[set].states[first..]) {
-                if call.filter.as_ref().map_or(Ok(true), |filter| filter.test(frame, run))? {
-                    let values = call.order.iter().map(|key| &key.expr).chain(&call.aggregate.arguments);
+                if call
+                    .filter
+                    .as_ref()
+                    .map_or(Ok(true), |filter| filter.test(frame, run))?
+                {
+                    let values = call
+                        .order
+                        .iter()
+                        .map(|key| &key.expr)
+                        .chain(&call.aggregate.arguments);
                     evaluate_into(&mut self.scratch, values, frame, run)?;
                     state.add(call, &self.scratch, &mut self.reservation, run)?;
                 }
@@ -168,8 +193,16 @@ impl<'p> Grouping<'p> {
             self.add_row(run, frame)?;
         }
         while self.input.next(run, frame)? {
-            evaluate_into(&mut self.keys, self.aggregate.keys.iter().map(|(_, key)| key), frame, run)?;
-            if self.aggregate.adjacent && self.sets[0].keys.len() > 0 && self.sets[0].keys.key(0) != self.keys {
+            evaluate_into(
+                &mut self.keys,
+                self.aggregate.keys.iter().map(|(_, key)| key),
+                frame,
+                run,
+            )?;
+            if self.aggregate.adjacent
+                && self.sets[0].keys.len() > 0
+                && self.sets[0].keys.key(0) != self.keys
+            {
                 self.ahead = Some(saved(frame, &self.overwritten).collect());
                 return Ok(());
             }
@@ -179,18 +212,34 @@ impl<'p> Grouping<'p> {
         Ok(())
     }
 
-    fn write_group(&mut self, (set, number): (usize, usize), run: &Run, frame: &mut [Value]) -> Result<()> {
-        let Aggregate { keys, sets, dependents, calls, groupings, .. } = self.aggregate;
+    fn write_group(
+        &mut self,
+        (set, number): (usize, usize),
+        run: &Run,
+        frame: &mut [Value],
+    ) -> Result<()> {
+        let Aggregate {
+            keys,
+            sets,
+            dependents,
+            calls,
+            groupings,
+            ..
+        } = self.aggregate;
         let (groups, positions) = (&mut self.sets[set], &sets[set]);
         keys.iter().for_each(|(slot, _)| frame[*slot] = Value::Null);
-        positions.iter().zip(groups.keys.key(number)).for_each(|(key, value)| frame[keys[*key].0] = value.clone());
+        positions
+            .iter()
+            .zip(groups.keys.key(number))
+            .for_each(|(key, value)| frame[keys[*key].0] = value.clone());
         restore(frame, dependents, groups.dependents.row(number));
         for (call, state) in calls.iter().zip(&mut groups.states[number * calls.len()..]) {
             frame[call.slot] = state.finish(call, run)?;
         }
         for (slot, arguments) in groupings {
-            frame[*slot] =
-                Value::Int(arguments.iter().fold(0, |bits, key| bits << 1 | i64::from(!positions.contains(key))));
+            frame[*slot] = Value::Int(arguments.iter().fold(0, |bits, key| {
+                bits << 1 | i64::from(!positions.contains(key))
+            }));
         }
         Ok(())
     }
@@ -230,14 +279,22 @@ pub struct KnownCount {
 }
 
 pub fn known_count(aggregate: &Aggregate, input: &Node, snapshot: &Snapshot) -> Option<KnownCount> {
-    let (Step::Scan(scan), [call], [], [_]) =
-        (&input.step, &aggregate.calls[..], &aggregate.keys[..], &aggregate.sets[..])
-    else {
+    let (Step::Scan(scan), [call], [], [_]) = (
+        &input.step,
+        &aggregate.calls[..],
+        &aggregate.keys[..],
+        &aggregate.sets[..],
+    ) else {
         return None;
     };
     let counts_all = call.aggregate.function.name == "count" && call.expressions().next().is_none();
-    let count = (counts_all && matches!(scan.access, Access::Full)).then(|| snapshot.count(&scan.slots.table))??;
-    Some(KnownCount { slot: call.slot, count, is_due: false })
+    let count = (counts_all && matches!(scan.access, Access::Full))
+        .then(|| snapshot.count(&scan.slots.table))??;
+    Some(KnownCount {
+        slot: call.slot,
+        count,
+        is_due: false,
+    })
 }
 
 impl<'p> Operator<'p> for KnownCount {

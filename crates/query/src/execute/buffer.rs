@@ -29,7 +29,10 @@ pub fn restore(frame: &mut [Value], slots: &[Slot], values: &[Value]) {
 
 /// Whether some slots of a frame still have these values.
 pub fn is_unchanged(frame: &[Value], slots: &[Slot], values: &[Value]) -> bool {
-    slots.iter().zip(values).all(|(slot, value)| frame[*slot].is_identical(value))
+    slots
+        .iter()
+        .zip(values)
+        .all(|(slot, value)| frame[*slot].is_identical(value))
 }
 
 /// Rows of one width, end to end.
@@ -45,7 +48,12 @@ impl Buffer {
     const OVERHEAD: usize = 16;
 
     pub fn new(width: usize, memory: &Memory) -> Self {
-        Self { width, len: 0, values: Vec::new(), reservation: memory.reserve() }
+        Self {
+            width,
+            len: 0,
+            values: Vec::new(),
+            reservation: memory.reserve(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -61,7 +69,8 @@ impl Buffer {
         self.values.extend(row);
         self.len += 1;
         debug_assert_eq!(self.values.len(), self.len * self.width);
-        self.reservation.grow(Self::OVERHEAD + size_of_row(self.row(self.len - 1)))
+        self.reservation
+            .grow(Self::OVERHEAD + size_of_row(self.row(self.len - 1)))
     }
 
     #[inline]
@@ -91,20 +100,36 @@ pub struct KeyTable {
 
 impl KeyTable {
     pub fn new(width: usize, memory: &Memory) -> Self {
-        Self { keys: Buffer::new(width, memory), numbers: HashTable::new(), hasher: RandomState::default() }
+        Self {
+            keys: Buffer::new(width, memory),
+            numbers: HashTable::new(),
+            hasher: RandomState::default(),
+        }
     }
 
     #[inline]
     pub fn find(&self, key: &[Value]) -> Option<usize> {
-        self.numbers.find(self.hasher.hash_one(key), |number| self.keys.row(*number) == key).copied()
+        self.numbers
+            .find(self.hasher.hash_one(key), |number| {
+                self.keys.row(*number) == key
+            })
+            .copied()
     }
 
     /// The key's number, and whether it is new.
     #[inline]
     pub fn insert(&mut self, key: &[Value]) -> Result<(usize, bool)> {
-        let Self { keys, numbers, hasher } = self;
+        let Self {
+            keys,
+            numbers,
+            hasher,
+        } = self;
         let rehash = |number: &usize| hasher.hash_one(keys.row(*number));
-        match numbers.entry(hasher.hash_one(key), |number| keys.row(*number) == key, rehash) {
+        match numbers.entry(
+            hasher.hash_one(key),
+            |number| keys.row(*number) == key,
+            rehash,
+        ) {
             Entry::Occupied(known) => Ok((*known.get(), false)),
             Entry::Vacant(place) => {
                 place.insert(keys.len());

@@ -21,33 +21,52 @@ pub struct Produced<'p> {
 pub type SharedRows<'p> = Rc<RefCell<Produced<'p>>>;
 
 /// The rows of a query for the values that some outer slots have in `frame`.
-fn rows_of<'p>(run: &Run<'_, 'p>, id: usize, outer_slots: &[Slot], frame: &[Value]) -> Result<SharedRows<'p>> {
+fn rows_of<'p>(
+    run: &Run<'_, 'p>,
+    id: usize,
+    outer_slots: &[Slot],
+    frame: &[Value],
+) -> Result<SharedRows<'p>> {
     crate::check_stack()?;
     let known = &run.shared.common_tables[id];
-    if let Some(rows) = known.borrow().as_ref().filter(|rows| is_unchanged(frame, outer_slots, &rows.borrow().outer)) {
+    if let Some(rows) = known
+        .borrow()
+        .as_ref()
+        .filter(|rows| is_unchanged(frame, outer_slots, &rows.borrow().outer))
+    {
         return Ok(rows.clone());
     }
-    let table =
-        run.shared.plan.common_tables[id].as_ref().ok_or_else(|| Error::internal("a WITH query was not planned"))?;
+    let table = run.shared.plan.common_tables[id]
+        .as_ref()
+        .ok_or_else(|| Error::internal("a WITH query was not planned"))?;
     let outer: Vec<Value> = saved(frame, outer_slots).collect();
     let (mut operator, mut frame) = (run.shared.operator(&table.node), run.shared.new_frame());
     restore(&mut frame, outer_slots, &outer);
     operator.open(run, &mut frame)?;
     let rows = Buffer::new(table.slots.len(), &run.shared.memory);
-    let produced =
-        Rc::new(RefCell::new(Produced { slots: &table.slots, operator: Some(operator), frame, outer, rows }));
+    let produced = Rc::new(RefCell::new(Produced {
+        slots: &table.slots,
+        operator: Some(operator),
+        frame,
+        outer,
+        rows,
+    }));
     Ok(known.borrow_mut().insert(produced).clone())
 }
 
 impl<'p> Produced<'p> {
     /// Adds a row, if there is another.
     fn advance(&mut self, run: &Run<'_, 'p>) -> Result<bool> {
-        let Some(operator) = &mut self.operator else { return Ok(false) };
+        let Some(operator) = &mut self.operator else {
+            return Ok(false);
+        };
         if !operator.next(run, &mut self.frame)? {
             self.operator = None;
             return Ok(false);
         }
-        self.rows.push(saved(&self.frame, self.slots)).map(|()| true)
+        self.rows
+            .push(saved(&self.frame, self.slots))
+            .map(|()| true)
     }
 }
 
@@ -66,18 +85,28 @@ pub struct CommonRows<'p> {
 
 impl<'p> CommonRows<'p> {
     pub fn new(scan: &'p CommonScan) -> Self {
-        Self { scan, produced: None, position: 0 }
+        Self {
+            scan,
+            produced: None,
+            position: 0,
+        }
     }
 }
 
 impl<'p> Operator<'p> for CommonRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        (self.produced, self.position) = (Some(rows_of(run, self.scan.id, &self.scan.outer, frame)?), 0);
+        (self.produced, self.position) = (
+            Some(rows_of(run, self.scan.id, &self.scan.outer, frame)?),
+            0,
+        );
         run.check_interrupt()
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        let Some(mut produced) = self.produced.as_ref().map(|produced| produced.borrow_mut()) else { return Ok(false) };
+        let Some(mut produced) = self.produced.as_ref().map(|produced| produced.borrow_mut())
+        else {
+            return Ok(false);
+        };
         if self.position == produced.rows.len() && !produced.advance(run)? {
             return Ok(false);
         }
@@ -96,19 +125,33 @@ pub struct WorkRows<'p> {
 
 impl<'p> WorkRows<'p> {
     pub fn new(generation: Slot, slots: &'p [Slot]) -> Self {
-        Self { generation, slots, round: None, position: 0 }
+        Self {
+            generation,
+            slots,
+            round: None,
+            position: 0,
+        }
     }
 }
 
 impl<'p> Operator<'p> for WorkRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         let generation = frame[self.generation].as_int();
-        (self.round, self.position) = (generation.and_then(|it| run.shared.rounds.borrow().get(&it).cloned()), 0);
+        (self.round, self.position) = (
+            generation.and_then(|it| run.shared.rounds.borrow().get(&it).cloned()),
+            0,
+        );
         run.check_interrupt()
     }
 
     fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        let Some(round) = self.round.as_ref().filter(|round| self.position < round.len()) else { return Ok(false) };
+        let Some(round) = self
+            .round
+            .as_ref()
+            .filter(|round| self.position < round.len())
+        else {
+            return Ok(false);
+        };
         restore(frame, self.slots, round.row(self.position));
         self.position += 1;
         Ok(true)
@@ -129,7 +172,13 @@ pub struct Recursion<'p> {
 }
 
 impl<'p> Recursion<'p> {
-    pub fn new(inputs: [Input<'p>; 2], all: bool, generation_slot: Slot, slots: &'p [Slot], memory: &Memory) -> Self {
+    pub fn new(
+        inputs: [Input<'p>; 2],
+        all: bool,
+        generation_slot: Slot,
+        slots: &'p [Slot],
+        memory: &Memory,
+    ) -> Self {
         let seen = (!all).then(|| KeyTable::new(slots.len(), memory));
         Self {
             inputs,
@@ -145,8 +194,14 @@ impl<'p> Recursion<'p> {
     fn start_round(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         let generation = run.shared.generations.get() + 1;
         run.shared.generations.set(generation);
-        run.shared.rounds.borrow_mut().remove(&std::mem::replace(&mut self.generation, generation));
-        run.shared.rounds.borrow_mut().insert(generation, Rc::new(self.round.take()));
+        run.shared
+            .rounds
+            .borrow_mut()
+            .remove(&std::mem::replace(&mut self.generation, generation));
+        run.shared
+            .rounds
+            .borrow_mut()
+            .insert(generation, Rc::new(self.round.take()));
         frame[self.generation_slot] = Value::Int(generation);
         self.current = 1;
         self.inputs[1].open(run, frame)
@@ -165,7 +220,11 @@ impl<'p> Operator<'p> for Recursion<'p> {
         loop {
             while self.inputs[self.current].next(run, frame)? {
                 let row: Vec<Value> = saved(frame, self.slots).collect();
-                if self.seen.as_mut().map_or(Ok(true), |seen| seen.insert(&row).map(|(_, is_new)| is_new))? {
+                if self
+                    .seen
+                    .as_mut()
+                    .map_or(Ok(true), |seen| seen.insert(&row).map(|(_, is_new)| is_new))?
+                {
                     return self.round.push(row).map(|()| true);
                 }
             }

@@ -60,7 +60,10 @@ impl Writer {
 
     fn firings(&self, timing: Timing, for_each_row: bool) -> impl Iterator<Item = Firing<'_>> {
         self.triggers.iter().flat_map(move |all| {
-            let fitting = all.0.iter().filter(move |it| it.timing == timing && it.for_each_row == for_each_row);
+            let fitting = all
+                .0
+                .iter()
+                .filter(move |it| it.timing == timing && it.for_each_row == for_each_row);
             let (event, row_type) = (self.event, &all.1);
             fitting.map(move |trigger| Firing {
                 trigger,
@@ -75,19 +78,39 @@ impl Writer {
     }
 
     /// Fires the BEFORE triggers for a row, which may change `new`. False if one says to skip the row.
-    pub fn before(&self, host: &dyn Host, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+    pub fn before(
+        &self,
+        host: &dyn Host,
+        old: Option<&[Value]>,
+        new: &mut Vec<Value>,
+    ) -> Result<bool> {
         self.intercept(host, Timing::Before, old, new)
     }
 
     /// As [`Self::before`], for the triggers that stand in for a write to a view.
-    pub fn instead(&self, host: &dyn Host, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+    pub fn instead(
+        &self,
+        host: &dyn Host,
+        old: Option<&[Value]>,
+        new: &mut Vec<Value>,
+    ) -> Result<bool> {
         self.intercept(host, Timing::InsteadOf, old, new)
     }
 
-    fn intercept(&self, host: &dyn Host, timing: Timing, old: Option<&[Value]>, new: &mut Vec<Value>) -> Result<bool> {
+    fn intercept(
+        &self,
+        host: &dyn Host,
+        timing: Timing,
+        old: Option<&[Value]>,
+        new: &mut Vec<Value>,
+    ) -> Result<bool> {
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
-            match host.fire_trigger(Firing { old, new: has_new.then_some(new), ..firing })? {
+            match host.fire_trigger(Firing {
+                old,
+                new: has_new.then_some(new),
+                ..firing
+            })? {
                 Some(row) if has_new => *new = row,
                 Some(_) => {}
                 None => return Ok(false),
@@ -97,8 +120,12 @@ impl Writer {
     }
 
     fn keeps_rows(&self) -> bool {
-        let needs_rows = |it: &Arc<Trigger>| it.for_each_row || it.old_table.is_some() || it.new_table.is_some();
-        self.triggers.iter().flat_map(|all| &all.0).any(|it| it.timing == Timing::After && needs_rows(it))
+        let needs_rows =
+            |it: &Arc<Trigger>| it.for_each_row || it.old_table.is_some() || it.new_table.is_some();
+        self.triggers
+            .iter()
+            .flat_map(|all| &all.0)
+            .any(|it| it.timing == Timing::After && needs_rows(it))
     }
 }
 
@@ -117,14 +144,28 @@ impl Effects {
     }
 
     /// Gets ready to write, and fires the BEFORE STATEMENT triggers. `columns` are those that an UPDATE sets.
-    pub fn begin(&mut self, host: &dyn Host, target: &WriteTarget, event: Event, columns: &[usize]) -> Result<Writer> {
+    pub fn begin(
+        &mut self,
+        host: &dyn Host,
+        target: &WriteTarget,
+        event: Event,
+        columns: &[usize],
+    ) -> Result<Writer> {
         let applies = |trigger: &&Arc<Trigger>| {
             let watches = event != Event::Update
                 || trigger.columns.is_empty()
                 || trigger.columns.iter().any(|it| columns.contains(it));
-            watches && fires(trigger, trigger.timing, event) && host.transaction().is_enabled(trigger)
+            watches
+                && fires(trigger, trigger.timing, event)
+                && host.transaction().is_enabled(trigger)
         };
-        let triggers: Vec<Arc<Trigger>> = self.catalog.triggers(target.oid()).iter().filter(applies).cloned().collect();
+        let triggers: Vec<Arc<Trigger>> = self
+            .catalog
+            .triggers(target.oid())
+            .iter()
+            .filter(applies)
+            .cloned()
+            .collect();
         let is_same = |known: &&Writer| {
             (known.target.oid(), known.event) == (target.oid(), event)
                 && known.triggers.as_ref().map_or(&[][..], |all| &all.0) == triggers
@@ -132,7 +173,9 @@ impl Effects {
         if let Some(known) = self.writers.iter().find(is_same) {
             return Ok(known.clone());
         }
-        let ty = (!triggers.is_empty()).then(|| row_type(&self.catalog, target.oid())).flatten();
+        let ty = (!triggers.is_empty())
+            .then(|| row_type(&self.catalog, target.oid()))
+            .flatten();
         let writer = Writer {
             number: self.writers.len(),
             target: target.clone(),
@@ -141,7 +184,9 @@ impl Effects {
         };
         self.writers.push(writer.clone());
         self.written.push(Default::default());
-        writer.firings(Timing::Before, false).try_for_each(|firing| host.fire_trigger(firing).map(drop))?;
+        writer
+            .firings(Timing::Before, false)
+            .try_for_each(|firing| host.fire_trigger(firing).map(drop))?;
         Ok(writer)
     }
 
@@ -152,7 +197,13 @@ impl Effects {
     }
 
     /// False if a trigger skipped the row.
-    pub fn update(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow, new: &mut Vec<Value>) -> Result<bool> {
+    pub fn update(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &LockedRow,
+        new: &mut Vec<Value>,
+    ) -> Result<bool> {
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
@@ -184,9 +235,13 @@ impl Effects {
             if !writer.before(host, Some(&old.values), new)? {
                 return Ok(false);
             }
-            if let Locked::WrittenHere =
-                transaction.lock_row(&before, writer.table()?, old.id, RowLock::KeyShare, Wait::Block)?
-            {
+            if let Locked::WrittenHere = transaction.lock_row(
+                &before,
+                writer.table()?,
+                old.id,
+                RowLock::KeyShare,
+                Wait::Block,
+            )? {
                 return Err(written_by_trigger());
             }
         }
@@ -199,7 +254,11 @@ impl Effects {
     pub fn check_written_here(&mut self, row: RowId) -> Result<()> {
         let (recent, earlier) = &mut self.changed;
         earlier.extend(recent.drain(..));
-        if earlier.contains(&row) { Ok(()) } else { Err(written_by_trigger()) }
+        if earlier.contains(&row) {
+            Ok(())
+        } else {
+            Err(written_by_trigger())
+        }
     }
 
     fn note(&mut self, writer: &Writer, old: &[Value], new: &[Value]) -> Result<()> {
@@ -208,18 +267,31 @@ impl Effects {
             olds.extend((writer.event != Event::Insert).then(|| old.to_vec()));
             news.extend((writer.event != Event::Delete).then(|| new.to_vec()));
             self.sequence.push(writer.number);
-            self.reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(old) + size_of_row(new))?;
+            self.reservation
+                .grow(2 * size_of::<Vec<Value>>() + size_of_row(old) + size_of_row(new))?;
         }
         Ok(())
     }
 
     /// The children are found now rather than at the end, when another row may have taken over the parent's key.
-    fn find_orphans(&mut self, host: &dyn Host, writer: &Writer, old: &[Value], new: Option<&[Value]>) -> Result<()> {
+    fn find_orphans(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
         for constraint in self.catalog.references_to(writer.target.oid()) {
-            let Some(key) = constraint.foreign_key() else { continue };
-            let is_kept = new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
+            let Some(key) = constraint.foreign_key() else {
+                continue;
+            };
+            let is_kept =
+                new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
             if is_kept
-                || matches!(action_of(key, new.is_some()), ReferentialAction::NoAction | ReferentialAction::Restrict)
+                || matches!(
+                    action_of(key, new.is_some()),
+                    ReferentialAction::NoAction | ReferentialAction::Restrict
+                )
             {
                 continue;
             }
@@ -227,25 +299,37 @@ impl Effects {
                 break;
             }
             let rows = host.transaction().referencing_rows(constraint, old)?;
-            let children: Vec<_> =
-                rows.iter().map(|row| (row.id, saved(&row.values, &key.columns).collect())).collect();
+            let children: Vec<_> = rows
+                .iter()
+                .map(|row| (row.id, saved(&row.values, &key.columns).collect()))
+                .collect();
             if !children.is_empty() {
-                self.reservation.grow(children.len() * (64 + key.columns.len() * size_of::<Value>()))?;
+                self.reservation
+                    .grow(children.len() * (64 + key.columns.len() * size_of::<Value>()))?;
                 let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
-                self.actions.push_back(Orphans { constraint: constraint.clone(), children, new_key });
+                self.actions.push_back(Orphans {
+                    constraint: constraint.clone(),
+                    children,
+                    new_key,
+                });
             }
         }
         Ok(())
     }
 
     fn act_on(&mut self, host: &dyn Host, orphans: Orphans) -> Result<()> {
-        let (Some(key), Some(table)) =
-            (orphans.constraint.foreign_key(), self.catalog.table(orphans.constraint.table).cloned())
-        else {
+        let (Some(key), Some(table)) = (
+            orphans.constraint.foreign_key(),
+            self.catalog.table(orphans.constraint.table).cloned(),
+        ) else {
             return Err(Error::internal("a foreign key has lost its table"));
         };
         let assignments = self.assignments(host, &table, key, orphans.new_key)?;
-        let event = if assignments.is_empty() { Event::Delete } else { Event::Update };
+        let event = if assignments.is_empty() {
+            Event::Delete
+        } else {
+            Event::Update
+        };
         let columns: Vec<usize> = assignments.iter().map(|(position, _)| *position).collect();
         let writer = self.begin(host, &WriteTarget::Table(table.clone()), event, &columns)?;
         let snapshot = host.transaction().snapshot();
@@ -253,7 +337,8 @@ impl Effects {
             host.check_interrupt()?;
             // The statement may since have deleted the child, or given it another parent.
             let (Locked::Same(child) | Locked::Changed(child)) =
-                host.transaction().lock_row(&snapshot, &table, id, RowLock::Update, Wait::Block)?
+                host.transaction()
+                    .lock_row(&snapshot, &table, id, RowLock::Update, Wait::Block)?
             else {
                 continue;
             };
@@ -280,22 +365,36 @@ impl Effects {
         key: &ForeignKey,
         new_key: Option<Vec<Value>>,
     ) -> Result<Vec<(usize, Expr)>> {
-        let columns =
-            if new_key.is_none() && !key.on_delete_columns.is_empty() { &key.on_delete_columns } else { &key.columns };
-        let parent =
-            self.catalog.table(key.parent).ok_or_else(|| Error::internal("a foreign key has lost its parent"))?;
+        let columns = if new_key.is_none() && !key.on_delete_columns.is_empty() {
+            &key.on_delete_columns
+        } else {
+            &key.columns
+        };
+        let parent = self
+            .catalog
+            .table(key.parent)
+            .ok_or_else(|| Error::internal("a foreign key has lost its parent"))?;
         let action = action_of(key, new_key.is_some());
         let value = |(index, position): (usize, &usize)| {
             let value = match (action, &new_key) {
                 (ReferentialAction::Cascade, None) => return None,
-                (ReferentialAction::Cascade, Some(new)) => {
-                    Expr::constant(new[index].clone(), parent.columns[key.parent_columns[index]].data_type.clone())
-                        .coerce(&child.columns[*position].data_type, Coercion::Assignment, host)
-                }
+                (ReferentialAction::Cascade, Some(new)) => Expr::constant(
+                    new[index].clone(),
+                    parent.columns[key.parent_columns[index]].data_type.clone(),
+                )
+                .coerce(
+                    &child.columns[*position].data_type,
+                    Coercion::Assignment,
+                    host,
+                ),
                 (ReferentialAction::SetDefault, _) => {
                     Binder::new(host, &Parameters::default()).default_of(child, *position)
                 }
-                _ => Expr::null(Type::UNKNOWN).coerce(&child.columns[*position].data_type, Coercion::Assignment, host),
+                _ => Expr::null(Type::UNKNOWN).coerce(
+                    &child.columns[*position].data_type,
+                    Coercion::Assignment,
+                    host,
+                ),
             };
             Some(value.map(|value| (*position, value)))
         };
@@ -311,15 +410,26 @@ impl Effects {
         let mut fired = vec![0; self.writers.len()];
         for number in self.sequence {
             let [old_table, new_table] = &self.written[number];
-            let [old, new] = [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
+            let [old, new] =
+                [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
             for firing in self.writers[number].firings(Timing::After, true) {
-                host.fire_trigger(Firing { old, new, old_table, new_table, ..firing })?;
+                host.fire_trigger(Firing {
+                    old,
+                    new,
+                    old_table,
+                    new_table,
+                    ..firing
+                })?;
             }
             fired[number] += 1;
         }
         for (writer, [old_table, new_table]) in self.writers.iter().zip(&self.written).rev() {
             for firing in writer.firings(Timing::After, false) {
-                host.fire_trigger(Firing { old_table, new_table, ..firing })?;
+                host.fire_trigger(Firing {
+                    old_table,
+                    new_table,
+                    ..firing
+                })?;
             }
         }
         Ok(())
@@ -327,14 +437,17 @@ impl Effects {
 }
 
 fn written_by_trigger() -> Error {
-    let message =
-        "tuple to be updated or deleted was already modified by an operation triggered by the current command";
+    let message = "tuple to be updated or deleted was already modified by an operation triggered by the current command";
     Error::new(SqlState::TRIGGERED_DATA_CHANGE_VIOLATION, message)
         .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 }
 
 fn action_of(key: &ForeignKey, is_update: bool) -> ReferentialAction {
-    if is_update { key.on_update } else { key.on_delete }
+    if is_update {
+        key.on_update
+    } else {
+        key.on_delete
+    }
 }
 
 /// Inserts a stream of rows as one statement, with defaults, triggers and constraints: the work of COPY FROM.
@@ -353,8 +466,9 @@ impl Loader {
         let parameters = Parameters::default();
         let mut binder = Binder::new(host, &parameters);
         let others = (0..table.columns.len()).filter(|position| !columns.contains(position));
-        let defaults =
-            others.map(|position| Ok((position, binder.default_of(table, position)?))).collect::<Result<_>>()?;
+        let defaults = others
+            .map(|position| Ok((position, binder.default_of(table, position)?)))
+            .collect::<Result<_>>()?;
         let mut effects = Effects::new(host, &Memory::new(host.memory_pool()));
         let writer = effects.begin(host, &WriteTarget::Table(table.clone()), Event::Insert, &[])?;
         Ok(Self {
@@ -369,7 +483,10 @@ impl Loader {
 
     /// Inserts one row, given as a value of the right type for each of the columns, and leaves `values` empty.
     pub fn insert(&mut self, host: &dyn Host, values: &mut Vec<Value>) -> Result<()> {
-        self.columns.iter().zip(values.drain(..)).for_each(|(position, value)| self.row[*position] = value);
+        self.columns
+            .iter()
+            .zip(values.drain(..))
+            .for_each(|(position, value)| self.row[*position] = value);
         for (position, default) in &self.defaults {
             self.row[*position] = default.eval(&[], host)?;
         }

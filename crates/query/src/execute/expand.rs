@@ -38,8 +38,20 @@ impl Set {
 
 impl<'p> ExpandSets<'p> {
     pub fn new(input: Input<'p>, expand: &'p Expand, memory: &Memory) -> Self {
-        let sets = expand.calls.iter().map(|_| Set { unread: None, kept: Buffer::new(1, memory) }).collect();
-        Self { input, expand, sets, ordinal: None }
+        let sets = expand
+            .calls
+            .iter()
+            .map(|_| Set {
+                unread: None,
+                kept: Buffer::new(1, memory),
+            })
+            .collect();
+        Self {
+            input,
+            expand,
+            sets,
+            ordinal: None,
+        }
     }
 }
 
@@ -61,7 +73,10 @@ impl<'p> Operator<'p> for ExpandSets<'p> {
                 }
                 if found {
                     *ordinal += 1;
-                    self.expand.ordinality.iter().for_each(|slot| frame[*slot] = Value::Int(*ordinal as i64));
+                    self.expand
+                        .ordinality
+                        .iter()
+                        .for_each(|slot| frame[*slot] = Value::Int(*ordinal as i64));
                     return Ok(true);
                 }
             }
@@ -84,13 +99,29 @@ fn place(call: &SetCall, value: Value, frame: &mut [Value]) -> Result<()> {
         return Ok(());
     }
     let Some(record) = value.as_record() else {
-        call.slots.iter().for_each(|slot| frame[*slot] = Value::Null);
+        call.slots
+            .iter()
+            .for_each(|slot| frame[*slot] = Value::Null);
         return Ok(());
     };
     // A column definition list is only a claim about what the function returns.
-    let expected = call.call.ty.fields().unwrap_or_default().iter().map(|field| field.ty.base().oid());
-    if !record.fields().iter().map(|field| field.ty.base().oid()).eq(expected) {
-        bail!(DATATYPE_MISMATCH, "function return row and query-specified return row do not match");
+    let expected = call
+        .call
+        .ty
+        .fields()
+        .unwrap_or_default()
+        .iter()
+        .map(|field| field.ty.base().oid());
+    if !record
+        .fields()
+        .iter()
+        .map(|field| field.ty.base().oid())
+        .eq(expected)
+    {
+        bail!(
+            DATATYPE_MISMATCH,
+            "function return row and query-specified return row do not match"
+        );
     }
     restore(frame, &call.slots, &record.values);
     Ok(())

@@ -34,7 +34,13 @@ const STACK_BYTES: usize = 64 << 20;
 
 /// How many more helpers all statements together may have: one for each core, unless there is only one.
 static SPARE_HELPERS: LazyLock<AtomicUsize> = LazyLock::new(|| {
-    AtomicUsize::new(std::thread::available_parallelism().map(usize::from).ok().filter(|cores| *cores > 1).unwrap_or(0))
+    AtomicUsize::new(
+        std::thread::available_parallelism()
+            .map(usize::from)
+            .ok()
+            .filter(|cores| *cores > 1)
+            .unwrap_or(0),
+    )
 });
 
 /// What the threads share.
@@ -89,8 +95,12 @@ impl Table {
 
     /// Waits until a helper may deal itself a portion. False if it is not to.
     fn claim(&self) -> bool {
-        let (mut state, is_over) = (self.state.lock(), || self.is_called_off.load(Ordering::Relaxed));
-        self.changed.wait_while(&mut state, |state| state.claimed >= state.turn + AHEAD_MAX && !is_over());
+        let (mut state, is_over) = (self.state.lock(), || {
+            self.is_called_off.load(Ordering::Relaxed)
+        });
+        self.changed.wait_while(&mut state, |state| {
+            state.claimed >= state.turn + AHEAD_MAX && !is_over()
+        });
         let may = !is_over();
         state.claimed += usize::from(may);
         may
@@ -106,7 +116,8 @@ impl Table {
             let (number, outcome) = parking_lot::MutexGuard::unlocked(&mut state, || self.deal());
             state.outcomes.insert(number, outcome);
         }
-        self.changed.wait_while(&mut state, |state| !state.outcomes.contains_key(&turn));
+        self.changed
+            .wait_while(&mut state, |state| !state.outcomes.contains_key(&turn));
         state.turn += 1;
         self.changed.notify_all();
         state.outcomes.remove(&turn).expect("it was waited for")
@@ -181,7 +192,14 @@ impl Helper {
             self.parameters.clone(),
             Memory::new(&MemoryPool::new(2 * HELPER_BYTES_MAX)),
         );
-        let (run, mut input) = (Run { host: self, session: None, shared: &shared }, None);
+        let (run, mut input) = (
+            Run {
+                host: self,
+                session: None,
+                shared: &shared,
+            },
+            None,
+        );
         shared.plan.walk(&mut |node| {
             if std::ptr::from_ref(node).addr() == self.node {
                 input = Some(shared.operator(node));
@@ -190,8 +208,12 @@ impl Helper {
         let Some(mut input) = input else { return };
         while self.table.claim() {
             let (number, dealt) = self.table.deal();
-            let Outcome::Undone(portion) = &dealt else { return self.table.finish(number, dealt) };
-            let rows = catch_unwind(AssertUnwindSafe(|| self.rows(&mut input, portion.clone(), &run, &mut frame)));
+            let Outcome::Undone(portion) = &dealt else {
+                return self.table.finish(number, dealt);
+            };
+            let rows = catch_unwind(AssertUnwindSafe(|| {
+                self.rows(&mut input, portion.clone(), &run, &mut frame)
+            }));
             let Ok(Some(rows)) = rows else {
                 self.table.call_off();
                 return self.table.finish(number, dealt);
@@ -209,7 +231,11 @@ impl Helper {
     ) -> Option<Outcome> {
         start_on(portion, input, run, frame).ok()?;
         share_tables(input, &mut self.tables.clone(), run, frame).ok()?;
-        let (mut count, mut values, mut bytes) = (0, Vec::with_capacity(self.table.portion * self.carried.len()), 0);
+        let (mut count, mut values, mut bytes) = (
+            0,
+            Vec::with_capacity(self.table.portion * self.carried.len()),
+            0,
+        );
         while input.next(run, frame).ok()? {
             values.extend(saved(frame, &self.carried));
             bytes += 1 + size_of_row(&values[count * self.carried.len()..]);
@@ -222,14 +248,29 @@ impl Helper {
     }
 }
 
-fn share_tables<'p>(input: &mut Input<'p>, tables: &mut Tables, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+fn share_tables<'p>(
+    input: &mut Input<'p>,
+    tables: &mut Tables,
+    run: &Run<'_, 'p>,
+    frame: &mut [Value],
+) -> Result<()> {
     input.share_table(tables, run, frame)?;
-    input.driver().map_or(Ok(()), |driver| share_tables(driver, tables, run, frame))
+    input
+        .driver()
+        .map_or(Ok(()), |driver| share_tables(driver, tables, run, frame))
 }
 
-fn start_on<'p>(portion: Portion, input: &mut Input<'p>, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+fn start_on<'p>(
+    portion: Portion,
+    input: &mut Input<'p>,
+    run: &Run<'_, 'p>,
+    frame: &mut [Value],
+) -> Result<()> {
     input.open(run, frame)?;
-    input.source().ok_or_else(|| Error::internal("a scan could not be started again"))?.take_up(portion);
+    input
+        .source()
+        .ok_or_else(|| Error::internal("a scan could not be started again"))?
+        .take_up(portion);
     Ok(())
 }
 
@@ -248,11 +289,23 @@ pub struct Gathering<'p> {
 
 impl<'p> Gathering<'p> {
     pub fn new(input: Input<'p>, node: &'p Node, gather: &'p Gather) -> Self {
-        Self { input, node, gather, team: None, is_running: false, count: 0, values: Default::default() }
+        Self {
+            input,
+            node,
+            gather,
+            team: None,
+            is_running: false,
+            count: 0,
+            values: Default::default(),
+        }
     }
 
     fn recruit(&self, team: &mut Team, tables: &Tables, run: &Run, frame: &[Value]) {
-        let take = || SPARE_HELPERS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |spare| spare.checked_sub(1));
+        let take = || {
+            SPARE_HELPERS.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |spare| {
+                spare.checked_sub(1)
+            })
+        };
         while team.helpers.len() < HELPERS_MAX && take().is_ok() {
             let helper = Helper {
                 table: Arc::clone(&team.table),
@@ -266,8 +319,14 @@ impl<'p> Gathering<'p> {
                 times: [run.transaction_time(), run.statement_time()],
                 needs_session: false.into(),
             };
-            let (frame, builder) = (frame.to_vec(), std::thread::Builder::new().name("helper".into()));
-            let Ok(thread) = builder.stack_size(STACK_BYTES).spawn(move || helper.help(frame)) else {
+            let (frame, builder) = (
+                frame.to_vec(),
+                std::thread::Builder::new().name("helper".into()),
+            );
+            let Ok(thread) = builder
+                .stack_size(STACK_BYTES)
+                .spawn(move || helper.help(frame))
+            else {
                 SPARE_HELPERS.fetch_add(1, Ordering::Relaxed);
                 return;
             };
@@ -284,13 +343,27 @@ impl<'p> Operator<'p> for Gathering<'p> {
         let mut tables = Tables::new();
         share_tables(&mut self.input, &mut tables, run, frame)?;
         // Only this thread's work is measured.
-        let may_share =
-            run.session.is_some() && run.shared.measurements.is_none() && SPARE_HELPERS.load(Ordering::Relaxed) > 0;
-        if let Some(reader) = self.input.source().filter(|_| may_share).and_then(|scan| scan.take_rest()) {
+        let may_share = run.session.is_some()
+            && run.shared.measurements.is_none()
+            && SPARE_HELPERS.load(Ordering::Relaxed) > 0;
+        if let Some(reader) = self
+            .input
+            .source()
+            .filter(|_| may_share)
+            .and_then(|scan| scan.take_rest())
+        {
             let (state, changed, is_called_off) = Default::default();
-            let table =
-                Table { state, changed, dealer: Mutex::new((reader, 0)), portion: self.gather.portion, is_called_off };
-            let mut team = Team { table: Arc::new(table), helpers: Vec::new() };
+            let table = Table {
+                state,
+                changed,
+                dealer: Mutex::new((reader, 0)),
+                portion: self.gather.portion,
+                is_called_off,
+            };
+            let mut team = Team {
+                table: Arc::new(table),
+                helpers: Vec::new(),
+            };
             self.recruit(&mut team, &tables, run, frame);
             (self.team, self.is_running) = (Some(team), false);
         }
@@ -301,15 +374,25 @@ impl<'p> Operator<'p> for Gathering<'p> {
         loop {
             if self.count > 0 {
                 self.count -= 1;
-                self.gather.carried.iter().zip(&mut self.values).for_each(|(slot, value)| frame[*slot].set(value));
+                self.gather
+                    .carried
+                    .iter()
+                    .zip(&mut self.values)
+                    .for_each(|(slot, value)| frame[*slot].set(value));
                 return Ok(true);
             } else if self.is_running && self.input.next(run, frame)? {
                 return Ok(true);
             }
             self.is_running = false;
             run.check_interrupt()?;
-            match self.team.as_ref().map_or(Outcome::End(Ok(())), |team| team.table.take_turn()) {
-                Outcome::Rows(count, values) => (self.count, self.values) = (count, values.into_iter()),
+            match self
+                .team
+                .as_ref()
+                .map_or(Outcome::End(Ok(())), |team| team.table.take_turn())
+            {
+                Outcome::Rows(count, values) => {
+                    (self.count, self.values) = (count, values.into_iter())
+                }
                 Outcome::Undone(portion) => {
                     start_on(portion, &mut self.input, run, frame)?;
                     self.is_running = true;

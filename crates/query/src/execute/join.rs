@@ -32,10 +32,15 @@ impl Progress {
     fn step(&mut self, join: &Join, is_match: bool, frame: &mut [Value]) -> bool {
         if is_match {
             let needs_one = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
-            *self = if needs_one { Self::NeedsRow } else { Self::Matched };
+            *self = if needs_one {
+                Self::NeedsRow
+            } else {
+                Self::Matched
+            };
             return join.kind != JoinKind::Anti;
         }
-        let is_kept = *self == Self::Unmatched && matches!(join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti);
+        let is_kept = *self == Self::Unmatched
+            && matches!(join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti);
         if is_kept {
             fill_with_nulls(frame, &join.carried[1]);
         }
@@ -53,12 +58,27 @@ pub struct NestedLoop<'p> {
 
 impl<'p> NestedLoop<'p> {
     pub fn new([left, mut right]: [Input<'p>; 2], join: &'p Join, memory: &Memory) -> Self {
-        assert!(!matches!(join.kind, JoinKind::Right | JoinKind::Full), "a loop cannot remember its right rows");
+        assert!(
+            !matches!(join.kind, JoinKind::Right | JoinKind::Full),
+            "a loop cannot remember its right rows"
+        );
         if join.is_repeatable {
-            let needs_one = matches!(join.kind, JoinKind::Semi | JoinKind::Anti) && join.conditions.is_empty();
-            right = Box::new(Memo::new(right, &join.outer, &join.carried[1], needs_one, memory));
+            let needs_one =
+                matches!(join.kind, JoinKind::Semi | JoinKind::Anti) && join.conditions.is_empty();
+            right = Box::new(Memo::new(
+                right,
+                &join.outer,
+                &join.carried[1],
+                needs_one,
+                memory,
+            ));
         }
-        Self { left, right, join, progress: Progress::NeedsRow }
+        Self {
+            left,
+            right,
+            join,
+            progress: Progress::NeedsRow,
+        }
     }
 
     fn next_match(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
@@ -115,10 +135,30 @@ pub struct MergeJoin<'p> {
 }
 
 impl<'p> MergeJoin<'p> {
-    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, keys: &'p (Expr, Expr), memory: &Memory) -> Self {
-        let (group, progress) = (Buffer::new(join.carried[1].len(), memory), Progress::NeedsRow);
+    pub fn new(
+        [left, right]: [Input<'p>; 2],
+        join: &'p Join,
+        keys: &'p (Expr, Expr),
+        memory: &Memory,
+    ) -> Self {
+        let (group, progress) = (
+            Buffer::new(join.carried[1].len(), memory),
+            Progress::NeedsRow,
+        );
         let (key, ahead, last_read) = Default::default();
-        Self { left, right, join, keys, group, key, met: 0, ahead, last_read, is_exhausted: false, progress }
+        Self {
+            left,
+            right,
+            join,
+            keys,
+            group,
+            key,
+            met: 0,
+            ahead,
+            last_read,
+            is_exhausted: false,
+            progress,
+        }
     }
 
     /// Reads the right input up to the end of the rows that have `key`, which is not NULL.
@@ -132,7 +172,9 @@ impl<'p> MergeJoin<'p> {
                 _ => {}
             }
             self.is_exhausted = !self.right.next(run, frame)?;
-            self.ahead = (!self.is_exhausted).then(|| self.keys.1.eval(frame, run)).transpose()?;
+            self.ahead = (!self.is_exhausted)
+                .then(|| self.keys.1.eval(frame, run))
+                .transpose()?;
         }
         self.last_read.clear();
         self.last_read.extend(saved(frame, carried));
@@ -154,7 +196,8 @@ impl<'p> MergeJoin<'p> {
 
 impl<'p> Operator<'p> for MergeJoin<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        (self.key, self.ahead, self.is_exhausted, self.progress) = (Value::Null, None, false, Progress::NeedsRow);
+        (self.key, self.ahead, self.is_exhausted, self.progress) =
+            (Value::Null, None, false, Progress::NeedsRow);
         self.group.clear();
         self.last_read.clear();
         self.left.open(run, frame)?;
@@ -233,10 +276,27 @@ pub struct HashJoin<'p> {
 }
 
 impl<'p> HashJoin<'p> {
-    pub fn new([left, right]: [Input<'p>; 2], join: &'p Join, hash: &'p [(Expr, Expr)], memory: &Memory) -> Self {
+    pub fn new(
+        [left, right]: [Input<'p>; 2],
+        join: &'p Join,
+        hash: &'p [(Expr, Expr)],
+        memory: &Memory,
+    ) -> Self {
         let (table, matched, key, leftover) = Default::default();
         let (reservation, progress) = (memory.reserve(), Progress::NeedsRow);
-        Self { left, right, join, hash, table, reservation, matched, key, candidate: NONE, progress, leftover }
+        Self {
+            left,
+            right,
+            join,
+            hash,
+            table,
+            reservation,
+            matched,
+            key,
+            candidate: NONE,
+            progress,
+            leftover,
+        }
     }
 
     fn width(&self) -> usize {
@@ -245,7 +305,11 @@ impl<'p> HashJoin<'p> {
 
     #[inline]
     fn restore_row(&self, table: &Hashed, row: usize, frame: &mut [Value]) {
-        restore(frame, &self.join.carried[1], &table.values[row * self.width() + self.hash.len()..]);
+        restore(
+            frame,
+            &self.join.carried[1],
+            &table.values[row * self.width() + self.hash.len()..],
+        );
     }
 
     fn keeps_right(&self) -> bool {
@@ -254,34 +318,63 @@ impl<'p> HashJoin<'p> {
 
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.reservation.release();
-        let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti) && self.join.conditions.is_empty();
+        let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti)
+            && self.join.conditions.is_empty();
         let (mut table, width) = (Hashed::default(), self.width());
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
-            evaluate_into(&mut self.key, self.hash.iter().map(|(_, key)| key), frame, run)?;
-            let row = u32::try_from(table.following.len()).ok().filter(|row| *row != NONE);
-            let row = row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
+            evaluate_into(
+                &mut self.key,
+                self.hash.iter().map(|(_, key)| key),
+                frame,
+                run,
+            )?;
+            let row = u32::try_from(table.following.len())
+                .ok()
+                .filter(|row| *row != NONE);
+            let row =
+                row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
             let hash = table.hasher.hash_one(&self.key[..]) as u32;
             let is_same = |chain: &Chain| {
-                chain.hash == hash && table.values[chain.first as usize * width..].starts_with(&self.key)
+                chain.hash == hash
+                    && table.values[chain.first as usize * width..].starts_with(&self.key)
             };
             match self.key.iter().any(Value::is_null) {
                 true if self.keeps_right() => {}
                 true => continue,
-                false => match table.chains.entry(widened(hash), is_same, |chain| widened(chain.hash)) {
-                    Entry::Vacant(place) => _ = place.insert(Chain { hash, first: row, last: row }),
+                false => match table
+                    .chains
+                    .entry(widened(hash), is_same, |chain| widened(chain.hash))
+                {
+                    Entry::Vacant(place) => {
+                        _ = place.insert(Chain {
+                            hash,
+                            first: row,
+                            last: row,
+                        })
+                    }
                     Entry::Occupied(_) if needs_one => continue,
                     Entry::Occupied(chain) => {
-                        table.following[std::mem::replace(&mut chain.into_mut().last, row) as usize] = row
+                        table.following
+                            [std::mem::replace(&mut chain.into_mut().last, row) as usize] = row
                     }
                 },
             }
             table.following.push(NONE);
             table.values.append(&mut self.key);
             table.values.extend(saved(frame, &self.join.carried[1]));
-            self.reservation.grow(2 * size_of::<Chain>() + size_of_row(&table.values[row as usize * width..]))?;
+            self.reservation.grow(
+                2 * size_of::<Chain>() + size_of_row(&table.values[row as usize * width..]),
+            )?;
         }
-        self.matched = vec![false; if self.keeps_right() { table.following.len() } else { 0 }];
+        self.matched = vec![
+            false;
+            if self.keeps_right() {
+                table.following.len()
+            } else {
+                0
+            }
+        ];
         table.outer = saved(frame, &self.join.outer).collect();
         self.table = Some(Arc::new(table));
         Ok(())
@@ -294,15 +387,28 @@ impl<'p> HashJoin<'p> {
         if self.table.is_none() && (has_row || self.keeps_right()) {
             self.build(run, frame)?;
         }
-        let Some(table) = self.table.as_ref().filter(|_| has_row) else { return Ok(false) };
-        if table.following.is_empty() && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi) {
+        let Some(table) = self.table.as_ref().filter(|_| has_row) else {
+            return Ok(false);
+        };
+        if table.following.is_empty() && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)
+        {
             return Ok(false);
         }
-        evaluate_into(&mut self.key, self.hash.iter().map(|(key, _)| key), frame, run)?;
+        evaluate_into(
+            &mut self.key,
+            self.hash.iter().map(|(key, _)| key),
+            frame,
+            run,
+        )?;
         let (hash, width) = (table.hasher.hash_one(&self.key[..]) as u32, self.width());
-        let is_same =
-            |chain: &Chain| chain.hash == hash && table.values[chain.first as usize * width..].starts_with(&self.key);
-        self.candidate = table.chains.find(widened(hash), is_same).map_or(NONE, |chain| chain.first);
+        let is_same = |chain: &Chain| {
+            chain.hash == hash
+                && table.values[chain.first as usize * width..].starts_with(&self.key)
+        };
+        self.candidate = table
+            .chains
+            .find(widened(hash), is_same)
+            .map_or(NONE, |chain| chain.first);
         self.progress = Progress::Unmatched;
         Ok(true)
     }
@@ -328,7 +434,8 @@ impl<'p> HashJoin<'p> {
 
 impl<'p> Operator<'p> for HashJoin<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        self.table.take_if(|table| !is_unchanged(frame, &self.join.outer, &table.outer));
+        self.table
+            .take_if(|table| !is_unchanged(frame, &self.join.outer, &table.outer));
         self.matched.fill(false);
         (self.progress, self.leftover) = (Progress::NeedsRow, None);
         self.left.open(run, frame)
@@ -345,12 +452,16 @@ impl<'p> Operator<'p> for HashJoin<'p> {
                 return Ok(true);
             }
         }
-        let Some(row) = (self.leftover.unwrap_or(0)..self.matched.len()).find(|row| !self.matched[*row]) else {
+        let Some(row) =
+            (self.leftover.unwrap_or(0)..self.matched.len()).find(|row| !self.matched[*row])
+        else {
             return Ok(false);
         };
         self.leftover = Some(row + 1);
         fill_with_nulls(frame, &self.join.carried[0]);
-        self.table.iter().for_each(|table| self.restore_row(table, row, frame));
+        self.table
+            .iter()
+            .for_each(|table| self.restore_row(table, row, frame));
         Ok(true)
     }
 
@@ -358,7 +469,12 @@ impl<'p> Operator<'p> for HashJoin<'p> {
         Some(&mut self.left)
     }
 
-    fn share_table(&mut self, tables: &mut Tables, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+    fn share_table(
+        &mut self,
+        tables: &mut Tables,
+        run: &Run<'_, 'p>,
+        frame: &mut [Value],
+    ) -> Result<()> {
         let key = std::ptr::from_ref(self.join).addr();
         if self.table.is_none() && !tables.contains_key(&key) {
             self.build(run, frame)?;

@@ -21,8 +21,16 @@ impl<'p> LockRows<'p> {
     fn lock_current(&self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
         for (slots, mode, wait) in &self.lock.tables {
-            let Some(id) = as_row_id(&frame[slots.row_id()]) else { continue };
-            match run.session().transaction().lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
+            let Some(id) = as_row_id(&frame[slots.row_id()]) else {
+                continue;
+            };
+            match run.session().transaction().lock_row(
+                &run.shared.snapshot,
+                &slots.table,
+                id,
+                *mode,
+                *wait,
+            )? {
                 Locked::Same(_) => {}
                 Locked::Changed(row) => {
                     frame[slots.columns()].clone_from_slice(&row.values);

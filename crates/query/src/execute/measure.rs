@@ -26,12 +26,20 @@ pub struct Measurements(RefCell<BTreeMap<*const Node, Rc<RefCell<Measurement>>>>
 
 impl Measurements {
     pub fn of(&self, node: &Node) -> Measurement {
-        self.0.borrow().get(&std::ptr::from_ref(node)).map(|measurement| *measurement.borrow()).unwrap_or_default()
+        self.0
+            .borrow()
+            .get(&std::ptr::from_ref(node))
+            .map(|measurement| *measurement.borrow())
+            .unwrap_or_default()
     }
 
     pub(super) fn wrap<'p>(&self, node: &Node, operator: Input<'p>) -> Input<'p> {
         let measurement = self.0.borrow_mut().entry(node).or_default().clone();
-        Box::new(Measured { operator, measurement, is_starting: false })
+        Box::new(Measured {
+            operator,
+            measurement,
+            is_starting: false,
+        })
     }
 }
 
@@ -45,7 +53,11 @@ impl Measured<'_> {
     fn spent(&self, time: Duration) {
         let mut measurement = self.measurement.borrow_mut();
         measurement.total += time;
-        measurement.startup += if self.is_starting { time } else { Duration::ZERO };
+        measurement.startup += if self.is_starting {
+            time
+        } else {
+            Duration::ZERO
+        };
     }
 }
 

@@ -46,20 +46,54 @@ enum Mode {
 /// Whether no value that equals this one can be told from it, as `1.0` can from `1.00`.
 fn is_plain(value: &Value) -> bool {
     use Value::*;
-    matches!(value, Null | Bool(_) | Int(_) | Text(_) | Uuid(_) | Date(_) | Timestamp(_) | TimestampTz(_) | Enum(_))
+    matches!(
+        value,
+        Null | Bool(_)
+            | Int(_)
+            | Text(_)
+            | Uuid(_)
+            | Date(_)
+            | Timestamp(_)
+            | TimestampTz(_)
+            | Enum(_)
+    )
 }
 
 impl<'p> Memo<'p> {
-    pub fn new(input: Input<'p>, outer: &'p [Slot], carried: &'p [Slot], needs_one: bool, memory: &Memory) -> Self {
-        let (keys, rows) = (KeyTable::new(outer.len(), memory), Buffer::new(carried.len(), memory));
+    pub fn new(
+        input: Input<'p>,
+        outer: &'p [Slot],
+        carried: &'p [Slot],
+        needs_one: bool,
+        memory: &Memory,
+    ) -> Self {
+        let (keys, rows) = (
+            KeyTable::new(outer.len(), memory),
+            Buffer::new(carried.len(), memory),
+        );
         let (spans, key) = (Vec::new(), Vec::new());
-        Self { input, outer, carried, needs_one, keys, spans, rows, key, runs: 0, hits: 0, mode: Mode::Passing }
+        Self {
+            input,
+            outer,
+            carried,
+            needs_one,
+            keys,
+            spans,
+            rows,
+            key,
+            runs: 0,
+            hits: 0,
+            mode: Mode::Passing,
+        }
     }
 
     fn choose_mode(&mut self, frame: &[Value]) -> Result<Mode> {
         self.runs += 1;
         let has_failed = self.keys.len() >= TRIAL_KEYS && self.hits * HIT_SHARE < self.keys.len();
-        if self.runs <= UNREMEMBERED_RUNS || has_failed || !self.outer.iter().all(|slot| is_plain(&frame[*slot])) {
+        if self.runs <= UNREMEMBERED_RUNS
+            || has_failed
+            || !self.outer.iter().all(|slot| is_plain(&frame[*slot]))
+        {
             return Ok(Mode::Passing);
         }
         if self.rows.bytes() + self.keys.bytes() > CAPACITY {
@@ -73,19 +107,32 @@ impl<'p> Memo<'p> {
         let (key, _) = self.keys.insert(&self.key)?;
         self.spans.resize(self.keys.len(), None);
         self.hits += usize::from(self.spans[key].is_some());
-        Ok(self.spans[key].clone().map_or(Mode::Recording { key, first: self.rows.len() }, Mode::Replaying))
+        Ok(self.spans[key].clone().map_or(
+            Mode::Recording {
+                key,
+                first: self.rows.len(),
+            },
+            Mode::Replaying,
+        ))
     }
 }
 
 impl<'p> Operator<'p> for Memo<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.mode = self.choose_mode(frame)?;
-        if matches!(self.mode, Mode::Replaying(_)) { run.host.check_interrupt() } else { self.input.open(run, frame) }
+        if matches!(self.mode, Mode::Replaying(_)) {
+            run.host.check_interrupt()
+        } else {
+            self.input.open(run, frame)
+        }
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         if let Mode::Replaying(span) = &mut self.mode {
-            return Ok(span.next().map(|row| restore(frame, self.carried, self.rows.row(row))).is_some());
+            return Ok(span
+                .next()
+                .map(|row| restore(frame, self.carried, self.rows.row(row)))
+                .is_some());
         }
         let found = self.input.next(run, frame)?;
         if let Mode::Recording { key, first } = self.mode {

@@ -21,7 +21,11 @@ pub fn row_id_value(id: RowId) -> Value {
 }
 
 pub fn as_row_id(value: &Value) -> Option<RowId> {
-    if let Value::Uuid(bytes) = value { Some(RowId(u128::from_be_bytes(*bytes))) } else { None }
+    if let Value::Uuid(bytes) = value {
+        Some(RowId(u128::from_be_bytes(*bytes)))
+    } else {
+        None
+    }
 }
 
 pub struct TableScan<'p> {
@@ -44,11 +48,24 @@ enum Part<'p> {
 
 impl<'p> TableScan<'p> {
     pub fn new(scan: &'p Scan) -> Self {
-        Self { scan, parts: Vec::new(), reader: None, is_reading: false, only: KeyRange::equal(Vec::new()), seen: None }
+        Self {
+            scan,
+            parts: Vec::new(),
+            reader: None,
+            is_reading: false,
+            only: KeyRange::equal(Vec::new()),
+            seen: None,
+        }
     }
 
     fn is_backwards(&self) -> bool {
-        matches!(self.scan.access, Access::Index { backwards: true, .. })
+        matches!(
+            self.scan.access,
+            Access::Index {
+                backwards: true,
+                ..
+            }
+        )
     }
 
     /// Puts a range with one value for each leading key into `only`. False if a NULL leaves it empty.
@@ -56,14 +73,21 @@ impl<'p> TableScan<'p> {
     fn set_only(&mut self, range: &IndexRange, frame: &[Value], run: &Run) -> Result<bool> {
         self.only.equal.clear();
         for values in &range.equal {
-            match values.expressions().first().map(|value| value.eval(frame, run)).transpose()? {
+            match values
+                .expressions()
+                .first()
+                .map(|value| value.eval(frame, run))
+                .transpose()?
+            {
                 Some(Value::Null) => return Ok(false),
                 value => self.only.equal.push(value.unwrap_or_default()),
             }
         }
         if range.not_null {
-            let (Some(lower), Some(upper)) = (bound(&range.lower, frame, run)?, bound(&range.upper, frame, run)?)
-            else {
+            let (Some(lower), Some(upper)) = (
+                bound(&range.lower, frame, run)?,
+                bound(&range.upper, frame, run)?,
+            ) else {
                 return Ok(false);
             };
             (self.only.lower, self.only.upper, self.only.not_null) = (lower, upper, true);
@@ -73,12 +97,23 @@ impl<'p> TableScan<'p> {
 
     /// Adds a part for each combination of the values of a range's leading keys.
     fn add_ranges(&mut self, range: &'p IndexRange, frame: &[Value], run: &Run) -> Result<()> {
-        let (Some(lower), Some(upper)) = (bound(&range.lower, frame, run)?, bound(&range.upper, frame, run)?) else {
+        let (Some(lower), Some(upper)) = (
+            bound(&range.lower, frame, run)?,
+            bound(&range.upper, frame, run)?,
+        ) else {
             return Ok(());
         };
         let first = self.parts.len();
         let equal = Vec::with_capacity(range.equal.len());
-        self.parts.push(Part::Range(&range.index, KeyRange { equal, lower, upper, not_null: range.not_null }));
+        self.parts.push(Part::Range(
+            &range.index,
+            KeyRange {
+                equal,
+                lower,
+                upper,
+                not_null: range.not_null,
+            },
+        ));
         for values in &range.equal {
             let mut values = key_values(values, frame, run)?;
             if let ([Part::Range(_, only)], 1) = (&mut self.parts[first..], values.len()) {
@@ -86,13 +121,25 @@ impl<'p> TableScan<'p> {
                 continue;
             }
             if (self.parts.len() - first).saturating_mul(values.len()) > RANGE_LIMIT {
-                bail!(PROGRAM_LIMIT_EXCEEDED, "too many keys to look up in index \"{}\"", range.index.name);
+                bail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "too many keys to look up in index \"{}\"",
+                    range.index.name
+                );
             }
             for part in self.parts.split_off(first) {
-                let Part::Range(index, start) = part else { continue };
+                let Part::Range(index, start) = part else {
+                    continue;
+                };
                 self.parts.extend(values.iter().map(|value| {
                     let equal = start.equal.iter().chain([value]).cloned().collect();
-                    Part::Range(index, KeyRange { equal, ..start.clone() })
+                    Part::Range(
+                        index,
+                        KeyRange {
+                            equal,
+                            ..start.clone()
+                        },
+                    )
                 }));
             }
         }
@@ -102,7 +149,9 @@ impl<'p> TableScan<'p> {
 
 /// `None` if the bound is NULL, which no key meets.
 fn bound(bound: &Option<KeyBound>, frame: &[Value], run: &Run) -> Result<Option<Bound<Value>>> {
-    let Some(bound) = bound else { return Ok(Some(Bound::Unbounded)) };
+    let Some(bound) = bound else {
+        return Ok(Some(Bound::Unbounded));
+    };
     Ok(match bound.value.eval(frame, run)? {
         Value::Null => None,
         value if bound.inclusive => Some(Bound::Included(value)),
@@ -114,8 +163,14 @@ fn bound(bound: &Option<KeyBound>, frame: &[Value], run: &Run) -> Result<Option<
 fn key_values(values: &KeyValues, frame: &[Value], run: &Run) -> Result<Vec<Value>> {
     let mut all = match values {
         KeyValues::Null => return Ok(vec![Value::Null]),
-        KeyValues::List(list) => list.iter().map(|value| value.eval(frame, run)).collect::<Result<Vec<_>>>()?,
-        KeyValues::Array(array) => array.eval(frame, run)?.as_array().map_or(Vec::new(), |it| it.elements().to_vec()),
+        KeyValues::List(list) => list
+            .iter()
+            .map(|value| value.eval(frame, run))
+            .collect::<Result<Vec<_>>>()?,
+        KeyValues::Array(array) => array
+            .eval(frame, run)?
+            .as_array()
+            .map_or(Vec::new(), |it| it.elements().to_vec()),
     };
     all.retain(|value| !value.is_null());
     all.sort();
@@ -128,16 +183,29 @@ fn key_values(values: &KeyValues, frame: &[Value], run: &Run) -> Result<Vec<Valu
 fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
     let order = |part: usize| {
         let key = &index.keys[part];
-        Order { descending: key.descending != backwards, nulls_first: key.nulls_first != backwards }
+        Order {
+            descending: key.descending != backwards,
+            nulls_first: key.nulls_first != backwards,
+        }
     };
     let mut bytes = Vec::new();
-    range.equal.iter().enumerate().for_each(|(part, value)| key::encode(value, order(part), &mut bytes));
+    range
+        .equal
+        .iter()
+        .enumerate()
+        .for_each(|(part, value)| key::encode(value, order(part), &mut bytes));
     let mut after = None;
     if range.not_null {
         let order = order(range.equal.len());
-        let start = if order.descending { &range.upper } else { &range.lower };
+        let start = if order.descending {
+            &range.upper
+        } else {
+            &range.lower
+        };
         match start {
-            Bound::Included(value) | Bound::Excluded(value) => key::encode(value, order, &mut bytes),
+            Bound::Included(value) | Bound::Excluded(value) => {
+                key::encode(value, order, &mut bytes)
+            }
             // After any NULLs that come first, and before all else.
             Bound::Unbounded => bytes.push(1),
         }
@@ -151,12 +219,21 @@ impl<'p> Operator<'p> for TableScan<'p> {
         self.parts.clear();
         self.is_reading = false;
         let table = &self.scan.slots.table;
-        if table.materialized.as_ref().is_some_and(|view| !view.populated) {
-            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"{}\" has not been populated", table.name);
+        if table
+            .materialized
+            .as_ref()
+            .is_some_and(|view| !view.populated)
+        {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view \"{}\" has not been populated",
+                table.name
+            );
         }
         run.check_interrupt()?;
-        let reader =
-            self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted));
+        let reader = self.reader.get_or_insert_with(|| {
+            siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted)
+        });
         match &self.scan.access {
             Access::Index { ranges, backwards }
                 if let [range] = &ranges[..]
@@ -164,18 +241,26 @@ impl<'p> Operator<'p> for TableScan<'p> {
             {
                 self.is_reading = self.set_only(range, frame, run)?;
                 let reader = self.reader.as_mut().filter(|_| self.is_reading);
-                return reader.map_or(Ok(()), |reader| reader.start_range(range.index.oid, &self.only, *backwards));
+                return reader.map_or(Ok(()), |reader| {
+                    reader.start_range(range.index.oid, &self.only, *backwards)
+                });
             }
             Access::Full => {
                 reader.start_whole();
                 self.is_reading = true;
             }
-            Access::Rows(ids) => {
-                self.parts.extend(key_values(ids, frame, run)?.iter().filter_map(as_row_id).map(Part::Row))
-            }
+            Access::Rows(ids) => self.parts.extend(
+                key_values(ids, frame, run)?
+                    .iter()
+                    .filter_map(as_row_id)
+                    .map(Part::Row),
+            ),
             Access::Index { ranges, backwards } => {
-                ranges.iter().try_for_each(|range| self.add_ranges(range, frame, run))?;
-                self.seen = (ranges.len() > 1).then(|| (HashSet::default(), run.shared.memory.reserve()));
+                ranges
+                    .iter()
+                    .try_for_each(|range| self.add_ranges(range, frame, run))?;
+                self.seen =
+                    (ranges.len() > 1).then(|| (HashSet::default(), run.shared.memory.reserve()));
                 self.parts.sort_by_cached_key(|part| match part {
                     Part::Range(index, range) => (index.oid, start_of(index, range, *backwards)),
                     Part::Row(_) => Default::default(),
@@ -188,7 +273,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
 
     fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         let (slots, backwards) = (&self.scan.slots, self.is_backwards());
-        let Some(reader) = &mut self.reader else { return Ok(false) };
+        let Some(reader) = &mut self.reader else {
+            return Ok(false);
+        };
         loop {
             while self.is_reading
                 && let Some(id) = reader.next(&mut frame[slots.columns()])?
@@ -204,7 +291,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
             }
             match self.parts.pop() {
                 Some(Part::Row(id)) => reader.start_row(id)?,
-                Some(Part::Range(index, range)) => reader.start_range(index.oid, &range, backwards)?,
+                Some(Part::Range(index, range)) => {
+                    reader.start_range(index.oid, &range, backwards)?
+                }
                 None => return Ok(false),
             }
             self.is_reading = true;
@@ -227,7 +316,11 @@ pub struct FetchColumns<'p> {
 
 impl<'p> FetchColumns<'p> {
     pub fn new(input: Input<'p>, scan: &'p Scan) -> Self {
-        Self { input, scan, reader: None }
+        Self {
+            input,
+            scan,
+            reader: None,
+        }
     }
 }
 
@@ -241,12 +334,15 @@ impl<'p> Operator<'p> for FetchColumns<'p> {
             return Ok(false);
         }
         let Scan { slots, wanted, .. } = self.scan;
-        let reader =
-            self.reader.get_or_insert_with(|| siding_tables::Scan::new(&run.shared.snapshot, &slots.table, wanted));
+        let reader = self.reader.get_or_insert_with(|| {
+            siding_tables::Scan::new(&run.shared.snapshot, &slots.table, wanted)
+        });
         match as_row_id(&frame[slots.row_id()]) {
             Some(id) => reader.read(id, &mut frame[slots.columns()])?,
             // An outer join has made the row up.
-            None => wanted.iter().for_each(|position| frame[slots.first + position] = Value::Null),
+            None => wanted
+                .iter()
+                .for_each(|position| frame[slots.first + position] = Value::Null),
         }
         Ok(true)
     }
@@ -268,7 +364,11 @@ pub struct VirtualRows<'p> {
 
 impl<'p> VirtualRows<'p> {
     pub fn new(scan: &'p VirtualScan) -> Self {
-        Self { scan, rows: None, position: 0 }
+        Self {
+            scan,
+            rows: None,
+            position: 0,
+        }
     }
 }
 
@@ -278,7 +378,8 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         if self.rows.is_none() {
             let (oid, known) = (self.scan.relation.oid, &run.shared.virtual_rows);
             let rows = known.borrow().get(&oid).cloned();
-            let rows = rows.map_or_else(|| run.session().virtual_rows(oid, &run.shared.snapshot), Ok)?;
+            let rows =
+                rows.map_or_else(|| run.session().virtual_rows(oid, &run.shared.snapshot), Ok)?;
             known.borrow_mut().insert(oid, rows.clone());
             self.rows = Some(rows);
         }
@@ -286,7 +387,9 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
     }
 
     fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else { return Ok(false) };
+        let Some(row) = self.rows.as_ref().and_then(|rows| rows.get(self.position)) else {
+            return Ok(false);
+        };
         self.position += 1;
         for position in &self.scan.wanted {
             frame[self.scan.first + position] = row[*position].clone();

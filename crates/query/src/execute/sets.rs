@@ -16,7 +16,13 @@ pub struct Distinct<'p> {
 
 impl<'p> Distinct<'p> {
     pub fn new(input: Input<'p>, keys: &'p [Expr], adjacent: bool, memory: &Memory) -> Self {
-        Self { input, keys, adjacent, seen: KeyTable::new(keys.len(), memory), key: Vec::new() }
+        Self {
+            input,
+            keys,
+            adjacent,
+            seen: KeyTable::new(keys.len(), memory),
+            key: Vec::new(),
+        }
     }
 }
 
@@ -60,7 +66,9 @@ impl<'p> Operator<'p> for Append<'p> {
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         while !self.inputs[self.current].next(run, frame)? {
             self.current += 1;
-            let Some(input) = self.inputs.get_mut(self.current) else { return Ok(false) };
+            let Some(input) = self.inputs.get_mut(self.current) else {
+                return Ok(false);
+            };
             input.open(run, frame)?;
         }
         Ok(true)
@@ -80,7 +88,13 @@ pub struct Compare<'p> {
 }
 
 impl<'p> Compare<'p> {
-    pub fn new([left, right]: [Input<'p>; 2], intersect: bool, all: bool, slots: &'p [Slot], memory: &Memory) -> Self {
+    pub fn new(
+        [left, right]: [Input<'p>; 2],
+        intersect: bool,
+        all: bool,
+        slots: &'p [Slot],
+        memory: &Memory,
+    ) -> Self {
         Self {
             left,
             right,
@@ -120,7 +134,10 @@ impl<'p> Operator<'p> for Compare<'p> {
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         while self.left.next(run, frame)? {
             self.read(frame);
-            let known = self.rows.find(&self.row).filter(|number| self.counts[*number] > 0);
+            let known = self
+                .rows
+                .find(&self.row)
+                .filter(|number| self.counts[*number] > 0);
             match (known, self.all, self.intersect) {
                 (Some(number), true, _) => self.counts[number] -= 1,
                 (Some(number), false, true) => self.counts[number] = 0,

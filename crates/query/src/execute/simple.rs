@@ -28,18 +28,27 @@ pub struct ValueRows<'p> {
 
 impl<'p> ValueRows<'p> {
     pub fn new(values: &'p Values) -> Self {
-        Self { values, position: 0 }
+        Self {
+            values,
+            position: 0,
+        }
     }
 }
 
 impl<'p> Operator<'p> for ValueRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
         self.position = 0;
-        self.values.rows.iter().flatten().try_for_each(|value| value.check_fixed_cast(run))
+        self.values
+            .rows
+            .iter()
+            .flatten()
+            .try_for_each(|value| value.check_fixed_cast(run))
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        let Some(row) = self.values.rows.get(self.position) else { return Ok(false) };
+        let Some(row) = self.values.rows.get(self.position) else {
+            return Ok(false);
+        };
         run.check_interrupt()?;
         self.position += 1;
         for (slot, expr) in self.values.slots.iter().zip(row) {
@@ -87,14 +96,22 @@ pub struct Gate<'p> {
 
 impl<'p> Gate<'p> {
     pub fn new(input: Input<'p>, conditions: &'p [Expr]) -> Self {
-        Self { input, conditions, is_open: false }
+        Self {
+            input,
+            conditions,
+            is_open: false,
+        }
     }
 }
 
 impl<'p> Operator<'p> for Gate<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.is_open = all_hold(self.conditions, frame, run)?;
-        if self.is_open { self.input.open(run, frame) } else { Ok(()) }
+        if self.is_open {
+            self.input.open(run, frame)
+        } else {
+            Ok(())
+        }
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
@@ -148,7 +165,13 @@ pub struct LimitRows<'p> {
 
 impl<'p> LimitRows<'p> {
     pub fn new(input: Input<'p>, limit: &'p Limit) -> Self {
-        Self { input, limit, to_skip: 0, to_return: 0, last: None }
+        Self {
+            input,
+            limit,
+            to_skip: 0,
+            to_return: 0,
+            last: None,
+        }
     }
 
     fn tie_keys(&self, frame: &[Value], run: &Run) -> Result<Vec<Value>> {
@@ -161,17 +184,31 @@ impl<'p> LimitRows<'p> {
 impl<'p> Operator<'p> for LimitRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         let number = |expr: &Option<Expr>| -> Result<_> {
-            Ok(expr.as_ref().map(|expr| expr.eval(frame, run)).transpose()?.and_then(|value| value.as_int()))
+            Ok(expr
+                .as_ref()
+                .map(|expr| expr.eval(frame, run))
+                .transpose()?
+                .and_then(|value| value.as_int()))
         };
-        self.to_skip = usize::try_from(number(&self.limit.offset)?.unwrap_or(0))
-            .map_err(|_| error!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative"))?;
-        self.to_return = usize::try_from(number(&self.limit.count)?.unwrap_or(i64::MAX))
-            .map_err(|_| error!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative"))?;
+        self.to_skip = usize::try_from(number(&self.limit.offset)?.unwrap_or(0)).map_err(|_| {
+            error!(
+                INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+                "OFFSET must not be negative"
+            )
+        })?;
+        self.to_return =
+            usize::try_from(number(&self.limit.count)?.unwrap_or(i64::MAX)).map_err(|_| {
+                error!(
+                    INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                    "LIMIT must not be negative"
+                )
+            })?;
         self.last = None;
         if self.to_return > 0 {
             self.input.open(run, frame)?;
             if self.limit.ties.is_empty() {
-                self.input.limit_to(self.to_skip.saturating_add(self.to_return));
+                self.input
+                    .limit_to(self.to_skip.saturating_add(self.to_return));
             }
         }
         Ok(())
@@ -179,7 +216,9 @@ impl<'p> Operator<'p> for LimitRows<'p> {
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         if self.to_return == 0 {
-            let Some(last) = &self.last else { return Ok(false) };
+            let Some(last) = &self.last else {
+                return Ok(false);
+            };
             return Ok(self.input.next(run, frame)? && self.tie_keys(frame, run)? == *last);
         }
         for _ in 0..=std::mem::take(&mut self.to_skip) {

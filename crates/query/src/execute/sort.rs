@@ -64,7 +64,11 @@ impl<'p> Sorting<'p> {
 
     /// Reads and sorts the next stretch of rows that agree in the presorted keys, which without any is all of them.
     fn fill(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        let Sort { keys, presorted, carried } = self.sort;
+        let Sort {
+            keys,
+            presorted,
+            carried,
+        } = self.sort;
         self.rows.clear();
         let mut stretch = None;
         if let Some(row) = self.ahead.take() {
@@ -75,9 +79,14 @@ impl<'p> Sorting<'p> {
         let (mut row, mut worst_wanted) = (Vec::new(), None::<Vec<Value>>);
         while self.ahead.is_none() && self.input.next(run, frame)? {
             evaluate_into(&mut row, keys.iter().map(|key| &key.expr), frame, run)?;
-            if *presorted > 0 && *stretch.get_or_insert_with(|| row[..*presorted].to_vec()) != row[..*presorted] {
+            if *presorted > 0
+                && *stretch.get_or_insert_with(|| row[..*presorted].to_vec()) != row[..*presorted]
+            {
                 self.ahead = Some(row.drain(..).chain(saved(frame, carried)).collect());
-            } else if worst_wanted.as_ref().is_none_or(|worst| compare(keys, &row, worst).is_lt()) {
+            } else if worst_wanted
+                .as_ref()
+                .is_none_or(|worst| compare(keys, &row, worst).is_lt())
+            {
                 self.rows.push(row.drain(..).chain(saved(frame, carried)))?;
                 if self.rows.len() / 2 >= self.limit.max(128) {
                     worst_wanted = self.keep_best()?;
@@ -98,7 +107,9 @@ impl<'p> Sorting<'p> {
 
     fn sorted(&self) -> Vec<usize> {
         let mut order: Vec<usize> = (0..self.rows.len()).collect();
-        order.sort_by(|left, right| compare(&self.sort.keys, self.rows.row(*left), self.rows.row(*right)));
+        order.sort_by(|left, right| {
+            compare(&self.sort.keys, self.rows.row(*left), self.rows.row(*right))
+        });
         order.truncate(self.limit);
         order
     }
@@ -106,13 +117,18 @@ impl<'p> Sorting<'p> {
     /// Drops the rows that are past the limit, and gives the last that is not.
     fn keep_best(&mut self) -> Result<Option<Vec<Value>>> {
         let (order, all) = (self.sorted(), self.rows.take());
-        order.iter().try_for_each(|position| self.rows.push(all.row(*position).iter().cloned()))?;
+        order
+            .iter()
+            .try_for_each(|position| self.rows.push(all.row(*position).iter().cloned()))?;
         Ok(order.last().map(|last| all.row(*last).to_vec()))
     }
 
     fn write_run(&mut self) -> Result<()> {
         if self.runs.len() >= RUN_LIMIT {
-            bail!(CONFIGURATION_LIMIT_EXCEEDED, "a sort needs more temporary disk space than it may use");
+            bail!(
+                CONFIGURATION_LIMIT_EXCEEDED,
+                "a sort needs more temporary disk space than it may use"
+            );
         }
         let (mut file, mut bytes) = (BufWriter::new(tempfile::tempfile()?), Vec::new());
         for position in self.sorted() {
@@ -124,14 +140,21 @@ impl<'p> Sorting<'p> {
         let mut file = file.into_inner().map_err(|error| error.into_error())?;
         file.rewind()?;
         self.rows.clear();
-        self.advance(SortedRun { number: self.runs.len(), file: BufReader::new(file), bytes, row: Vec::new() })
+        self.advance(SortedRun {
+            number: self.runs.len(),
+            file: BufReader::new(file),
+            bytes,
+            row: Vec::new(),
+        })
     }
 
     /// Moves a run to its next row, and puts it in its place among the others if it has one.
     fn advance(&mut self, mut run: SortedRun) -> Result<()> {
         if run.read()? {
             let is_later = |other: &SortedRun| {
-                compare(&self.sort.keys, &other.row, &run.row).then(other.number.cmp(&run.number)).is_gt()
+                compare(&self.sort.keys, &other.row, &run.row)
+                    .then(other.number.cmp(&run.number))
+                    .is_gt()
             };
             self.runs.insert(self.runs.partition_point(is_later), run);
         }

@@ -39,7 +39,9 @@ pub fn evaluate<'p>(run: &Run<'_, 'p>, id: usize, arguments: &[Value]) -> Result
     restore(&mut runner.frame, &subquery.operands, operands);
     match &runner.result {
         Some(result) if operands.is_empty() => Ok(result.clone()),
-        _ if subquery.kind == SubqueryKind::Any && (is_repeat || outer.is_empty()) => runner.search_kept(run),
+        _ if subquery.kind == SubqueryKind::Any && (is_repeat || outer.is_empty()) => {
+            runner.search_kept(run)
+        }
         _ => {
             let result = runner.compute(run)?;
             Ok(runner.result.insert(result).clone())
@@ -49,16 +51,28 @@ pub fn evaluate<'p>(run: &Run<'_, 'p>, id: usize, arguments: &[Value]) -> Result
 
 impl<'p> Runner<'p> {
     fn new(run: &Run<'_, 'p>, id: usize) -> Result<Self> {
-        let subquery =
-            run.shared.plan.subqueries[id].as_ref().ok_or_else(|| Error::internal("a subquery was not planned"))?;
+        let subquery = run.shared.plan.subqueries[id]
+            .as_ref()
+            .ok_or_else(|| Error::internal("a subquery was not planned"))?;
         let (operator, frame) = (run.shared.operator(&subquery.node), run.shared.new_frame());
         let mut reservation = run.shared.memory.reserve();
         reservation.grow(size_of_row(&frame))?;
-        Ok(Self { subquery, operator, frame, reservation, has_run: false, result: None, kept: None })
+        Ok(Self {
+            subquery,
+            operator,
+            frame,
+            reservation,
+            has_run: false,
+            result: None,
+            kept: None,
+        })
     }
 
     fn next(&mut self, run: &Run<'_, 'p>) -> Result<Option<Value>> {
-        self.operator.next(run, &mut self.frame)?.then(|| self.subquery.result.eval(&self.frame, run)).transpose()
+        self.operator
+            .next(run, &mut self.frame)?
+            .then(|| self.subquery.result.eval(&self.frame, run))
+            .transpose()
     }
 
     fn compute(&mut self, run: &Run<'_, 'p>) -> Result<Value> {
@@ -69,7 +83,10 @@ impl<'p> Runner<'p> {
             SubqueryKind::Scalar => {
                 let value = self.next(run)?;
                 if value.is_some() && self.operator.next(run, &mut self.frame)? {
-                    bail!(CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+                    bail!(
+                        CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression"
+                    );
                 }
                 Ok(value.unwrap_or_default())
             }
@@ -83,7 +100,10 @@ impl<'p> Runner<'p> {
                 if !ty.is_array() {
                     return Value::array(items).checked();
                 }
-                let rows = items.into_iter().map(|row| Expr::constant(row, ty.clone())).collect();
+                let rows = items
+                    .into_iter()
+                    .map(|row| Expr::constant(row, ty.clone()))
+                    .collect();
                 Expr::new(ExprKind::Array(rows), ty.clone()).eval(&[], run)
             }
         }
@@ -92,12 +112,22 @@ impl<'p> Runner<'p> {
     fn search_kept(&mut self, run: &Run<'_, 'p>) -> Result<Value> {
         let kept = match &mut self.kept {
             Some(kept) => kept,
-            None => self.kept.insert(Kept::collect(self.subquery, &mut self.operator, &mut self.frame, run)?),
+            None => self.kept.insert(Kept::collect(
+                self.subquery,
+                &mut self.operator,
+                &mut self.frame,
+                run,
+            )?),
         };
         let mut candidates = 0..kept.rows.len();
         let mut unhashed = None;
         if let Some(hashed) = &mut kept.hashed {
-            evaluate_into(&mut hashed.key, hashed.pairs.iter().map(|(operand, _)| *operand), &self.frame, run)?;
+            evaluate_into(
+                &mut hashed.key,
+                hashed.pairs.iter().map(|(operand, _)| *operand),
+                &self.frame,
+                run,
+            )?;
             if hashed.keys.find(&hashed.key).is_some() {
                 return Ok(Value::Bool(true));
             } else if !hashed.key.iter().any(Value::is_null) {
@@ -114,10 +144,12 @@ impl<'p> Runner<'p> {
                 candidates.end = candidates.end.min(1);
             }
         }
-        any(candidates.chain(unhashed.into_iter().flatten().copied()).map(|row| {
-            restore(&mut self.frame, &kept.slots, kept.rows.row(row));
-            self.subquery.result.eval(&self.frame, run)
-        }))
+        any(candidates
+            .chain(unhashed.into_iter().flatten().copied())
+            .map(|row| {
+                restore(&mut self.frame, &kept.slots, kept.rows.row(row));
+                self.subquery.result.eval(&self.frame, run)
+            }))
     }
 }
 
@@ -171,7 +203,12 @@ impl<'p> Kept<'p> {
         operator.open(run, frame)?;
         while operator.next(run, frame)? {
             if let Some(hashed) = &mut hashed {
-                evaluate_into(&mut hashed.key, hashed.pairs.iter().map(|(_, value)| *value), frame, run)?;
+                evaluate_into(
+                    &mut hashed.key,
+                    hashed.pairs.iter().map(|(_, value)| *value),
+                    frame,
+                    run,
+                )?;
                 if hashed.key.iter().any(Value::is_null) {
                     hashed.with_nulls.push(rows.len());
                 } else if !hashed.keys.insert(&hashed.key)?.1 {
@@ -180,19 +217,35 @@ impl<'p> Kept<'p> {
             }
             rows.push(saved(frame, &slots))?;
         }
-        Ok(Self { slots, rows, hashed })
+        Ok(Self {
+            slots,
+            rows,
+            hashed,
+        })
     }
 }
 
 /// A test as equalities between the operands and a row, if that is all that it is.
-fn equalities<'p>(test: &'p Expr, operands: &[Slot], row: &[Slot]) -> Option<Vec<(&'p Expr, &'p Expr)>> {
+fn equalities<'p>(
+    test: &'p Expr,
+    operands: &[Slot],
+    row: &[Slot],
+) -> Option<Vec<(&'p Expr, &'p Expr)>> {
     match &test.kind {
-        ExprKind::And(parts) => {
-            Some(parts.iter().map(|part| equalities(part, operands, row)).collect::<Option<Vec<_>>>()?.concat())
-        }
-        ExprKind::Compare { comparison: Comparison::Equal, left, right } => {
-            let is_mixed =
-                reads_any(left, |slot| row.contains(&slot)) || reads_any(right, |slot| operands.contains(&slot));
+        ExprKind::And(parts) => Some(
+            parts
+                .iter()
+                .map(|part| equalities(part, operands, row))
+                .collect::<Option<Vec<_>>>()?
+                .concat(),
+        ),
+        ExprKind::Compare {
+            comparison: Comparison::Equal,
+            left,
+            right,
+        } => {
+            let is_mixed = reads_any(left, |slot| row.contains(&slot))
+                || reads_any(right, |slot| operands.contains(&slot));
             (!is_mixed).then(|| vec![(&**left, &**right)])
         }
         _ => None,

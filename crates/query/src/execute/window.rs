@@ -44,14 +44,31 @@ impl<'p> Windowing<'p> {
     }
 
     fn read_partition(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        let (Window { partition: keys, order, carried, .. }, partition) = (self.window, &mut self.partition);
+        let (
+            Window {
+                partition: keys,
+                order,
+                carried,
+                ..
+            },
+            partition,
+        ) = (self.window, &mut self.partition);
         partition.rows.clear();
         partition.peers.clear();
         partition.starts.clear();
         let (mut current, mut previous) = (Vec::new(), Vec::new());
-        let mut has_row = self.ahead.take().map(|values| restore(frame, carried, &values)).is_some();
+        let mut has_row = self
+            .ahead
+            .take()
+            .map(|values| restore(frame, carried, &values))
+            .is_some();
         while std::mem::take(&mut has_row) || self.input.next(run, frame)? {
-            evaluate_into(&mut current, keys.iter().chain(order.iter().map(|key| &key.expr)), frame, run)?;
+            evaluate_into(
+                &mut current,
+                keys.iter().chain(order.iter().map(|key| &key.expr)),
+                frame,
+                run,
+            )?;
             let is_first = partition.rows.len() == 0;
             if !is_first && current[..keys.len()] != previous[..keys.len()] {
                 self.ahead = Some(saved(frame, carried).collect());
@@ -71,13 +88,21 @@ impl<'p> Windowing<'p> {
 
     fn compute(&mut self, call: &WindowCall, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
         let partition = &self.partition;
-        let arguments = call.function.arguments.iter().map(|argument| partition.column(argument, run, frame));
+        let arguments = call
+            .function
+            .arguments
+            .iter()
+            .map(|argument| partition.column(argument, run, frame));
         let arguments: Vec<Vec<Value>> = arguments.collect::<Result<_>>()?;
         let frames = Frames::new(partition, &call.frame, run, frame)?;
         let mut aggregate = match call.function.function.is_aggregate() {
-            true => {
-                Some(Running::new(call, call.filter.as_ref().map(|it| partition.column(it, run, frame)).transpose()?)?)
-            }
+            true => Some(Running::new(
+                call,
+                call.filter
+                    .as_ref()
+                    .map(|it| partition.column(it, run, frame))
+                    .transpose()?,
+            )?),
             false => None,
         };
         let mut results = Vec::with_capacity(partition.rows.len());
@@ -85,7 +110,13 @@ impl<'p> Windowing<'p> {
             run.check_interrupt()?;
             let result = match &mut aggregate {
                 Some(aggregate) => aggregate.over(frames.of(row), &arguments, run)?,
-                None => built_in(&call.function.function.name, row, partition, &frames, &arguments)?,
+                None => built_in(
+                    &call.function.function.name,
+                    row,
+                    partition,
+                    &frames,
+                    &arguments,
+                )?,
             };
             self.reservation.grow(result.memory_size())?;
             results.push(result);
@@ -109,10 +140,18 @@ impl<'p> Operator<'p> for Windowing<'p> {
             }
             self.read_partition(run, frame)?;
             self.reservation.release();
-            self.results = window.calls.iter().map(|call| self.compute(call, run, frame)).collect::<Result<_>>()?;
+            self.results = window
+                .calls
+                .iter()
+                .map(|call| self.compute(call, run, frame))
+                .collect::<Result<_>>()?;
             self.position = 0;
         }
-        restore(frame, &window.carried, self.partition.rows.row(self.position));
+        restore(
+            frame,
+            &window.carried,
+            self.partition.rows.row(self.position),
+        );
         for (call, results) in window.calls.iter().zip(&mut self.results) {
             frame[call.slot] = std::mem::take(&mut results[self.position]);
         }
@@ -133,24 +172,42 @@ struct Running<'a> {
 
 impl<'a> Running<'a> {
     fn new(call: &'a WindowCall, filter: Option<Vec<Value>>) -> Result<Self> {
-        Ok(Self { call, filter, accumulator: call.function.start()?, covered: None, values: Vec::new() })
+        Ok(Self {
+            call,
+            filter,
+            accumulator: call.function.start()?,
+            covered: None,
+            values: Vec::new(),
+        })
     }
 
-    fn over(&mut self, mut parts: [std::ops::Range<usize>; 3], arguments: &[Vec<Value>], run: &Run) -> Result<Value> {
+    fn over(
+        &mut self,
+        mut parts: [std::ops::Range<usize>; 3],
+        arguments: &[Vec<Value>],
+        run: &Run,
+    ) -> Result<Value> {
         let whole = (parts[1].is_empty() && parts[2].is_empty()).then(|| parts[0].clone());
         match (&self.covered, &whole) {
             (Some((covered, result)), Some(whole)) if covered == whole => return Ok(result.clone()),
-            (Some((covered, _)), Some(whole)) if covered.start == whole.start && covered.end <= whole.end => {
+            (Some((covered, _)), Some(whole))
+                if covered.start == whole.start && covered.end <= whole.end =>
+            {
                 parts[0].start = covered.end;
             }
             _ => self.accumulator = self.call.function.start()?,
         }
-        for row in
-            parts.into_iter().flatten().filter(|row| self.filter.as_ref().is_none_or(|kept| kept[*row].is_true()))
+        for row in parts
+            .into_iter()
+            .flatten()
+            .filter(|row| self.filter.as_ref().is_none_or(|kept| kept[*row].is_true()))
         {
             self.values.clear();
-            self.values.extend(arguments.iter().map(|argument| argument[row].clone()));
-            self.call.function.add(&mut *self.accumulator, &self.values, run)?;
+            self.values
+                .extend(arguments.iter().map(|argument| argument[row].clone()));
+            self.call
+                .function
+                .add(&mut *self.accumulator, &self.values, run)?;
         }
         let result = self.call.function.finish(&*self.accumulator, run)?;
         self.covered = whole.map(|whole| (whole, result.clone()));
@@ -159,10 +216,17 @@ impl<'a> Running<'a> {
 }
 
 /// The result for one row of a function that is not an aggregate.
-fn built_in(name: &str, row: usize, partition: &Partition, frames: &Frames, arguments: &[Vec<Value>]) -> Result<Value> {
+fn built_in(
+    name: &str,
+    row: usize,
+    partition: &Partition,
+    frames: &Frames,
+    arguments: &[Vec<Value>],
+) -> Result<Value> {
     let (count, peers) = (partition.rows.len(), partition.peers_of(row));
     let in_frame = || frames.of(row).into_iter().flatten();
-    let value_at = |found: Option<usize>| found.map_or(Value::Null, |found| arguments[0][found].clone());
+    let value_at =
+        |found: Option<usize>| found.map_or(Value::Null, |found| arguments[0][found].clone());
     Ok(match name {
         "row_number" => Value::from(row + 1),
         "rank" => Value::from(peers.start + 1),
@@ -170,22 +234,38 @@ fn built_in(name: &str, row: usize, partition: &Partition, frames: &Frames, argu
         "percent_rank" => Value::Float8(peers.start as f64 / (count - 1).max(1) as f64),
         "cume_dist" => Value::Float8(peers.end as f64 / count as f64),
         "ntile" => match arguments[0][0].as_int() {
-            Some(..=0) => bail!(INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "argument of ntile must be greater than zero"),
-            buckets => buckets.map(|buckets| bucket(row, count, buckets as usize)).into(),
+            Some(..=0) => bail!(
+                INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
+                "argument of ntile must be greater than zero"
+            ),
+            buckets => buckets
+                .map(|buckets| bucket(row, count, buckets as usize))
+                .into(),
         },
         "lag" | "lead" => {
-            let Some(offset) = arguments.get(1).map_or(Some(1), |offsets| offsets[row].as_int()) else {
+            let Some(offset) = arguments
+                .get(1)
+                .map_or(Some(1), |offsets| offsets[row].as_int())
+            else {
                 return Ok(Value::Null);
             };
-            let other = row.checked_add_signed(if name == "lag" { -offset } else { offset } as isize);
+            let other =
+                row.checked_add_signed(if name == "lag" { -offset } else { offset } as isize);
             let default = arguments.get(2).map(|defaults| &defaults[row]);
-            other.and_then(|other| arguments[0].get(other)).or(default).cloned().unwrap_or_default()
+            other
+                .and_then(|other| arguments[0].get(other))
+                .or(default)
+                .cloned()
+                .unwrap_or_default()
         }
         "first_value" => value_at(in_frame().next()),
         "last_value" => value_at(in_frame().next_back()),
         "nth_value" => match arguments[1][row].as_int() {
             Some(..=0) => {
-                bail!(INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "argument of nth_value must be greater than zero")
+                bail!(
+                    INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
+                    "argument of nth_value must be greater than zero"
+                )
             }
             number => value_at(number.and_then(|number| in_frame().nth(number as usize - 1))),
         },

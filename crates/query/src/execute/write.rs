@@ -42,23 +42,42 @@ impl Old {
 
 fn effects<'a>(run: &Run<'a, '_>) -> RefMut<'a, Effects> {
     RefMut::map(run.shared.effects.borrow_mut(), |effects| {
-        effects.as_mut().expect("a statement that writes has effects")
+        effects
+            .as_mut()
+            .expect("a statement that writes has effects")
     })
 }
 
 impl<'p> WriteRows<'p> {
     pub fn new(input: Input<'p>, write: &'p Write, is_main: bool) -> Self {
-        Self { input, write, is_main, writers: [None, None, None], row: Vec::new() }
+        Self {
+            input,
+            write,
+            is_main,
+            writers: [None, None, None],
+            row: Vec::new(),
+        }
     }
 
     fn writer(&self, event: Event) -> Writer {
-        self.writers[event as usize].clone().expect("each clause has its writer")
+        self.writers[event as usize]
+            .clone()
+            .expect("each clause has its writer")
     }
 
     /// The first clause that fits the current row.
     fn clause(&self, matched: bool, run: &Run, frame: &[Value]) -> Result<Option<&'p Clause>> {
-        for clause in self.write.clauses.iter().filter(|clause| clause.matched == matched) {
-            if clause.condition.as_ref().map_or(Ok(true), |condition| condition.test(frame, run))? {
+        for clause in self
+            .write
+            .clauses
+            .iter()
+            .filter(|clause| clause.matched == matched)
+        {
+            if clause
+                .condition
+                .as_ref()
+                .map_or(Ok(true), |condition| condition.test(frame, run))?
+            {
                 return Ok(Some(clause).filter(|clause| !matches!(clause.action, Action::Nothing)));
             }
         }
@@ -69,37 +88,68 @@ impl<'p> WriteRows<'p> {
     fn apply(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let write = self.write;
         let matched = write.command != Command::Insert && !frame[write.row_id()].is_null();
-        let Some(clause) = self.clause(matched, run, frame)? else { return Ok(false) };
-        let (WriteTarget::Table(table), Some(id), true) = (&write.target, as_row_id(&frame[write.row_id()]), matched)
+        let Some(clause) = self.clause(matched, run, frame)? else {
+            return Ok(false);
+        };
+        let (WriteTarget::Table(table), Some(id), true) =
+            (&write.target, as_row_id(&frame[write.row_id()]), matched)
         else {
             let old = matched.then(|| Old::Shown(frame[write.first..write.row_id()].to_vec()));
             return self.act(&clause.action, old, run, frame);
         };
-        let deletes = write.clauses.iter().any(|clause| matches!(clause.action, Action::Delete));
-        let (row, still_matches) =
-            match lock(table, id, if deletes { RowLock::Update } else { RowLock::NoKeyUpdate }, run)? {
-                Locked::Same(row) => return self.act(&clause.action, Some(Old::Stored(row)), run, frame),
-                Locked::Changed(row) => {
-                    frame[write.first..write.row_id()].clone_from_slice(&row.values);
-                    (Some(row), still_qualifies(&write.recheck, run, frame)?)
-                }
-                Locked::WrittenHere if write.command == Command::Merge => {
-                    let error = error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time");
-                    return Err(error.with_hint("Ensure that not more than one source row matches any one target row."));
-                }
-                Locked::WrittenHere => effects(run).check_written_here(id).map(|()| (None, false))?,
-                Locked::Deleted | Locked::Skipped => (None, false),
-            };
+        let deletes = write
+            .clauses
+            .iter()
+            .any(|clause| matches!(clause.action, Action::Delete));
+        let (row, still_matches) = match lock(
+            table,
+            id,
+            if deletes {
+                RowLock::Update
+            } else {
+                RowLock::NoKeyUpdate
+            },
+            run,
+        )? {
+            Locked::Same(row) => {
+                return self.act(&clause.action, Some(Old::Stored(row)), run, frame);
+            }
+            Locked::Changed(row) => {
+                frame[write.first..write.row_id()].clone_from_slice(&row.values);
+                (Some(row), still_qualifies(&write.recheck, run, frame)?)
+            }
+            Locked::WrittenHere if write.command == Command::Merge => {
+                let error = error!(
+                    CARDINALITY_VIOLATION,
+                    "MERGE command cannot affect row a second time"
+                );
+                return Err(error.with_hint(
+                    "Ensure that not more than one source row matches any one target row.",
+                ));
+            }
+            Locked::WrittenHere => effects(run)
+                .check_written_here(id)
+                .map(|()| (None, false))?,
+            Locked::Deleted | Locked::Skipped => (None, false),
+        };
         match self.clause(still_matches, run, frame)? {
             Some(clause) => self.act(&clause.action, row.map(Old::Stored), run, frame),
             None => Ok(false),
         }
     }
 
-    fn act(&mut self, action: &Action, old: Option<Old>, run: &Run, frame: &mut [Value]) -> Result<bool> {
+    fn act(
+        &mut self,
+        action: &Action,
+        old: Option<Old>,
+        run: &Run,
+        frame: &mut [Value],
+    ) -> Result<bool> {
         match (action, old) {
             (Action::Insert(values), _) => {
-                values.iter().try_for_each(|value| value.check_fixed_cast(run))?;
+                values
+                    .iter()
+                    .try_for_each(|value| value.check_fixed_cast(run))?;
                 evaluate_into(&mut self.row, values, frame, run)?;
                 self.insert(run, frame)
             }
@@ -113,7 +163,9 @@ impl<'p> WriteRows<'p> {
                 }
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
-                    Old::Stored(old) => effects(run).update(run.session(), &writer, old, &mut self.row)?,
+                    Old::Stored(old) => {
+                        effects(run).update(run.session(), &writer, old, &mut self.row)?
+                    }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut self.row)?,
                 };
                 Ok(is_done && self.show_row(None, run, frame).map(|()| true)?)
@@ -157,8 +209,12 @@ impl<'p> WriteRows<'p> {
         frame: &mut [Value],
     ) -> Result<Option<bool>> {
         let (write, transaction) = (self.write, run.session().transaction());
-        while let Some(id) = transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())? {
-            let Some(update) = &on_conflict.update else { return Ok(Some(false)) };
+        while let Some(id) =
+            transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())?
+        {
+            let Some(update) = &on_conflict.update else {
+                return Ok(Some(false));
+            };
             let existing = match lock(table, id, RowLock::NoKeyUpdate, run)? {
                 Locked::Same(row) | Locked::Changed(row) => row,
                 Locked::Deleted | Locked::Skipped => continue,
@@ -168,7 +224,13 @@ impl<'p> WriteRows<'p> {
                 }
             };
             // Its key may have changed while the lock was awaited.
-            if transaction.find_conflict(table, &on_conflict.indexes, &mut self.row, run.session())? != Some(id) {
+            if transaction.find_conflict(
+                table,
+                &on_conflict.indexes,
+                &mut self.row,
+                run.session(),
+            )? != Some(id)
+            {
                 continue;
             }
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
@@ -177,11 +239,19 @@ impl<'p> WriteRows<'p> {
             frame[on_conflict.excluded + self.row.len()] = row_id_value(id);
             for (view, condition) in &on_conflict.visible {
                 if !condition.test(frame, run)? {
-                    bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "conflicting row is not visible through view \"{view}\"");
+                    bail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "conflicting row is not visible through view \"{view}\""
+                    );
                 }
             }
-            let is_wanted = update.condition.as_ref().map_or(Ok(true), |condition| condition.test(frame, run))?;
-            return Ok(Some(is_wanted && self.act(&update.action, Some(Old::Stored(existing)), run, frame)?));
+            let is_wanted = update
+                .condition
+                .as_ref()
+                .map_or(Ok(true), |condition| condition.test(frame, run))?;
+            return Ok(Some(
+                is_wanted && self.act(&update.action, Some(Old::Stored(existing)), run, frame)?,
+            ));
         }
         Ok(None)
     }
@@ -198,7 +268,10 @@ impl<'p> WriteRows<'p> {
         }
         for (view, condition) in &write.view_checks {
             if !condition.test(frame, run)? {
-                bail!(WITH_CHECK_OPTION_VIOLATION, "new row violates check option for view \"{view}\"");
+                bail!(
+                    WITH_CHECK_OPTION_VIOLATION,
+                    "new row violates check option for view \"{view}\""
+                );
             }
         }
         Ok(())
@@ -206,19 +279,30 @@ impl<'p> WriteRows<'p> {
 }
 
 fn lock(table: &Arc<Table>, id: RowId, mode: RowLock, run: &Run) -> Result<Locked> {
-    run.session().transaction().lock_row(&run.shared.snapshot, table, id, mode, Wait::Block)
+    run.session()
+        .transaction()
+        .lock_row(&run.shared.snapshot, table, id, mode, Wait::Block)
 }
 
 impl<'p> Operator<'p> for WriteRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
-        let updated = self.write.all_clauses().flat_map(|clause| match &clause.action {
-            Action::Update { columns, .. } => columns.as_slice(),
-            _ => &[],
-        });
-        updated.clone().try_for_each(|(_, value)| value.check_fixed_cast(run))?;
+        let updated = self
+            .write
+            .all_clauses()
+            .flat_map(|clause| match &clause.action {
+                Action::Update { columns, .. } => columns.as_slice(),
+                _ => &[],
+            });
+        updated
+            .clone()
+            .try_for_each(|(_, value)| value.check_fixed_cast(run))?;
         let updated: Vec<usize> = updated.map(|(position, _)| *position).collect();
         for event in [Event::Insert, Event::Update, Event::Delete] {
-            if self.write.all_clauses().any(|clause| clause.action.event() == Some(event)) {
+            if self
+                .write
+                .all_clauses()
+                .any(|clause| clause.action.event() == Some(event))
+            {
                 self.writers[event as usize] =
                     Some(effects(run).begin(run.session(), &self.write.target, event, &updated)?);
             }
@@ -231,7 +315,9 @@ impl<'p> Operator<'p> for WriteRows<'p> {
             if !self.apply(run, frame)? {
                 continue;
             }
-            run.shared.written.set(run.shared.written.get() + u64::from(self.is_main));
+            run.shared
+                .written
+                .set(run.shared.written.get() + u64::from(self.is_main));
             if !self.write.returning.is_empty() {
                 for (slot, value) in &self.write.returning {
                     frame[*slot] = value.eval(frame, run)?;

@@ -67,8 +67,16 @@ impl Access {
             Self::Rows(ids) => ids.expressions().iter().for_each(visit),
             Self::Index { ranges, .. } => {
                 for range in ranges {
-                    range.equal.iter().flat_map(KeyValues::expressions).for_each(&mut *visit);
-                    range.lower.iter().chain(&range.upper).for_each(|bound| visit(&bound.value));
+                    range
+                        .equal
+                        .iter()
+                        .flat_map(KeyValues::expressions)
+                        .for_each(&mut *visit);
+                    range
+                        .lower
+                        .iter()
+                        .chain(&range.upper)
+                        .for_each(|bound| visit(&bound.value));
                 }
             }
         }

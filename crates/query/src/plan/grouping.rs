@@ -78,7 +78,11 @@ pub enum FrameBound {
 
 impl AggregateCall {
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
-        self.aggregate.arguments.iter().chain(self.order.iter().map(|key| &key.expr)).chain(&self.filter)
+        self.aggregate
+            .arguments
+            .iter()
+            .chain(self.order.iter().map(|key| &key.expr))
+            .chain(&self.filter)
     }
 }
 

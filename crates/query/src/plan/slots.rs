@@ -42,24 +42,46 @@ impl Step {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Unit | Self::Virtual(_) | Self::Common(_) | Self::Work { .. } => {}
-            Self::Append | Self::Compare { .. } | Self::Recursive { .. } | Self::Fetch(_) | Self::Gather(_) => {}
+            Self::Append
+            | Self::Compare { .. }
+            | Self::Recursive { .. }
+            | Self::Fetch(_)
+            | Self::Gather(_) => {}
             Self::Scan(scan) => scan.access.for_each_expression(visit),
             Self::Values(values) => values.rows.iter().flatten().for_each(visit),
-            Self::Filter(all) | Self::Gate(all) | Self::Distinct { keys: all, .. } => all.iter().for_each(visit),
+            Self::Filter(all) | Self::Gate(all) | Self::Distinct { keys: all, .. } => {
+                all.iter().for_each(visit)
+            }
             Self::Project(assignments) => assignments.iter().for_each(|(_, expr)| visit(expr)),
             Self::Expand(expand) => expand.calls.iter().for_each(|call| visit(&call.call)),
             Self::Join(join) => {
-                let keys = join.hash.iter().flatten().flat_map(|(left, right)| [left, right]);
+                let keys = join
+                    .hash
+                    .iter()
+                    .flatten()
+                    .flat_map(|(left, right)| [left, right]);
                 keys.chain(&join.conditions).for_each(visit);
             }
             Self::Aggregate(aggregate) => {
                 aggregate.keys.iter().for_each(|(_, key)| visit(key));
-                aggregate.calls.iter().flat_map(|call| call.expressions()).for_each(visit);
+                aggregate
+                    .calls
+                    .iter()
+                    .flat_map(|call| call.expressions())
+                    .for_each(visit);
             }
             Self::Window(window) => window.expressions().into_iter().for_each(visit),
             Self::Sort(sort) => sort.keys.iter().for_each(|key| visit(&key.expr)),
-            Self::Limit(limit) => limit.count.iter().chain(&limit.offset).chain(&limit.ties).for_each(visit),
-            Self::Lock(lock) => lock.recheck.iter().for_each(|step| visit(step.expression())),
+            Self::Limit(limit) => limit
+                .count
+                .iter()
+                .chain(&limit.offset)
+                .chain(&limit.ties)
+                .for_each(visit),
+            Self::Lock(lock) => lock
+                .recheck
+                .iter()
+                .for_each(|step| visit(step.expression())),
             Self::Write(write) => write.for_each_expression(visit),
         }
     }
@@ -81,13 +103,21 @@ impl Step {
     fn add_writes(&self, writes: &mut Slots) {
         match self {
             Self::Scan(scan) => writes.extend(scan.slots.first..=scan.slots.row_id()),
-            Self::Virtual(scan) => writes.extend(scan.first..scan.first + scan.relation.columns.len()),
+            Self::Virtual(scan) => {
+                writes.extend(scan.first..scan.first + scan.relation.columns.len())
+            }
             Self::Values(values) => writes.extend(&values.slots),
             Self::Common(scan) => writes.extend(&scan.slots),
             Self::Work { slots, .. } => writes.extend(slots),
             Self::Project(assignments) => writes.extend(assignments.iter().map(|(slot, _)| slot)),
             Self::Expand(expand) => {
-                writes.extend(expand.calls.iter().flat_map(|call| &call.slots).chain(&expand.ordinality));
+                writes.extend(
+                    expand
+                        .calls
+                        .iter()
+                        .flat_map(|call| &call.slots)
+                        .chain(&expand.ordinality),
+                );
             }
             Self::Aggregate(aggregate) => {
                 writes.extend(aggregate.keys.iter().map(|(slot, _)| slot));
@@ -100,7 +130,8 @@ impl Step {
                 writes.extend(write.first..=write.row_id());
                 writes.extend(write.returning.iter().map(|(slot, _)| slot));
                 if let Some(on_conflict) = &write.on_conflict {
-                    writes.extend(on_conflict.excluded..on_conflict.excluded + write.target.width());
+                    writes
+                        .extend(on_conflict.excluded..on_conflict.excluded + write.target.width());
                 }
                 for clause in write.all_clauses() {
                     if let Action::Update { shared, .. } = &clause.action {
@@ -125,7 +156,9 @@ impl Node {
     pub fn outer_reads<'a>(&self, outputs: impl IntoIterator<Item = &'a Expr>) -> Vec<Slot> {
         let mut reads = Slots::new();
         self.walk(&mut |node| node.step.add_reads(&mut reads));
-        outputs.into_iter().for_each(|output| add_reads(output, &mut reads));
+        outputs
+            .into_iter()
+            .for_each(|output| add_reads(output, &mut reads));
         reads.difference(&self.writes()).copied().collect()
     }
 }

@@ -119,7 +119,11 @@ impl Write {
     }
 
     pub fn all_clauses(&self) -> impl Iterator<Item = &Clause> + Clone {
-        self.clauses.iter().chain(self.on_conflict.iter().flat_map(|on_conflict| &on_conflict.update))
+        self.clauses.iter().chain(
+            self.on_conflict
+                .iter()
+                .flat_map(|on_conflict| &on_conflict.update),
+        )
     }
 
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
@@ -128,12 +132,23 @@ impl Write {
             match &clause.action {
                 Action::Nothing | Action::Delete => {}
                 Action::Insert(values) => values.iter().for_each(&mut *visit),
-                Action::Update { shared, columns } => shared.iter().chain(columns).for_each(|(_, expr)| visit(expr)),
+                Action::Update { shared, columns } => shared
+                    .iter()
+                    .chain(columns)
+                    .for_each(|(_, expr)| visit(expr)),
             }
         }
-        self.recheck.iter().for_each(|step| visit(step.expression()));
-        let visible = self.on_conflict.iter().flat_map(|on_conflict| &on_conflict.visible);
-        self.view_checks.iter().chain(visible).for_each(|(_, expr)| visit(expr));
+        self.recheck
+            .iter()
+            .for_each(|step| visit(step.expression()));
+        let visible = self
+            .on_conflict
+            .iter()
+            .flat_map(|on_conflict| &on_conflict.visible);
+        self.view_checks
+            .iter()
+            .chain(visible)
+            .for_each(|(_, expr)| visit(expr));
         self.returning.iter().for_each(|(_, expr)| visit(expr));
     }
 }

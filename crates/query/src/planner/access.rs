@@ -52,7 +52,11 @@ impl Cover {
 
 impl Path {
     fn estimate(&self) -> Estimate {
-        let each = if matches!(self.access, Access::Full) { SCAN_ROW } else { INDEX_ROW };
+        let each = if matches!(self.access, Access::Full) {
+            SCAN_ROW
+        } else {
+            INDEX_ROW
+        };
         Estimate {
             rows: self.rows.max(1.0),
             startup: SEEK,
@@ -67,21 +71,43 @@ impl Planner<'_> {
         let is_local = |slot| scan.slots.contains(slot);
         let paths = self.paths(scan, &conditions, goal);
         let size = self.size(&scan.slots.table);
-        let rows =
-            paths.iter().map(|path| path.rows).fold(size * self.selectivity(&conditions, &is_local), f64::min).max(1.0);
+        let rows = paths
+            .iter()
+            .map(|path| path.rows)
+            .fold(size * self.selectivity(&conditions, &is_local), f64::min)
+            .max(1.0);
         let cost = |path: &Path| {
-            let tests = conditions.len().saturating_sub(path.met.len()) as f64 * OPERATION * path.rows;
+            let tests =
+                conditions.len().saturating_sub(path.met.len()) as f64 * OPERATION * path.rows;
             let estimate = path.estimate();
-            goal.cost(&Estimate { rows, total: estimate.total + tests, ..estimate })
+            goal.cost(&Estimate {
+                rows,
+                total: estimate.total + tests,
+                ..estimate
+            })
         };
-        let best =
-            paths.into_iter().min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("a table can always be read whole");
-        let others = conditions.into_iter().enumerate().filter(|(position, _)| !best.met.contains(position));
+        let best = paths
+            .into_iter()
+            .min_by(|a, b| cost(a).total_cmp(&cost(b)))
+            .expect("a table can always be read whole");
+        let others = conditions
+            .into_iter()
+            .enumerate()
+            .filter(|(position, _)| !best.met.contains(position));
         let others = others.map(|(_, condition)| condition).collect();
         let is_whole = matches!(best.access, Access::Full);
-        let node =
-            Node { estimate: best.estimate(), ..Node::leaf(Step::Scan(Scan { access: best.access, ..scan.clone() })) };
-        let mut node = if is_whole { self.filter_whole(node, others) } else { self.filter(node, others) };
+        let node = Node {
+            estimate: best.estimate(),
+            ..Node::leaf(Step::Scan(Scan {
+                access: best.access,
+                ..scan.clone()
+            }))
+        };
+        let mut node = if is_whole {
+            self.filter_whole(node, others)
+        } else {
+            self.filter(node, others)
+        };
         node.estimate.rows = rows;
         node
     }
@@ -91,20 +117,56 @@ impl Planner<'_> {
         let size = self.size(table);
         let mut demands = Vec::new();
         for (position, condition) in conditions.iter().enumerate() {
-            add_demands(condition, Some(position), |slot| scan.slots.contains(slot), &mut demands);
+            add_demands(
+                condition,
+                Some(position),
+                |slot| scan.slots.contains(slot),
+                &mut demands,
+            );
         }
-        let sorted = goal.order.iter().take_while(|key| is_single_valued(&key.expr, &demands)).count();
-        let mut paths = vec![Path { access: Access::Full, met: Vec::new(), seeks: 1.0, rows: size, sorted }];
-        for demand in demands.iter().filter(|demand| demand.key.as_column() == Some(scan.slots.row_id())) {
-            if let DemandKind::Equal(ids @ (KeyValues::List(_) | KeyValues::Array(_))) = &demand.kind {
+        let sorted = goal
+            .order
+            .iter()
+            .take_while(|key| is_single_valued(&key.expr, &demands))
+            .count();
+        let mut paths = vec![Path {
+            access: Access::Full,
+            met: Vec::new(),
+            seeks: 1.0,
+            rows: size,
+            sorted,
+        }];
+        for demand in demands
+            .iter()
+            .filter(|demand| demand.key.as_column() == Some(scan.slots.row_id()))
+        {
+            if let DemandKind::Equal(ids @ (KeyValues::List(_) | KeyValues::Array(_))) =
+                &demand.kind
+            {
                 let met = demand.condition.into_iter().collect();
-                paths.push(Path { access: Access::Rows(ids.clone()), met, seeks: 1.0, rows: count(ids), sorted });
+                paths.push(Path {
+                    access: Access::Rows(ids.clone()),
+                    met,
+                    seeks: 1.0,
+                    rows: count(ids),
+                    sorted,
+                });
             }
         }
-        let usable =
-            |index| Usable { index, keys: index.keys.iter().map(|key| key_expression(table, key, first)).collect() };
-        let indexes: Vec<Usable> =
-            table.indexes.iter().filter(|it| implies_predicate(conditions, it, first)).map(usable).collect();
+        let usable = |index| Usable {
+            index,
+            keys: index
+                .keys
+                .iter()
+                .map(|key| key_expression(table, key, first))
+                .collect(),
+        };
+        let indexes: Vec<Usable> = table
+            .indexes
+            .iter()
+            .filter(|it| implies_predicate(conditions, it, first))
+            .map(usable)
+            .collect();
         let ordered = |index: &Usable, covers: Vec<Cover>, met| {
             let (sorted, backwards) = order_of(index, &demands, goal);
             combine(covers, met, sorted, backwards)
@@ -114,23 +176,50 @@ impl Planner<'_> {
             let met = std::mem::take(&mut cover.met);
             paths.push(ordered(index, vec![cover], met));
         }
-        for branches in conditions.iter().filter(|it| matches!(it.kind, ExprKind::Or(_))).filter_map(branches) {
+        for branches in conditions
+            .iter()
+            .filter(|it| matches!(it.kind, ExprKind::Or(_)))
+            .filter_map(branches)
+        {
             let covers = |branch| {
-                let all = branch_demands(&branches, branch, &demands, |slot| scan.slots.contains(slot));
-                indexes.iter().map(|index| self.cover(index, &all, size)).collect::<Vec<_>>()
+                let all = branch_demands(&branches, branch, &demands, |slot| {
+                    scan.slots.contains(slot)
+                });
+                indexes
+                    .iter()
+                    .map(|index| self.cover(index, &all, size))
+                    .collect::<Vec<_>>()
             };
-            let cheapest = |branch| covers(branch).into_iter().min_by(|a, b| a.cost().total_cmp(&b.cost()));
+            let cheapest = |branch| {
+                covers(branch)
+                    .into_iter()
+                    .min_by(|a, b| a.cost().total_cmp(&b.cost()))
+            };
             let mixed: Option<Vec<Cover>> = (0..branches.len()).map(cheapest).collect();
             paths.extend(mixed.map(|covers| combine(covers, Vec::new(), sorted, false)));
             // Keyset paging is an OR whose branches are consecutive ranges of one index.
-            for (position, index) in indexes.iter().enumerate().filter(|_| !goal.order.is_empty()) {
+            for (position, index) in indexes
+                .iter()
+                .enumerate()
+                .filter(|_| !goal.order.is_empty())
+            {
                 let whole = self.cover(index, &demands, size);
-                let parts: Vec<Cover> =
-                    (0..branches.len()).map(|branch| covers(branch).swap_remove(position)).collect();
-                let is_finer = parts.iter().any(|part| part.range.equal.len() > whole.range.equal.len());
+                let parts: Vec<Cover> = (0..branches.len())
+                    .map(|branch| covers(branch).swap_remove(position))
+                    .collect();
+                let is_finer = parts
+                    .iter()
+                    .any(|part| part.range.equal.len() > whole.range.equal.len());
                 let path = ordered(index, parts, Vec::new());
                 // The guesses for the parts add up to more than that for the whole, of which they leave something out.
-                paths.push(Path { rows: if is_finer { path.rows.min(whole.rows * 0.9) } else { path.rows }, ..path });
+                paths.push(Path {
+                    rows: if is_finer {
+                        path.rows.min(whole.rows * 0.9)
+                    } else {
+                        path.rows
+                    },
+                    ..path
+                });
             }
         }
         paths
@@ -139,40 +228,76 @@ impl Planner<'_> {
     /// The narrowest range of an index that the demands allow.
     fn cover(&self, usable: &Usable, demands: &[Demand], size: f64) -> Cover {
         let index = usable.index;
-        let range = IndexRange { index: index.clone(), equal: Vec::new(), lower: None, upper: None, not_null: false };
-        let rows = if index.predicate.is_some() { size * PARTIAL_SHARE } else { size };
-        let mut cover = Cover { range, met: Vec::new(), seeks: 1.0, rows };
+        let range = IndexRange {
+            index: index.clone(),
+            equal: Vec::new(),
+            lower: None,
+            upper: None,
+            not_null: false,
+        };
+        let rows = if index.predicate.is_some() {
+            size * PARTIAL_SHARE
+        } else {
+            size
+        };
+        let mut cover = Cover {
+            range,
+            met: Vec::new(),
+            seeks: 1.0,
+            rows,
+        };
         for key in &usable.keys {
             let own = || demands.iter().filter(|demand| demand.key == key.peel());
             let equal = own().filter_map(|it| {
-                if let DemandKind::Equal(values) = &it.kind { Some((values, it.condition)) } else { None }
+                if let DemandKind::Equal(values) = &it.kind {
+                    Some((values, it.condition))
+                } else {
+                    None
+                }
             });
             // Each further list multiplies the number of ranges, so only one may be of unknown or great length.
             let is_affordable = |values: &KeyValues| {
-                values.is_single() || cover.seeks == 1.0 || cover.seeks * count(values) < UNKNOWN_ELEMENTS * 2.0
+                values.is_single()
+                    || cover.seeks == 1.0
+                    || cover.seeks * count(values) < UNKNOWN_ELEMENTS * 2.0
             };
-            if let Some((values, condition)) =
-                equal.filter(|it| is_affordable(it.0)).min_by(|a, b| count(a.0).total_cmp(&count(b.0)))
+            if let Some((values, condition)) = equal
+                .filter(|it| is_affordable(it.0))
+                .min_by(|a, b| count(a.0).total_cmp(&count(b.0)))
             {
-                (cover.seeks, cover.rows) = (cover.seeks * count(values), cover.rows * self.equal_share(key, values));
+                (cover.seeks, cover.rows) = (
+                    cover.seeks * count(values),
+                    cover.rows * self.equal_share(key, values),
+                );
                 cover.range.equal.push(values.clone());
                 cover.met.extend(condition);
                 continue;
             }
             for demand in own() {
                 match &demand.kind {
-                    DemandKind::Lower(bound) if cover.range.lower.is_none() => cover.range.lower = Some(bound.clone()),
-                    DemandKind::Upper(bound) if cover.range.upper.is_none() => cover.range.upper = Some(bound.clone()),
+                    DemandKind::Lower(bound) if cover.range.lower.is_none() => {
+                        cover.range.lower = Some(bound.clone())
+                    }
+                    DemandKind::Upper(bound) if cover.range.upper.is_none() => {
+                        cover.range.upper = Some(bound.clone())
+                    }
                     DemandKind::NotNull => {}
                     _ => continue,
                 }
                 cover.range.not_null = true;
                 cover.met.extend(demand.condition);
             }
-            cover.rows *= self.range_share(key, [cover.range.lower.clone(), cover.range.upper.clone()]);
+            cover.rows *=
+                self.range_share(key, [cover.range.lower.clone(), cover.range.upper.clone()]);
             return cover;
         }
-        if index.unique && !cover.range.equal.iter().any(|values| matches!(values, KeyValues::Null)) {
+        if index.unique
+            && !cover
+                .range
+                .equal
+                .iter()
+                .any(|values| matches!(values, KeyValues::Null))
+        {
             cover.rows = cover.rows.min(cover.seeks * 0.99);
         }
         cover
@@ -180,34 +305,63 @@ impl Planner<'_> {
 }
 
 fn combine(covers: Vec<Cover>, met: Vec<usize>, sorted: usize, backwards: bool) -> Path {
-    let (seeks, rows) = covers.iter().fold((0.0, 0.0), |(seeks, rows), cover| (seeks + cover.seeks, rows + cover.rows));
+    let (seeks, rows) = covers.iter().fold((0.0, 0.0), |(seeks, rows), cover| {
+        (seeks + cover.seeks, rows + cover.rows)
+    });
     let ranges = covers.into_iter().map(|cover| cover.range).collect();
-    Path { access: Access::Index { ranges, backwards }, met, seeks, rows, sorted }
+    Path {
+        access: Access::Index { ranges, backwards },
+        met,
+        seeks,
+        rows,
+        sorted,
+    }
 }
 
 fn is_single_valued(expr: &Expr, demands: &[Demand]) -> bool {
-    let fixes = |demand: &Demand| matches!(&demand.kind, DemandKind::Equal(values) if values.is_single());
-    expr.as_constant().is_some() || demands.iter().any(|demand| demand.key == expr.peel() && fixes(demand))
+    let fixes =
+        |demand: &Demand| matches!(&demand.kind, DemandKind::Equal(values) if values.is_single());
+    expr.as_constant().is_some()
+        || demands
+            .iter()
+            .any(|demand| demand.key == expr.peel() && fixes(demand))
 }
 
 /// How many of the goal's keys an index is in order of, and whether it must be read backwards for that.
 fn order_of(usable: &Usable, demands: &[Demand], goal: &Goal) -> (usize, bool) {
-    let mut parts = usable.keys.iter().zip(&usable.index.keys).filter(|(key, _)| !is_single_valued(key, demands));
+    let mut parts = usable
+        .keys
+        .iter()
+        .zip(&usable.index.keys)
+        .filter(|(key, _)| !is_single_valued(key, demands));
     let mut direction = None;
     let is_in_order = |wanted: &&crate::plan::SortKey| {
         if is_single_valued(&wanted.expr, demands) {
             return true;
         }
-        let Some((key, part)) = parts.next().filter(|(key, _)| key.peel() == wanted.expr.peel()) else { return false };
+        let Some((key, part)) = parts
+            .next()
+            .filter(|(key, _)| key.peel() == wanted.expr.peel())
+        else {
+            return false;
+        };
         let backwards = direction.unwrap_or(part.descending != wanted.order.descending);
-        let order = Order { descending: part.descending != backwards, nulls_first: part.nulls_first != backwards };
-        let has_no_nulls =
-            demands.iter().any(|it| it.key == key.peel() && !matches!(it.kind, DemandKind::Equal(KeyValues::Null)));
-        let fits = order == wanted.order || (has_no_nulls && order.descending == wanted.order.descending);
+        let order = Order {
+            descending: part.descending != backwards,
+            nulls_first: part.nulls_first != backwards,
+        };
+        let has_no_nulls = demands.iter().any(|it| {
+            it.key == key.peel() && !matches!(it.kind, DemandKind::Equal(KeyValues::Null))
+        });
+        let fits =
+            order == wanted.order || (has_no_nulls && order.descending == wanted.order.descending);
         direction = direction.or(fits.then_some(backwards));
         fits
     };
-    (goal.order.iter().take_while(is_in_order).count(), direction.unwrap_or(false))
+    (
+        goal.order.iter().take_while(is_in_order).count(),
+        direction.unwrap_or(false),
+    )
 }
 
 /// What one branch of an OR demands, on top of the `general` demands, of rows that no earlier branch takes.
@@ -221,21 +375,35 @@ fn branch_demands<'a>(
     is_local: impl Fn(Slot) -> bool + Copy,
 ) -> Vec<Demand<'a>> {
     let (own, mut all) = (&branches[branch], Vec::new());
-    own.iter().rev().for_each(|part| add_demands(part, None, is_local, &mut all));
+    own.iter()
+        .rev()
+        .for_each(|part| add_demands(part, None, is_local, &mut all));
     all.extend_from_slice(general);
     for earlier in branches[..branch].iter().take(KEYSET_LIMIT) {
         let mut others = earlier.iter().filter(|part| !own.contains(part));
-        let (Some(only), None, mut taken) = (others.next(), others.next(), Vec::new()) else { continue };
+        let (Some(only), None, mut taken) = (others.next(), others.next(), Vec::new()) else {
+            continue;
+        };
         add_demands(only, Some(0), is_local, &mut taken);
-        let Some(Demand { key, kind, .. }) = taken.pop().filter(|taken| taken.condition.is_some()) else { continue };
-        let edge = all.iter().filter(|demand| demand.key == key).find_map(|demand| match (&kind, &demand.kind) {
-            (DemandKind::Lower(taken), DemandKind::Lower(known))
-            | (DemandKind::Upper(taken), DemandKind::Upper(known)) => {
-                (taken.value == known.value).then(|| KeyValues::List(vec![known.value.clone()]))
-            }
-            _ => None,
-        });
-        all.extend(edge.map(|edge| Demand { key, kind: DemandKind::Equal(edge), condition: None }));
+        let Some(Demand { key, kind, .. }) = taken.pop().filter(|taken| taken.condition.is_some())
+        else {
+            continue;
+        };
+        let edge = all
+            .iter()
+            .filter(|demand| demand.key == key)
+            .find_map(|demand| match (&kind, &demand.kind) {
+                (DemandKind::Lower(taken), DemandKind::Lower(known))
+                | (DemandKind::Upper(taken), DemandKind::Upper(known)) => {
+                    (taken.value == known.value).then(|| KeyValues::List(vec![known.value.clone()]))
+                }
+                _ => None,
+            });
+        all.extend(edge.map(|edge| Demand {
+            key,
+            kind: DemandKind::Equal(edge),
+            condition: None,
+        }));
     }
     all
 }
@@ -243,11 +411,27 @@ fn branch_demands<'a>(
 /// A condition as an OR of ANDs, if that is not too long.
 fn branches(condition: &Expr) -> Option<Vec<Vec<&Expr>>> {
     let all: Vec<Vec<&Expr>> = match &condition.kind {
-        ExprKind::Or(parts) => parts.iter().map(branches).collect::<Option<Vec<_>>>()?.concat(),
-        ExprKind::And(parts) => parts.iter().try_fold(vec![Vec::new()], |so_far: Vec<Vec<&Expr>>, part| {
-            let more = branches(part).filter(|more| more.len() * so_far.len() <= BRANCH_LIMIT)?;
-            Some(so_far.iter().flat_map(|start| more.iter().map(move |end| [start.as_slice(), end].concat())).collect())
-        })?,
+        ExprKind::Or(parts) => parts
+            .iter()
+            .map(branches)
+            .collect::<Option<Vec<_>>>()?
+            .concat(),
+        ExprKind::And(parts) => {
+            parts
+                .iter()
+                .try_fold(vec![Vec::new()], |so_far: Vec<Vec<&Expr>>, part| {
+                    let more =
+                        branches(part).filter(|more| more.len() * so_far.len() <= BRANCH_LIMIT)?;
+                    Some(
+                        so_far
+                            .iter()
+                            .flat_map(|start| {
+                                more.iter().map(move |end| [start.as_slice(), end].concat())
+                            })
+                            .collect(),
+                    )
+                })?
+        }
         _ => vec![vec![condition]],
     };
     (all.len() <= BRANCH_LIMIT).then_some(all)

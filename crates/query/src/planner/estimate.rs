@@ -50,13 +50,18 @@ pub struct Goal {
 impl Goal {
     /// What it costs to reach the goal from such a node.
     pub fn cost(&self, estimate: &Estimate) -> f64 {
-        let fraction = self.rows.map_or(1.0, |rows| (rows / estimate.rows).min(1.0));
+        let fraction = self
+            .rows
+            .map_or(1.0, |rows| (rows / estimate.rows).min(1.0));
         let running = estimate.total - estimate.startup;
         match estimate.sorted {
             sorted if sorted >= self.order.len() => estimate.startup + running * fraction,
             0 => estimate.total + sort_cost(estimate.rows),
             // A sort of each run of equal leading keys reads past the last row that is wanted.
-            _ => estimate.startup + (running + estimate.rows * HASH_BUILD) * (2.0 * fraction + 0.0001).min(1.0),
+            _ => {
+                estimate.startup
+                    + (running + estimate.rows * HASH_BUILD) * (2.0 * fraction + 0.0001).min(1.0)
+            }
         }
     }
 }
@@ -68,7 +73,9 @@ pub fn sort_cost(rows: f64) -> f64 {
 impl Planner<'_> {
     fn ask(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
         let mut answers = self.answers.borrow_mut();
-        let known = answers.iter().position(|(about, asked, _)| about.oid == table.oid && *asked == question);
+        let known = answers
+            .iter()
+            .position(|(about, asked, _)| about.oid == table.oid && *asked == question);
         let place = known.unwrap_or_else(|| {
             let answer = self.facts.answer(table, &question);
             answers.push((table.clone(), question, answer));
@@ -78,12 +85,16 @@ impl Planner<'_> {
     }
 
     pub(super) fn size(&self, table: &Arc<Table>) -> f64 {
-        self.ask(table, Question::Rows).expect("rows are always counted")
+        self.ask(table, Question::Rows)
+            .expect("rows are always counted")
     }
 
     /// The table and the position of the column that an expression is, while there are not too many answers to keep.
     fn sampled(&self, key: &Expr) -> Option<&(Arc<Table>, usize)> {
-        self.bound.slots[key.as_column()?].source.as_ref().filter(|_| self.answers.borrow().len() < ANSWERS_MAX)
+        self.bound.slots[key.as_column()?]
+            .source
+            .as_ref()
+            .filter(|_| self.answers.borrow().len() < ANSWERS_MAX)
     }
 
     pub(super) fn leaf_estimate(&self, step: &Step) -> Estimate {
@@ -94,7 +105,12 @@ impl Planner<'_> {
             Step::Work { .. } => 10.0,
             _ => 1.0,
         };
-        Estimate { rows, startup: 0.0, total: rows * HASH_PROBE, sorted: 0 }
+        Estimate {
+            rows,
+            startup: 0.0,
+            total: rows * HASH_PROBE,
+            sorted: 0,
+        }
     }
 
     pub(super) fn expression_cost(&self, expr: &Expr) -> f64 {
@@ -106,8 +122,15 @@ impl Planner<'_> {
                     && !subquery.outer.is_empty()
                 {
                     let rows = matches!(subquery.kind, SubqueryKind::Exists).then_some(1.0);
-                    cost +=
-                        1.0 + Goal { order: Vec::new(), rows }.cost(&Estimate { sorted: 0, ..subquery.node.estimate });
+                    cost += 1.0
+                        + Goal {
+                            order: Vec::new(),
+                            rows,
+                        }
+                        .cost(&Estimate {
+                            sorted: 0,
+                            ..subquery.node.estimate
+                        });
                 }
             });
         }
@@ -117,7 +140,10 @@ impl Planner<'_> {
     /// How many different values an expression has, if anything says.
     pub(super) fn values(&self, expr: &Expr) -> Option<f64> {
         let ty = expr.ty.base();
-        let of_type = ty.as_enum().map(|it| it.labels.len().max(1) as f64).or(ty.is(&Type::BOOL).then_some(2.0));
+        let of_type = ty
+            .as_enum()
+            .map(|it| it.labels.len().max(1) as f64)
+            .or(ty.is(&Type::BOOL).then_some(2.0));
         of_type.or_else(|| {
             let (table, position) = self.bound.slots[expr.as_column()?].source.as_ref()?;
             Some(self.column_values(table, *position))
@@ -129,8 +155,13 @@ impl Planner<'_> {
         if is_unique(table, position) {
             return rows;
         }
-        let mut keys = table.foreign_keys().filter(|(_, key)| key.columns == [position]);
-        let parents = keys.next().and_then(|(_, key)| self.catalog.table(key.parent)).map(|parent| self.size(parent));
+        let mut keys = table
+            .foreign_keys()
+            .filter(|(_, key)| key.columns == [position]);
+        let parents = keys
+            .next()
+            .and_then(|(_, key)| self.catalog.table(key.parent))
+            .map(|parent| self.size(parent));
         let values = match (self.ask(table, Question::Values(position)), parents) {
             (Some(values), _) => values.min(parents.unwrap_or(values)),
             (None, Some(parents)) => parents,
@@ -143,19 +174,32 @@ impl Planner<'_> {
 
     /// How many groups some keys make of so many rows.
     pub(super) fn groups<'e>(&self, keys: impl Iterator<Item = &'e Expr>, rows: f64) -> f64 {
-        keys.map(|key| self.values(key).unwrap_or(UNKNOWN_VALUES)).product::<f64>().clamp(1.0, rows.max(1.0))
+        keys.map(|key| self.values(key).unwrap_or(UNKNOWN_VALUES))
+            .product::<f64>()
+            .clamp(1.0, rows.max(1.0))
     }
 
     /// The share of rows that have one of some values of `key`.
     pub(super) fn equal_share(&self, key: &Expr, values: &KeyValues) -> f64 {
         let is_null = matches!(values, KeyValues::Null);
         let sampled = self.sampled(key).filter(|(table, position)| {
-            (is_null || !is_unique(table, *position)) && values.expressions().iter().all(is_known_early)
+            (is_null || !is_unique(table, *position))
+                && values.expressions().iter().all(is_known_early)
         });
-        let share = sampled.and_then(|(table, position)| self.ask(table, Question::Equal(*position, values.clone())));
-        let average = || if is_null { NULL_SHARE } else { 1.0 / self.values(key).unwrap_or(UNKNOWN_VALUES) };
+        let share = sampled.and_then(|(table, position)| {
+            self.ask(table, Question::Equal(*position, values.clone()))
+        });
+        let average = || {
+            if is_null {
+                NULL_SHARE
+            } else {
+                1.0 / self.values(key).unwrap_or(UNKNOWN_VALUES)
+            }
+        };
         match share.zip(sampled) {
-            Some((0.0, (table, _))) => count(values) * average().min((128.0 / self.size(table)).max(RARE_SHARE)),
+            Some((0.0, (table, _))) => {
+                count(values) * average().min((128.0 / self.size(table)).max(RARE_SHARE))
+            }
             Some((share, _)) => share,
             None => count(values) * average(),
         }
@@ -168,9 +212,15 @@ impl Planner<'_> {
     /// rows is a far worse mistake than reading most of it by an index.
     pub(super) fn range_share(&self, key: &Expr, bounds: [Option<KeyBound>; 2]) -> f64 {
         let guess = [1.0, 0.1, 0.005][bounds.iter().flatten().count()];
-        let is_known = guess < 1.0 && bounds.iter().flatten().all(|bound| is_known_early(&bound.value));
+        let is_known = guess < 1.0
+            && bounds
+                .iter()
+                .flatten()
+                .all(|bound| is_known_early(&bound.value));
         let sampled = self.sampled(key).filter(|_| is_known);
-        sampled.and_then(|(table, position)| self.ask(table, Question::Between(*position, bounds))).unwrap_or(guess)
+        sampled
+            .and_then(|(table, position)| self.ask(table, Question::Between(*position, bounds)))
+            .unwrap_or(guess)
     }
 
     /// The share of rows that meet all conditions. Slots that are not local count as constants.
@@ -200,26 +250,47 @@ impl Planner<'_> {
                     }
                     DemandKind::NotNull => continue,
                 };
-                let known = ranges.iter().position(|(known, _)| *known == key).unwrap_or(ranges.len());
+                let known = ranges
+                    .iter()
+                    .position(|(known, _)| *known == key)
+                    .unwrap_or(ranges.len());
                 ranges.extend((known == ranges.len()).then_some((key, [None, None])));
                 ranges[known].1[side].get_or_insert(bound);
             }
         }
-        ranges.into_iter().fold(share, |share, (key, bounds)| share * self.range_share(key, bounds))
+        ranges.into_iter().fold(share, |share, (key, bounds)| {
+            share * self.range_share(key, bounds)
+        })
     }
 
     /// For a condition that is no demand on one expression.
     fn share(&self, condition: &Expr, is_local: &dyn Fn(Slot) -> bool) -> f64 {
         match &condition.kind {
-            ExprKind::Compare { comparison: Comparison::Equal, left, right } => {
-                let local = [left, right].into_iter().filter(|side| reads_any(side, is_local));
-                1.0 / local.filter_map(|side| self.values(side)).reduce(f64::max).unwrap_or(UNKNOWN_VALUES)
+            ExprKind::Compare {
+                comparison: Comparison::Equal,
+                left,
+                right,
+            } => {
+                let local = [left, right]
+                    .into_iter()
+                    .filter(|side| reads_any(side, is_local));
+                1.0 / local
+                    .filter_map(|side| self.values(side))
+                    .reduce(f64::max)
+                    .unwrap_or(UNKNOWN_VALUES)
             }
-            ExprKind::Compare { comparison: Comparison::NotEqual, .. } | ExprKind::Distinct { .. } => 0.9,
+            ExprKind::Compare {
+                comparison: Comparison::NotEqual,
+                ..
+            }
+            | ExprKind::Distinct { .. } => 0.9,
             ExprKind::Compare { .. } => 0.3,
             ExprKind::And(parts) => self.selectivity(parts, is_local),
             ExprKind::Or(parts) => {
-                1.0 - parts.iter().map(|part| 1.0 - self.selectivity([part], is_local)).product::<f64>()
+                1.0 - parts
+                    .iter()
+                    .map(|part| 1.0 - self.selectivity([part], is_local))
+                    .product::<f64>()
             }
             ExprKind::Call { .. } | ExprKind::InList { .. } => 0.1,
             _ => 0.5,
@@ -234,8 +305,12 @@ const NULL_SHARE: f64 = 0.02;
 const RARE_SHARE: f64 = 0.004;
 
 fn is_unique(table: &Table, position: usize) -> bool {
-    let is_on_it = |index: &Index| matches!(&index.keys[..], [only] if only.position() == Some(position));
-    table.indexes.iter().any(|index| index.unique && index.predicate.is_none() && is_on_it(index))
+    let is_on_it =
+        |index: &Index| matches!(&index.keys[..], [only] if only.position() == Some(position));
+    table
+        .indexes
+        .iter()
+        .any(|index| index.unique && index.predicate.is_none() && is_on_it(index))
 }
 
 /// How many values there are likely to be.
@@ -244,7 +319,9 @@ pub fn count(values: &KeyValues) -> f64 {
         KeyValues::List(list) => list.len() as f64,
         KeyValues::Array(array) => {
             let known = array.as_constant().and_then(|value| value.as_array());
-            known.map_or(UNKNOWN_ELEMENTS, |array| array.elements().len().max(1) as f64)
+            known.map_or(UNKNOWN_ELEMENTS, |array| {
+                array.elements().len().max(1) as f64
+            })
         }
         KeyValues::Null => 1.0,
     }

@@ -22,10 +22,14 @@ pub fn worthwhile(node: &Node, needed: &Slots) -> Option<Scan> {
         node.walk(&mut |node| node.step.add_reads(&mut reads));
     }
     scans.into_iter().find_map(|(scan, rows)| {
-        let late = needed.range(scan.slots.columns()).filter(|slot| !reads.contains(slot));
+        let late = needed
+            .range(scan.slots.columns())
+            .filter(|slot| !reads.contains(slot));
         let wanted: Vec<usize> = late.map(|slot| slot - scan.slots.first).collect();
-        let each: f64 =
-            wanted.iter().map(|position| decoding_cost(&scan.slots.table.columns[*position].data_type)).sum();
+        let each: f64 = wanted
+            .iter()
+            .map(|position| decoding_cost(&scan.slots.table.columns[*position].data_type))
+            .sum();
         let saving = (rows - node.estimate.rows) * each - node.estimate.rows * FETCH_ROW;
         (saving > SAVING_MIN).then(|| Scan {
             slots: scan.slots.clone(),
@@ -41,9 +45,14 @@ fn add_scans<'a>(node: &'a Node, scans: &mut Vec<(&'a Scan, f64)>) {
     match &node.step {
         Step::Scan(scan) => scans.push((scan, node.estimate.rows)),
         Step::Limit(_) => {
-            let (first, share) = (scans.len(), node.estimate.total / node.inputs[0].estimate.total);
+            let (first, share) = (
+                scans.len(),
+                node.estimate.total / node.inputs[0].estimate.total,
+            );
             add_scans(&node.inputs[0], scans);
-            scans[first..].iter_mut().for_each(|(_, rows)| *rows *= share.min(1.0));
+            scans[first..]
+                .iter_mut()
+                .for_each(|(_, rows)| *rows *= share.min(1.0));
         }
         Step::Filter(_)
         | Step::Gate(_)

@@ -31,7 +31,12 @@ struct Partial {
 
 enum Way {
     Start(Rc<Node>),
-    Join { left: Rc<Partial>, member: usize, right: Rc<Node>, method: Method },
+    Join {
+        left: Rc<Partial>,
+        member: usize,
+        right: Rc<Node>,
+        method: Method,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,33 +71,68 @@ type MemberPlans = BTreeMap<(usize, Vec<usize>), Rc<Node>>;
 
 impl Planner<'_> {
     pub(super) fn region(&self, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Node {
-        let search = Search { planner: self, region: Region::new(self, node, conditions), plans: RefCell::default() };
-        let mut best = search.run(&Goal::default(), 1.0).expect("the order as written is always possible");
+        let search = Search {
+            planner: self,
+            region: Region::new(self, node, conditions),
+            plans: RefCell::default(),
+        };
+        let mut best = search
+            .run(&Goal::default(), 1.0)
+            .expect("the order as written is always possible");
         if (goal.rows.is_some() || !goal.order.is_empty()) && !self.is_exhausted() {
-            let fraction = goal.rows.map_or(1.0, |rows| (rows / best.estimate.rows).min(1.0));
-            let cost = |partial: &Partial| goal.cost(&Estimate { rows: best.estimate.rows, ..partial.estimate });
-            if let Some(early) = search.run(goal, fraction).filter(|early| cost(early) < cost(&best)) {
+            let fraction = goal
+                .rows
+                .map_or(1.0, |rows| (rows / best.estimate.rows).min(1.0));
+            let cost = |partial: &Partial| {
+                goal.cost(&Estimate {
+                    rows: best.estimate.rows,
+                    ..partial.estimate
+                })
+            };
+            if let Some(early) = search
+                .run(goal, fraction)
+                .filter(|early| cost(early) < cost(&best))
+            {
                 best = early;
             }
         }
-        let constant = search.region.conditions.iter().filter(|it| it.reads == 0 && it.owner.is_none());
-        self.filter(search.build(&best), constant.map(|condition| condition.expr.clone()).collect())
+        let constant = search
+            .region
+            .conditions
+            .iter()
+            .filter(|it| it.reads == 0 && it.owner.is_none());
+        self.filter(
+            search.build(&best),
+            constant.map(|condition| condition.expr.clone()).collect(),
+        )
     }
 
     /// A join that cannot be moved: a full one, or one with a volatile condition.
     pub(super) fn join_as_written(&self, node: &Node, join: &Join) -> Node {
-        let [left, right] = [0, 1].map(|side| self.plan(&node.inputs[side], Vec::new(), &Goal::default()));
+        let [left, right] =
+            [0, 1].map(|side| self.plan(&node.inputs[side], Vec::new(), &Goal::default()));
         let (left_slots, all_slots) = (left.writes(), node.writes());
-        let is_lateral = right.outer_reads([]).iter().any(|slot| left_slots.contains(slot));
+        let is_lateral = right
+            .outer_reads([])
+            .iter()
+            .any(|slot| left_slots.contains(slot));
         let pairs = left.estimate.rows * right.estimate.rows;
-        let rows =
-            (pairs * self.selectivity(&join.conditions, &|slot| all_slots.contains(&slot))).max(left.estimate.rows);
+        let rows = (pairs * self.selectivity(&join.conditions, &|slot| all_slots.contains(&slot)))
+            .max(left.estimate.rows);
         let total = left.estimate.total + right.estimate.total + rows * HASH_BUILD;
         let node = match is_lateral {
             true => left.join(join.kind, right, join.conditions.clone()),
             false => self.hash_join(join.kind, left, right, join.conditions.clone()),
         };
-        Node { estimate: Estimate { rows, startup: total, total, sorted: 0 }, ..node }
+        Node {
+            estimate: Estimate {
+                rows,
+                startup: total,
+                total,
+                sorted: 0,
+            },
+            ..node
+        }
     }
 
     /// Tests conditions on a relation that is read whole. If one equates a column with an outer value, as in a
@@ -100,15 +140,24 @@ impl Planner<'_> {
     pub(super) fn filter_whole(&self, relation: Node, conditions: Vec<Expr>) -> Node {
         let own = relation.writes();
         let is_own = |slot| own.contains(&slot);
-        let is_look_up = |condition: &Expr| !reads_only(condition, is_own) && equality(condition, &own).is_some();
+        let is_look_up = |condition: &Expr| {
+            !reads_only(condition, is_own) && equality(condition, &own).is_some()
+        };
         if relation.estimate.rows > HASHED_ROWS / 4.0 || !conditions.iter().any(is_look_up) {
             return self.filter(relation, conditions);
         }
         let estimate = self.filter(relation.clone(), conditions.clone()).estimate;
-        let (local, outer) = conditions.into_iter().partition(|condition| reads_only(condition, is_own));
+        let (local, outer) = conditions
+            .into_iter()
+            .partition(|condition| reads_only(condition, is_own));
         Node {
             estimate,
-            ..self.hash_join(JoinKind::Inner, Node::leaf(Step::Unit), self.filter(relation, local), outer)
+            ..self.hash_join(
+                JoinKind::Inner,
+                Node::leaf(Step::Unit),
+                self.filter(relation, local),
+                outer,
+            )
         }
     }
 
@@ -116,12 +165,19 @@ impl Planner<'_> {
         let (hashed, mut keys, mut others) = (right.writes(), Vec::new(), Vec::new());
         let probing = left.writes();
         for condition in conditions {
-            match equality(&condition, &hashed).filter(|(_, key)| !reads_any(key, |slot| probing.contains(&slot))) {
-                Some((probe, key)) if !self.is_volatile(&condition) => keys.push((probe.clone(), key.clone())),
+            match equality(&condition, &hashed)
+                .filter(|(_, key)| !reads_any(key, |slot| probing.contains(&slot)))
+            {
+                Some((probe, key)) if !self.is_volatile(&condition) => {
+                    keys.push((probe.clone(), key.clone()))
+                }
                 _ => others.push(condition),
             }
         }
-        let join = Join { hash: Some(keys), ..Join::new(kind, others) };
+        let join = Join {
+            hash: Some(keys),
+            ..Join::new(kind, others)
+        };
         Node::new(Step::Join(join), vec![left, right])
     }
 }
@@ -133,28 +189,48 @@ fn build_cost(rows: f64) -> f64 {
 
 /// If a condition equates an expression that does not read `slots` with one that reads only them: those two.
 fn equality<'e>(condition: &'e Expr, slots: &Slots) -> Option<(&'e Expr, &'e Expr)> {
-    let ExprKind::Compare { comparison: Comparison::Equal, left, right } = &condition.kind else { return None };
+    let ExprKind::Compare {
+        comparison: Comparison::Equal,
+        left,
+        right,
+    } = &condition.kind
+    else {
+        return None;
+    };
     let is_inside = |slot| slots.contains(&slot);
-    let fits = |(outside, inside): &(&Expr, &Expr)| reads_only(inside, is_inside) && !reads_any(outside, is_inside);
-    [(&**left, &**right), (&**right, &**left)].into_iter().find(fits)
+    let fits = |(outside, inside): &(&Expr, &Expr)| {
+        reads_only(inside, is_inside) && !reads_any(outside, is_inside)
+    };
+    [(&**left, &**right), (&**right, &**left)]
+        .into_iter()
+        .find(fits)
 }
 
 impl Search<'_> {
     /// The cheapest way to get this fraction of the rows, in the goal's order if it has one.
     fn run(&self, goal: &Goal, fraction: f64) -> Option<Rc<Partial>> {
         let count = self.region.members.len();
-        let width = if self.planner.is_exhausted() { 1 } else { (4096 / (count * count)).max(1) };
-        let cost = |partial: &Partial| {
-            partial.estimate.startup + (partial.estimate.total - partial.estimate.startup) * fraction
+        let width = if self.planner.is_exhausted() {
+            1
+        } else {
+            (4096 / (count * count)).max(1)
         };
-        let mut round: Vec<Rc<Partial>> =
-            (0..count).filter_map(|first| self.start(first, goal, fraction).map(Rc::new)).collect();
+        let cost = |partial: &Partial| {
+            partial.estimate.startup
+                + (partial.estimate.total - partial.estimate.startup) * fraction
+        };
+        let mut round: Vec<Rc<Partial>> = (0..count)
+            .filter_map(|first| self.start(first, goal, fraction).map(Rc::new))
+            .collect();
         for _ in 1..count {
             let mut best: BTreeMap<Members, Partial> = BTreeMap::new();
             for partial in &round {
                 for next in (0..count).flat_map(|member| self.extend(partial, member, goal)) {
                     // Only a clear gain displaces an earlier way, so that equal costs keep the order as written.
-                    if best.get(&next.members).is_none_or(|known| cost(&next) < cost(known) * 0.999) {
+                    if best
+                        .get(&next.members)
+                        .is_none_or(|known| cost(&next) < cost(known) * 0.999)
+                    {
                         best.insert(next.members, next);
                     }
                 }
@@ -170,7 +246,10 @@ impl Search<'_> {
     }
 
     fn expressions(&self, positions: &[usize]) -> Vec<Expr> {
-        positions.iter().map(|position| self.region.conditions[*position].expr.clone()).collect()
+        positions
+            .iter()
+            .map(|position| self.region.conditions[*position].expr.clone())
+            .collect()
     }
 
     fn due(&self, before: Members, first: usize, member: usize) -> Due {
@@ -180,7 +259,11 @@ impl Search<'_> {
             let is_general = condition.owner.is_none_or(|owner| owner == first);
             let is_covered = condition.reads & !(before | own) == 0
                 && (condition.reads & own != 0 || condition.owner == Some(member));
-            match (is_covered, is_general && !is_inner, is_general || condition.owner == Some(member)) {
+            match (
+                is_covered,
+                is_general && !is_inner,
+                is_general || condition.owner == Some(member),
+            ) {
                 (true, true, _) => due.after.push(position),
                 (true, false, true) if condition.reads & before == 0 => due.local.push(position),
                 (true, false, true) => due.joining.push(position),
@@ -195,7 +278,11 @@ impl Search<'_> {
         if let Some(known) = self.plans.borrow().get(&key) {
             return known.clone();
         }
-        let node = Rc::new(self.planner.plan(self.region.members[member].node, self.expressions(&key.1), goal));
+        let node = Rc::new(self.planner.plan(
+            self.region.members[member].node,
+            self.expressions(&key.1),
+            goal,
+        ));
         self.plans.borrow_mut().insert(key, node.clone());
         node
     }
@@ -208,13 +295,22 @@ impl Search<'_> {
         }
         let mut node = self.plan_member(first, local.clone(), &Goal::default());
         if goal.rows.is_some() || !goal.order.is_empty() {
-            let own = goal.order.iter().take_while(|key| self.region.writers(&key.expr.columns()) & !(1 << first) == 0);
+            let own = goal
+                .order
+                .iter()
+                .take_while(|key| self.region.writers(&key.expr.columns()) & !(1 << first) == 0);
             let rows = goal.rows.map(|_| (node.estimate.rows * fraction).max(1.0));
-            let own = Goal { order: own.cloned().collect(), rows };
+            let own = Goal {
+                order: own.cloned().collect(),
+                rows,
+            };
             if member.kind == JoinKind::Semi || (own.order.is_empty() && !goal.order.is_empty()) {
                 return None;
             }
-            node = Rc::new(self.planner.plan(member.node, self.expressions(&local), &own));
+            node = Rc::new(
+                self.planner
+                    .plan(member.node, self.expressions(&local), &own),
+            );
             if node.estimate.sorted == 0 && !goal.order.is_empty() {
                 return None;
             }
@@ -222,19 +318,38 @@ impl Search<'_> {
         if member.kind == JoinKind::Semi {
             node = Rc::new(self.made_distinct(first, &node)?);
         }
-        Some(Partial { members: 1 << first, estimate: node.estimate, first, way: Way::Start(node) })
+        Some(Partial {
+            members: 1 << first,
+            estimate: node.estimate,
+            first,
+            way: Way::Start(node),
+        })
     }
 
     /// A semi join on equalities is an inner join with the different values of its right side.
     fn made_distinct(&self, member: usize, node: &Node) -> Option<Node> {
-        let joining =
-            self.region.conditions.iter().filter(|it| it.owner == Some(member) && it.reads & !(1 << member) != 0);
-        let keys =
-            joining.map(|it| equality(&it.expr, &self.region.members[member].writes).map(|(_, key)| key.clone()));
+        let joining = self
+            .region
+            .conditions
+            .iter()
+            .filter(|it| it.owner == Some(member) && it.reads & !(1 << member) != 0);
+        let keys = joining.map(|it| {
+            equality(&it.expr, &self.region.members[member].writes).map(|(_, key)| key.clone())
+        });
         let keys: Vec<Expr> = keys.collect::<Option<_>>()?;
         let rows = self.planner.groups(keys.iter(), node.estimate.rows);
-        let estimate = Estimate { rows, total: node.estimate.total + node.estimate.rows * HASH_BUILD, ..node.estimate };
-        Some(Node { estimate, ..node.clone().then(Step::Distinct { keys, adjacent: false }) })
+        let estimate = Estimate {
+            rows,
+            total: node.estimate.total + node.estimate.rows * HASH_BUILD,
+            ..node.estimate
+        };
+        Some(Node {
+            estimate,
+            ..node.clone().then(Step::Distinct {
+                keys,
+                adjacent: false,
+            })
+        })
     }
 
     /// The ways to join one more member.
@@ -257,31 +372,66 @@ impl Search<'_> {
         let rows = (rows * self.joint_selectivity(&due.after)).clamp(1.0, 1e30);
         let way = |method, right: &Rc<Node>, startup, total: f64| Partial {
             members: left.members | 1 << index,
-            estimate: Estimate { rows, startup, total: total + rows * OPERATION, sorted: so_far.sorted },
+            estimate: Estimate {
+                rows,
+                startup,
+                total: total + rows * OPERATION,
+                sorted: so_far.sorted,
+            },
             first: left.first,
-            way: Way::Join { left: left.clone(), member: index, right: right.clone(), method },
+            way: Way::Join {
+                left: left.clone(),
+                member: index,
+                right: right.clone(),
+                method,
+            },
         };
 
         let mut ways = Vec::new();
         let stops_early = matches!(member.kind, JoinKind::Semi | JoinKind::Anti);
         // What is volatile must give the same rows for each row so far, unless it reads them.
-        if member.lateral != 0 || (member.is_repeatable && (member.node.height <= 2 || !self.planner.is_exhausted())) {
-            let goal = Goal { order: Vec::new(), rows: stops_early.then_some(1.0) };
+        if member.lateral != 0
+            || (member.is_repeatable && (member.node.height <= 2 || !self.planner.is_exhausted()))
+        {
+            let goal = Goal {
+                order: Vec::new(),
+                rows: stops_early.then_some(1.0),
+            };
             let right = match self.planner.is_exhausted() && member.node.height > 2 {
-                true => Rc::new(self.planner.filter((*alone).clone(), self.expressions(&due.joining))),
-                false => self.plan_member(index, [due.local.as_slice(), &due.joining].concat(), &goal),
+                true => Rc::new(
+                    self.planner
+                        .filter((*alone).clone(), self.expressions(&due.joining)),
+                ),
+                false => {
+                    self.plan_member(index, [due.local.as_slice(), &due.joining].concat(), &goal)
+                }
             };
             // A guess of one row is often too low, and a loop over a whole table suffers most from that.
             let total = so_far.total + (so_far.rows + 1.0) * goal.cost(&right.estimate);
-            ways.push(way(Method::Loop, &right, so_far.startup + right.estimate.startup, total));
+            ways.push(way(
+                Method::Loop,
+                &right,
+                so_far.startup + right.estimate.startup,
+                total,
+            ));
         }
         if member.lateral == 0 {
-            let conditions = || due.joining.iter().map(|position| &self.region.conditions[*position].expr);
+            let conditions = || {
+                due.joining
+                    .iter()
+                    .map(|position| &self.region.conditions[*position].expr)
+            };
             let keys = conditions().filter(|it| equality(it, &member.writes).is_some());
             let each_left = own.rows * self.planner.selectivity(keys, &|_| true);
-            let tested =
-                so_far.rows * if stops_early { each_left.min(1.0 + each_left / matches.max(1.0)) } else { each_left };
-            let costly = conditions().map(|it| self.planner.expression_cost(it)).sum::<f64>();
+            let tested = so_far.rows
+                * if stops_early {
+                    each_left.min(1.0 + each_left / matches.max(1.0))
+                } else {
+                    each_left
+                };
+            let costly = conditions()
+                .map(|it| self.planner.expression_cost(it))
+                .sum::<f64>();
             let common = so_far.total + own.total + tested * (OPERATION + costly);
             let built = build_cost(own.rows);
             ways.push(way(
@@ -293,43 +443,96 @@ impl Search<'_> {
             // Turning a join round changes the order of its rows, which is not worth it for a few.
             if !stops_early && goal.order.is_empty() && own.rows > 256.0 {
                 let built = build_cost(so_far.rows);
-                ways.push(way(Method::HashSoFar, &alone, so_far.total + built, common + built + own.rows * HASH_PROBE));
+                ways.push(way(
+                    Method::HashSoFar,
+                    &alone,
+                    so_far.total + built,
+                    common + built + own.rows * HASH_PROBE,
+                ));
             }
         }
         // Any other way is quicker for a few rows.
-        if member.lateral == 0 && so_far.rows.min(own.rows) > MERGED_ROWS && !self.planner.is_exhausted() {
-            ways.extend(due.joining.iter().find_map(|position| self.merge(left, index, *position, goal, rows)));
+        if member.lateral == 0
+            && so_far.rows.min(own.rows) > MERGED_ROWS
+            && !self.planner.is_exhausted()
+        {
+            ways.extend(
+                due.joining
+                    .iter()
+                    .find_map(|position| self.merge(left, index, *position, goal, rows)),
+            );
         }
         ways
     }
 
     /// A merge join on the condition at `position`, if `left` is one member and both can be had in order with no sort.
-    fn merge(&self, left: &Partial, member: usize, position: usize, goal: &Goal, rows: f64) -> Option<Partial> {
-        let (Way::Start(_), first) = (&left.way, left.first) else { return None };
-        let keys = equality(&self.region.conditions[position].expr, &self.region.members[member].writes)?;
+    fn merge(
+        &self,
+        left: &Partial,
+        member: usize,
+        position: usize,
+        goal: &Goal,
+        rows: f64,
+    ) -> Option<Partial> {
+        let (Way::Start(_), first) = (&left.way, left.first) else {
+            return None;
+        };
+        let keys = equality(
+            &self.region.conditions[position].expr,
+            &self.region.members[member].writes,
+        )?;
         let keys = [keys.0, keys.1].map(|key| SortKey::ascending(key.peel().clone()));
         let sorted = usize::from(goal.order.first() == Some(&keys[0]));
-        if self.region.members[first].kind != JoinKind::Inner || (sorted == 0 && !goal.order.is_empty()) {
+        if self.region.members[first].kind != JoinKind::Inner
+            || (sorted == 0 && !goal.order.is_empty())
+        {
             return None;
         }
         let in_order = |member: usize, before: Members, key: &SortKey| {
             // Asking for one row makes the order count for more than the cost of the whole.
-            let (local, goal) =
-                (self.due(before, first, member).local, Goal { order: vec![key.clone()], rows: Some(1.0) });
-            let node = self.planner.plan(self.region.members[member].node, self.expressions(&local), &goal);
+            let (local, goal) = (
+                self.due(before, first, member).local,
+                Goal {
+                    order: vec![key.clone()],
+                    rows: Some(1.0),
+                },
+            );
+            let node = self.planner.plan(
+                self.region.members[member].node,
+                self.expressions(&local),
+                &goal,
+            );
             (node.estimate.sorted == 1).then(|| Rc::new(node))
         };
-        let (start, right) = (in_order(first, 0, &keys[0])?, in_order(member, left.members, &keys[1])?);
+        let (start, right) = (
+            in_order(first, 0, &keys[0])?,
+            in_order(member, left.members, &keys[1])?,
+        );
         let (so_far, own) = (start.estimate, right.estimate);
         let total = so_far.total + own.total + (so_far.rows + own.rows + rows) * OPERATION;
-        let estimate = Estimate { rows, startup: so_far.startup + own.startup, total, sorted };
-        let left = Rc::new(Partial { members: left.members, estimate: so_far, first, way: Way::Start(start) });
+        let estimate = Estimate {
+            rows,
+            startup: so_far.startup + own.startup,
+            total,
+            sorted,
+        };
+        let left = Rc::new(Partial {
+            members: left.members,
+            estimate: so_far,
+            first,
+            way: Way::Start(start),
+        });
         let members = left.members | 1 << member;
         Some(Partial {
             members,
             estimate,
             first,
-            way: Way::Join { left, member, right, method: Method::Merge(position) },
+            way: Way::Join {
+                left,
+                member,
+                right,
+                method: Method::Merge(position),
+            },
         })
     }
 
@@ -337,35 +540,69 @@ impl Search<'_> {
     fn joint_selectivity(&self, positions: &[usize]) -> f64 {
         let share = |position: &usize| {
             let expr = &self.region.conditions[*position].expr;
-            self.planner.selectivity([expr], &|slot| self.region.writers(&[slot]) != 0)
+            self.planner
+                .selectivity([expr], &|slot| self.region.writers(&[slot]) != 0)
         };
         let mut shares: Vec<f64> = positions.iter().map(share).collect();
         shares.sort_by(f64::total_cmp);
-        shares.into_iter().rev().fold(1.0, |later: f64, share| share * later.sqrt())
+        shares
+            .into_iter()
+            .rev()
+            .fold(1.0, |later: f64, share| share * later.sqrt())
     }
 
     fn build(&self, partial: &Partial) -> Node {
         let (left, member, right, method) = match &partial.way {
             Way::Start(node) => return (**node).clone(),
-            Way::Join { left, member, right, method } => (left, *member, (**right).clone(), *method),
+            Way::Join {
+                left,
+                member,
+                right,
+                method,
+            } => (left, *member, (**right).clone(), *method),
         };
         let due = self.due(left.members, left.first, member);
-        let (left, kind, conditions) =
-            (self.build(left), self.region.members[member].kind, self.expressions(&due.joining));
+        let (left, kind, conditions) = (
+            self.build(left),
+            self.region.members[member].kind,
+            self.expressions(&due.joining),
+        );
         let node = match (method, kind) {
             (Method::Loop, _) => left.join(kind, right, Vec::new()),
             (Method::HashMember, _) => self.planner.hash_join(kind, left, right, conditions),
             (Method::Merge(position), _) => {
                 let merged = &self.region.conditions[position].expr;
-                let keys =
-                    equality(merged, &self.region.members[member].writes).map(|(a, b)| vec![(a.clone(), b.clone())]);
-                let others = conditions.into_iter().filter(|condition| condition != merged).collect();
-                Node::new(Step::Join(Join { hash: keys, is_merge: true, ..Join::new(kind, others) }), vec![left, right])
+                let keys = equality(merged, &self.region.members[member].writes)
+                    .map(|(a, b)| vec![(a.clone(), b.clone())]);
+                let others = conditions
+                    .into_iter()
+                    .filter(|condition| condition != merged)
+                    .collect();
+                Node::new(
+                    Step::Join(Join {
+                        hash: keys,
+                        is_merge: true,
+                        ..Join::new(kind, others)
+                    }),
+                    vec![left, right],
+                )
             }
-            (Method::HashSoFar, JoinKind::Left) => self.planner.hash_join(JoinKind::Right, right, left, conditions),
+            (Method::HashSoFar, JoinKind::Left) => {
+                self.planner
+                    .hash_join(JoinKind::Right, right, left, conditions)
+            }
             (Method::HashSoFar, _) => self.planner.hash_join(kind, right, left, conditions),
         };
-        let node = self.planner.filter(Node { estimate: partial.estimate, ..node }, self.expressions(&due.after));
-        Node { estimate: partial.estimate, ..node }
+        let node = self.planner.filter(
+            Node {
+                estimate: partial.estimate,
+                ..node
+            },
+            self.expressions(&due.after),
+        );
+        Node {
+            estimate: partial.estimate,
+            ..node
+        }
     }
 }

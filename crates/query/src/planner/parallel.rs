@@ -7,7 +7,9 @@
 use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Text, Type};
 
 use super::Planner;
-use crate::plan::{Access, Aggregate, AggregateCall, Gather, JoinKind, KeyValues, Node, Slot, SlotInfo, Step};
+use crate::plan::{
+    Access, Aggregate, AggregateCall, Gather, JoinKind, KeyValues, Node, Slot, SlotInfo, Step,
+};
 
 /// Starting threads takes a tenth of this.
 pub const WORK_MIN: f64 = 2500.0;
@@ -33,8 +35,14 @@ impl Planner<'_> {
                 }
                 part = left;
             }
-            let gather = Step::Gather(Gather { portion, carried: Vec::new() });
-            *node = Node { estimate: node.estimate, ..node.take().then(gather) };
+            let gather = Step::Gather(Gather {
+                portion,
+                carried: Vec::new(),
+            });
+            *node = Node {
+                estimate: node.estimate,
+                ..node.take().then(gather)
+            };
             return;
         }
         let drains = match &node.step {
@@ -47,28 +55,51 @@ impl Planner<'_> {
         for (position, input) in node.inputs.iter_mut().enumerate() {
             self.share_out(input, drains[position.min(1)], slots);
         }
-        let (Step::Aggregate(aggregate), [Node { step: Step::Gather(gather), inputs, estimate, .. }]) =
-            (&mut node.step, &mut node.inputs[..])
+        let (
+            Step::Aggregate(aggregate),
+            [
+                Node {
+                    step: Step::Gather(gather),
+                    inputs,
+                    estimate,
+                    ..
+                },
+            ],
+        ) = (&mut node.step, &mut node.inputs[..])
         else {
             return;
         };
         let rows = &mut inputs[0];
         let has_few_groups = node.estimate.rows * GROUP_ROWS_MIN
             <= gather.portion as f64 * (rows.estimate.rows / leftmost(rows).estimate.rows);
-        if let Some((partial, last)) =
-            (has_few_groups || aggregate.keys.is_empty()).then(|| self.split(aggregate, slots)).flatten()
+        if let Some((partial, last)) = (has_few_groups || aggregate.keys.is_empty())
+            .then(|| self.split(aggregate, slots))
+            .flatten()
         {
             gather.portion *= 2;
-            *rows = Node { estimate: *estimate, ..rows.take().then(Step::Aggregate(Box::new(partial))) };
-            *node = Node { estimate: node.estimate, ..node.take().project(last) };
+            *rows = Node {
+                estimate: *estimate,
+                ..rows.take().then(Step::Aggregate(Box::new(partial)))
+            };
+            *node = Node {
+                estimate: node.estimate,
+                ..node.take().project(last)
+            };
         } else {
-            *rows = Node { estimate: *estimate, ..rows.take().project(self.hand_down(aggregate, slots)) };
+            *rows = Node {
+                estimate: *estimate,
+                ..rows.take().project(self.hand_down(aggregate, slots))
+            };
         }
     }
 
     /// Turns an aggregate into one over the groups of each portion, if that gives the very same results, as it would not for
     /// floats. Gives the aggregate for the portions, and what remains to be computed at the end.
-    fn split(&self, whole: &mut Aggregate, slots: &mut Vec<SlotInfo>) -> Option<(Aggregate, Vec<(Slot, Expr)>)> {
+    fn split(
+        &self,
+        whole: &mut Aggregate,
+        slots: &mut Vec<SlotInfo>,
+    ) -> Option<(Aggregate, Vec<(Slot, Expr)>)> {
         let is_pure = whole
             .keys
             .iter()
@@ -78,45 +109,83 @@ impl Planner<'_> {
         if whole.sets.len() != 1 || whole.adjacent || !whole.groupings.is_empty() || !is_pure {
             return None;
         }
-        let (mut partial, mut calls, mut last) =
-            (Aggregate { calls: Vec::new(), ..whole.clone() }, Vec::new(), Vec::new());
+        let (mut partial, mut calls, mut last) = (
+            Aggregate {
+                calls: Vec::new(),
+                ..whole.clone()
+            },
+            Vec::new(),
+            Vec::new(),
+        );
         for call in &whole.calls {
-            let (name, arguments) = (call.aggregate.function.name.as_str(), &call.aggregate.arguments);
-            let is_exact = arguments.iter().all(|it| it.ty.is_integer() || it.ty.is(&Type::NUMERIC));
+            let (name, arguments) = (
+                call.aggregate.function.name.as_str(),
+                &call.aggregate.arguments,
+            );
+            let is_exact = arguments
+                .iter()
+                .all(|it| it.ty.is_integer() || it.ty.is(&Type::NUMERIC));
             let mut twice = |first: &str, second: &str| {
                 let (own, part) = aggregate_call(first, arguments.clone(), slots)?;
                 let (combined, result) = aggregate_call(second, vec![part], slots)?;
-                partial.calls.push(AggregateCall { filter: call.filter.clone(), ..own });
+                partial.calls.push(AggregateCall {
+                    filter: call.filter.clone(),
+                    ..own
+                });
                 calls.push(combined);
                 Some(result)
             };
             let result = match name {
                 _ if call.distinct || !call.order.is_empty() => return None,
                 "min" | "max" | "bool_and" | "bool_or" => twice(name, name)?,
-                "count" => Expr::coalesce(vec![twice(name, "sum")?, Expr::constant(0, Type::INT4)], &NoSession).ok()?,
+                "count" => Expr::coalesce(
+                    vec![twice(name, "sum")?, Expr::constant(0, Type::INT4)],
+                    &NoSession,
+                )
+                .ok()?,
                 "sum" if is_exact => twice(name, name)?,
-                "avg" if is_exact => {
-                    Expr::binary("/", twice("sum", "sum")?, twice("count", "sum")?, &NoSession).ok()?
-                }
+                "avg" if is_exact => Expr::binary(
+                    "/",
+                    twice("sum", "sum")?,
+                    twice("count", "sum")?,
+                    &NoSession,
+                )
+                .ok()?,
                 _ => return None,
             };
-            last.push((call.slot, result.coerce(&call.aggregate.result, Coercion::Explicit, &NoSession).ok()?));
+            last.push((
+                call.slot,
+                result
+                    .coerce(&call.aggregate.result, Coercion::Explicit, &NoSession)
+                    .ok()?,
+            ));
         }
         whole.calls = calls;
-        whole.keys.iter_mut().for_each(|(slot, key)| *key = Expr::column(*slot, key.ty.clone()));
+        whole
+            .keys
+            .iter_mut()
+            .for_each(|(slot, key)| *key = Expr::column(*slot, key.ty.clone()));
         Some((partial, last))
     }
 
     /// Takes an aggregate's keys and arguments out of it, for the threads to compute.
     fn hand_down(&self, aggregate: &mut Aggregate, slots: &mut Vec<SlotInfo>) -> Vec<(Slot, Expr)> {
         // The argument of a call with a FILTER may be an error for the other rows.
-        let unfiltered = aggregate.calls.iter_mut().flat_map(|call| match &mut call.filter {
-            Some(filter) => std::slice::from_mut(filter),
-            None => &mut call.aggregate.arguments,
+        let unfiltered = aggregate
+            .calls
+            .iter_mut()
+            .flat_map(|call| match &mut call.filter {
+                Some(filter) => std::slice::from_mut(filter),
+                None => &mut call.aggregate.arguments,
+            });
+        let all = aggregate
+            .keys
+            .iter_mut()
+            .map(|(_, key)| key)
+            .chain(unfiltered);
+        let computed = all.filter(|expr| {
+            expr.as_column().is_none() && !expr.columns().is_empty() && self.is_pure(expr, 0.0)
         });
-        let all = aggregate.keys.iter_mut().map(|(_, key)| key).chain(unfiltered);
-        let computed =
-            all.filter(|expr| expr.as_column().is_none() && !expr.columns().is_empty() && self.is_pure(expr, 0.0));
         let replace = |expr: &mut Expr| {
             let column = new_slot(&expr.ty, slots);
             (slots.len() - 1, std::mem::replace(expr, column))
@@ -132,16 +201,23 @@ impl Planner<'_> {
             match &node.step {
                 Step::Scan(scan) if is_one_range(&scan.access) => break,
                 Step::Filter(_) | Step::Project(_) => {}
-                Step::Join(join) if !join.is_merge && !matches!(join.kind, JoinKind::Right | JoinKind::Full) => {
-                    work -= join.hash.as_ref().map_or(0.0, |_| node.estimate.startup - node.inputs[0].estimate.startup);
+                Step::Join(join)
+                    if !join.is_merge && !matches!(join.kind, JoinKind::Right | JoinKind::Full) =>
+                {
+                    work -= join.hash.as_ref().map_or(0.0, |_| {
+                        node.estimate.startup - node.inputs[0].estimate.startup
+                    });
                 }
                 _ => return None,
             }
             node = &node.inputs[0];
         }
-        let rows = (node.estimate.rows * PORTION_WORK / work).clamp(*PORTION_ROWS.start(), *PORTION_ROWS.end());
-        (work >= WORK_MIN && node.estimate.rows >= 4.0 * rows && self.is_self_contained(top, work * REPEATED_SHARE))
-            .then_some(rows as usize)
+        let rows = (node.estimate.rows * PORTION_WORK / work)
+            .clamp(*PORTION_ROWS.start(), *PORTION_ROWS.end());
+        (work >= WORK_MIN
+            && node.estimate.rows >= 4.0 * rows
+            && self.is_self_contained(top, work * REPEATED_SHARE))
+        .then_some(rows as usize)
     }
 
     /// Whether a tree needs nothing but the snapshot, and has no subquery that costs more than `budget`.
@@ -150,9 +226,14 @@ impl Planner<'_> {
         top.walk(&mut |node| {
             is_so &= !matches!(
                 node.step,
-                Step::Virtual(_) | Step::Common(_) | Step::Work { .. } | Step::Lock(_) | Step::Write(_)
+                Step::Virtual(_)
+                    | Step::Common(_)
+                    | Step::Work { .. }
+                    | Step::Lock(_)
+                    | Step::Write(_)
             );
-            node.step.for_each_expression(&mut |expr| is_so = is_so && self.is_pure(expr, budget));
+            node.step
+                .for_each_expression(&mut |expr| is_so = is_so && self.is_pure(expr, budget));
         });
         is_so
     }
@@ -173,18 +254,49 @@ impl Planner<'_> {
 }
 
 fn new_slot(ty: &Type, slots: &mut Vec<SlotInfo>) -> Expr {
-    slots.push(SlotInfo { ty: ty.clone(), relation: Text::default(), name: Text::default(), source: None });
+    slots.push(SlotInfo {
+        ty: ty.clone(),
+        relation: Text::default(),
+        name: Text::default(),
+        source: None,
+    });
     Expr::column(slots.len() - 1, ty.clone())
 }
 
 /// A call of a built-in aggregate, and the column that has its result.
-fn aggregate_call(name: &str, arguments: Vec<Expr>, slots: &mut Vec<SlotInfo>) -> Option<(AggregateCall, Expr)> {
-    let Expr { kind: ExprKind::Call { function, arguments }, ty } = Expr::call(name, arguments, &NoSession).ok()?
+fn aggregate_call(
+    name: &str,
+    arguments: Vec<Expr>,
+    slots: &mut Vec<SlotInfo>,
+) -> Option<(AggregateCall, Expr)> {
+    let Expr {
+        kind: ExprKind::Call {
+            function,
+            arguments,
+        },
+        ty,
+    } = Expr::call(name, arguments, &NoSession).ok()?
     else {
         return None;
     };
-    let (column, aggregate) = (new_slot(&ty, slots), siding_values::Aggregate { function, arguments, result: ty });
-    Some((AggregateCall { slot: slots.len() - 1, aggregate, distinct: false, order: Vec::new(), filter: None }, column))
+    let (column, aggregate) = (
+        new_slot(&ty, slots),
+        siding_values::Aggregate {
+            function,
+            arguments,
+            result: ty,
+        },
+    );
+    Some((
+        AggregateCall {
+            slot: slots.len() - 1,
+            aggregate,
+            distinct: false,
+            order: Vec::new(),
+            filter: None,
+        },
+        column,
+    ))
 }
 
 fn leftmost(node: &Node) -> &Node {
@@ -194,7 +306,9 @@ fn leftmost(node: &Node) -> &Node {
 fn is_one_range(access: &Access) -> bool {
     match access {
         Access::Full => true,
-        Access::Index { ranges, .. } => matches!(&ranges[..], [range] if range.equal.iter().all(KeyValues::is_single)),
+        Access::Index { ranges, .. } => {
+            matches!(&ranges[..], [range] if range.equal.iter().all(KeyValues::is_single))
+        }
         Access::Rows(_) => false,
     }
 }

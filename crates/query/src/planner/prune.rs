@@ -33,8 +33,11 @@ impl Planner<'_> {
         let mut pending = Pending::default();
         // A write in WITH is done whether or not anything reads it.
         let tables = self.bound.common_tables.iter().enumerate();
-        let writes =
-            tables.filter(|(_, table)| table.as_ref().is_some_and(|table| matches!(table.node.step, Step::Write(_))));
+        let writes = tables.filter(|(_, table)| {
+            table
+                .as_ref()
+                .is_some_and(|table| matches!(table.node.step, Step::Write(_)))
+        });
         pending.common_tables.extend(writes.map(|(id, _)| id));
         // Most statements are far too small for threads, and need no copy of the slots.
         let is_large = |node: &Node| node.estimate.total >= WORK_MIN;
@@ -53,13 +56,21 @@ impl Planner<'_> {
                     if subquery.outer.is_empty() {
                         share_out(&mut subquery.node, false);
                     }
-                    self.prune_under(&mut subquery.node, std::slice::from_ref(&subquery.result), &mut pending);
+                    self.prune_under(
+                        &mut subquery.node,
+                        std::slice::from_ref(&subquery.result),
+                        &mut pending,
+                    );
                 }
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
                     let table = plan.common_tables[id].insert(self.common_table(id).clone());
                     share_out(&mut table.node, false);
-                    self.prune(&mut table.node, table.slots.iter().copied().collect(), &mut pending);
+                    self.prune(
+                        &mut table.node,
+                        table.slots.iter().copied().collect(),
+                        &mut pending,
+                    );
                 }
             } else {
                 return;
@@ -81,16 +92,32 @@ impl Planner<'_> {
     /// `needed` has the slots that are read above this node, or by a loop's inner side to its right.
     fn prune(&self, node: &mut Node, mut needed: Slots, pending: &mut Pending) {
         if let Some(scan) = fetch::worthwhile(node, &needed) {
-            *node = Node { estimate: node.estimate, ..node.take().then(Step::Fetch(scan)) };
+            *node = Node {
+                estimate: node.estimate,
+                ..node.take().then(Step::Fetch(scan))
+            };
         }
         if let Step::Fetch(scan) = &node.step {
-            scan.wanted.iter().for_each(|position| _ = needed.remove(&(scan.slots.first + position)));
+            scan.wanted
+                .iter()
+                .for_each(|position| _ = needed.remove(&(scan.slots.first + position)));
         }
-        let among = |needed: &Slots, input: &Node| needed.intersection(&input.writes()).copied().collect::<Vec<Slot>>();
-        let positions =
-            |first: Slot, count: usize| needed.range(first..first + count).map(|slot| slot - first).collect();
+        let among = |needed: &Slots, input: &Node| {
+            needed
+                .intersection(&input.writes())
+                .copied()
+                .collect::<Vec<Slot>>()
+        };
+        let positions = |first: Slot, count: usize| {
+            needed
+                .range(first..first + count)
+                .map(|slot| slot - first)
+                .collect()
+        };
         match &mut node.step {
-            Step::Scan(scan) => scan.wanted = positions(scan.slots.first, scan.slots.table.columns.len()),
+            Step::Scan(scan) => {
+                scan.wanted = positions(scan.slots.first, scan.slots.table.columns.len())
+            }
             Step::Virtual(scan) => scan.wanted = positions(scan.first, scan.relation.columns.len()),
             Step::Common(scan) => pending.common_tables.push(scan.id),
             Step::Project(assignments) => {
@@ -103,18 +130,26 @@ impl Planner<'_> {
             Step::Gather(gather) => gather.carried = among(&needed, &node.inputs[0]),
             Step::Sort(sort) => sort.carried = among(&needed, &node.inputs[0]),
             Step::Aggregate(aggregate) => {
-                aggregate
-                    .calls
-                    .retain(|call| needed.contains(&call.slot) || call.expressions().any(|it| self.is_volatile(it)));
+                aggregate.calls.retain(|call| {
+                    needed.contains(&call.slot) || call.expressions().any(|it| self.is_volatile(it))
+                });
                 aggregate.dependents.retain(|slot| needed.contains(slot));
             }
             Step::Window(window) => {
-                window.expressions().into_iter().for_each(|expr| add_reads(expr, &mut needed));
+                window
+                    .expressions()
+                    .into_iter()
+                    .for_each(|expr| add_reads(expr, &mut needed));
                 window.carried = among(&needed, &node.inputs[0]);
             }
             Step::Join(join) => {
-                join.conditions.iter().for_each(|condition| add_reads(condition, &mut needed));
-                join.carried = [among(&needed, &node.inputs[0]), among(&needed, &node.inputs[1])];
+                join.conditions
+                    .iter()
+                    .for_each(|condition| add_reads(condition, &mut needed));
+                join.carried = [
+                    among(&needed, &node.inputs[0]),
+                    among(&needed, &node.inputs[1]),
+                ];
             }
             Step::Write(write) if matches!(write.target, crate::plan::WriteTarget::View(_)) => {
                 needed.extend(write.first..write.row_id())
@@ -123,17 +158,21 @@ impl Planner<'_> {
         }
         node.step.add_reads(&mut needed);
         if !self.bound.subqueries.is_empty() {
-            node.step.for_each_expression(&mut |expr| pending.note(expr));
+            node.step
+                .for_each_expression(&mut |expr| pending.note(expr));
         }
         match (&mut node.step, node.inputs.as_mut_slice()) {
             (Step::Join(join), [left, right]) => {
                 self.prune(right, needed.clone(), pending);
-                (join.outer, join.is_repeatable) = (right.outer_reads([]), self.is_repeatable(right));
+                (join.outer, join.is_repeatable) =
+                    (right.outer_reads([]), self.is_repeatable(right));
                 needed.extend(&join.outer);
                 self.prune(left, needed, pending);
             }
             (_, [input]) => self.prune(input, needed, pending),
-            (_, inputs) => inputs.iter_mut().for_each(|input| self.prune(input, needed.clone(), pending)),
+            (_, inputs) => inputs
+                .iter_mut()
+                .for_each(|input| self.prune(input, needed.clone(), pending)),
         }
     }
 }

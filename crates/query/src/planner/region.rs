@@ -37,31 +37,50 @@ pub struct Condition {
 
 impl<'a> Region<'a> {
     pub fn new(planner: &Planner, node: &'a Node, conditions: Vec<Expr>) -> Self {
-        let mut region = Self { members: Vec::new(), conditions: Vec::new() };
+        let mut region = Self {
+            members: Vec::new(),
+            conditions: Vec::new(),
+        };
         region.add_conditions(&conditions, None);
         region.gather(planner, node, Members::BITS as usize);
         for index in 0..region.conditions.len() {
-            region.conditions[index].reads = region.writers(&region.conditions[index].expr.columns());
+            region.conditions[index].reads =
+                region.writers(&region.conditions[index].expr.columns());
         }
         for index in 0..region.members.len() {
             let lateral = region.writers(&region.members[index].node.outer_reads([]));
-            let owned = region.conditions.iter().filter(|condition| condition.owner == Some(index));
-            let requires = owned.fold(lateral, |all, condition| all | condition.reads) & !(1 << index);
-            (region.members[index].lateral, region.members[index].requires) = (lateral, requires);
+            let owned = region
+                .conditions
+                .iter()
+                .filter(|condition| condition.owner == Some(index));
+            let requires =
+                owned.fold(lateral, |all, condition| all | condition.reads) & !(1 << index);
+            (
+                region.members[index].lateral,
+                region.members[index].requires,
+            ) = (lateral, requires);
         }
         region
     }
 
     /// Adds a tree as at most `room` members.
     fn gather(&mut self, planner: &Planner, node: &'a Node, room: usize) {
-        let is_movable = |conditions: &[Expr]| !conditions.iter().any(|condition| planner.is_volatile(condition));
+        let is_movable = |conditions: &[Expr]| {
+            !conditions
+                .iter()
+                .any(|condition| planner.is_volatile(condition))
+        };
         match &node.step {
             Step::Filter(conditions) if is_movable(conditions) => {
                 self.add_conditions(conditions, None);
                 self.gather(planner, &node.inputs[0], room);
             }
             Step::Join(join) if room > 1 && is_movable(&join.conditions) => {
-                let general = self.conditions.iter().filter(|it| it.owner.is_none()).map(|it| &it.expr);
+                let general = self
+                    .conditions
+                    .iter()
+                    .filter(|it| it.owner.is_none())
+                    .map(|it| &it.expr);
                 let before = self.members.len();
                 match reduced(join.kind, &node.inputs, general) {
                     (JoinKind::Full, ..) => self.add_member(planner, node, JoinKind::Inner),
@@ -83,17 +102,33 @@ impl<'a> Region<'a> {
 
     fn add_member(&mut self, planner: &Planner, node: &'a Node, kind: JoinKind) {
         let is_repeatable = planner.is_repeatable(node);
-        self.members.push(Member { node, kind, writes: node.writes(), is_repeatable, lateral: 0, requires: 0 });
+        self.members.push(Member {
+            node,
+            kind,
+            writes: node.writes(),
+            is_repeatable,
+            lateral: 0,
+            requires: 0,
+        });
     }
 
     fn add_conditions(&mut self, conditions: &[Expr], owner: Option<usize>) {
-        self.conditions.extend(conditions.iter().map(|expr| Condition { expr: expr.clone(), reads: 0, owner }));
+        self.conditions
+            .extend(conditions.iter().map(|expr| Condition {
+                expr: expr.clone(),
+                reads: 0,
+                owner,
+            }));
     }
 
     /// The members that write any of these slots.
     pub fn writers(&self, slots: &[Slot]) -> Members {
         let writes = |member: &Member| slots.iter().any(|slot| member.writes.contains(slot));
-        self.members.iter().enumerate().filter(|(_, member)| writes(member)).fold(0, |all, (index, _)| all | 1 << index)
+        self.members
+            .iter()
+            .enumerate()
+            .filter(|(_, member)| writes(member))
+            .fold(0, |all, (index, _)| all | 1 << index)
     }
 }
 
@@ -105,7 +140,9 @@ pub fn reduced<'n, 'e>(
 ) -> (JoinKind, &'n Node, &'n Node) {
     let is_required = |side: &Node| {
         let nullable = side.writes();
-        above.clone().any(|condition| rejects_nulls(condition, &|slot| nullable.contains(&slot)))
+        above
+            .clone()
+            .any(|condition| rejects_nulls(condition, &|slot| nullable.contains(&slot)))
     };
     let (left, right) = (&sides[0], &sides[1]);
     match kind {

@@ -8,7 +8,8 @@ use siding_values::{Category, Context, Expr, ExprKind, Volatility};
 
 use super::statistics::is_known_early;
 use crate::plan::{
-    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any, substitute,
+    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any,
+    substitute,
 };
 
 /// How many subqueries of one WHERE become joins. Each makes the plan taller.
@@ -17,22 +18,39 @@ const JOIN_LIMIT: usize = 16;
 const HOISTED_LIMIT: usize = 64;
 
 pub fn simplify(plan: &mut Plan, context: &dyn Context) {
-    let Plan { root, subqueries, common_tables, outputs, hoisted, .. } = plan;
+    let Plan {
+        root,
+        subqueries,
+        common_tables,
+        outputs,
+        hoisted,
+        ..
+    } = plan;
     // A query of WITH reads only earlier ones.
     for id in 0..common_tables.len() {
         let (earlier, rest) = common_tables.split_at_mut(id);
-        rest[0].iter_mut().for_each(|table| inline(&mut table.node, earlier));
+        rest[0]
+            .iter_mut()
+            .for_each(|table| inline(&mut table.node, earlier));
     }
     if !common_tables.is_empty() {
-        subqueries.iter_mut().flatten().for_each(|subquery| inline(&mut subquery.node, common_tables));
+        subqueries
+            .iter_mut()
+            .flatten()
+            .for_each(|subquery| inline(&mut subquery.node, common_tables));
         inline(root, common_tables);
     }
     rewrite(root, subqueries, hoisted, context);
-    common_tables.iter_mut().flatten().for_each(|table| rewrite(&mut table.node, subqueries, hoisted, context));
+    common_tables
+        .iter_mut()
+        .flatten()
+        .for_each(|table| rewrite(&mut table.node, subqueries, hoisted, context));
     // A subquery has a higher id than those within it, which it copies as they were bound.
     for id in (0..subqueries.len()).rev() {
         let (inner, rest) = subqueries.split_at_mut(id);
-        rest[0].iter_mut().for_each(|subquery| rewrite(&mut subquery.node, inner, hoisted, context));
+        rest[0]
+            .iter_mut()
+            .for_each(|subquery| rewrite(&mut subquery.node, inner, hoisted, context));
     }
     if !matches!(root.step, Step::Unit) {
         outputs.iter_mut().for_each(|output| fold(output, context));
@@ -46,7 +64,10 @@ fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {
                 *node = table.node;
             }
         }
-        _ => node.inputs.iter_mut().for_each(|input| inline(input, tables)),
+        _ => node
+            .inputs
+            .iter_mut()
+            .for_each(|input| inline(input, tables)),
     }
 }
 
@@ -64,36 +85,64 @@ fn hoist(expr: &mut Expr, hoisted: &mut Vec<Expr>) {
     };
     let is_computed = matches!(expr.kind, ExprKind::Call { .. } | ExprKind::Cast { .. });
     if !is_computed || hoisted.len() >= HOISTED_LIMIT || !is_known_early(expr) || expr.any(varies) {
-        return expr.children_mut().into_iter().for_each(|child| hoist(child, hoisted));
+        return expr
+            .children_mut()
+            .into_iter()
+            .for_each(|child| hoist(child, hoisted));
     }
-    let place = hoisted.iter().position(|known| known == expr).unwrap_or(hoisted.len());
-    let whole = std::mem::replace(expr, Expr::parameter(FIRST_HOISTED + place, expr.ty.clone()));
+    let place = hoisted
+        .iter()
+        .position(|known| known == expr)
+        .unwrap_or(hoisted.len());
+    let whole = std::mem::replace(
+        expr,
+        Expr::parameter(FIRST_HOISTED + place, expr.ty.clone()),
+    );
     hoisted.extend((place == hoisted.len()).then_some(whole));
 }
 
-fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], hoisted: &mut Vec<Expr>, context: &dyn Context) {
+fn rewrite(
+    node: &mut Node,
+    subqueries: &[Option<Subquery>],
+    hoisted: &mut Vec<Expr>,
+    context: &dyn Context,
+) {
     let fold = |expr: &mut Expr| fold(expr, context);
     let mut tidy = |conditions: &mut Vec<Expr>| {
         conditions.iter_mut().for_each(fold);
-        conditions.iter_mut().for_each(|condition| hoist(condition, hoisted));
-        *conditions = std::mem::take(conditions).into_iter().flat_map(Expr::conjuncts).collect();
+        conditions
+            .iter_mut()
+            .for_each(|condition| hoist(condition, hoisted));
+        *conditions = std::mem::take(conditions)
+            .into_iter()
+            .flat_map(Expr::conjuncts)
+            .collect();
     };
     match &mut node.step {
         Step::Filter(conditions) => {
             tidy(conditions);
             let mut joins = Vec::new();
             conditions.retain(|condition| {
-                let join = (joins.len() < JOIN_LIMIT).then(|| as_join(condition, subqueries)).flatten();
+                let join = (joins.len() < JOIN_LIMIT)
+                    .then(|| as_join(condition, subqueries))
+                    .flatten();
                 join.map(|join| joins.push(join)).is_none()
             });
             let input = node.inputs[0].take();
-            node.inputs[0] =
-                joins.into_iter().fold(input, |left, (kind, right, conditions)| left.join(kind, right, conditions));
+            node.inputs[0] = joins
+                .into_iter()
+                .fold(input, |left, (kind, right, conditions)| {
+                    left.join(kind, right, conditions)
+                });
         }
         Step::Join(join) => tidy(&mut join.conditions),
         Step::Project(assignments) => assignments.iter_mut().for_each(|(_, expr)| fold(expr)),
         Step::Sort(sort) => sort.keys.iter_mut().for_each(|key| fold(&mut key.expr)),
-        Step::Limit(limit) => limit.count.iter_mut().chain(&mut limit.offset).for_each(fold),
+        Step::Limit(limit) => limit
+            .count
+            .iter_mut()
+            .chain(&mut limit.offset)
+            .for_each(fold),
         Step::Aggregate(aggregate) => {
             aggregate.keys.iter_mut().for_each(|(_, key)| fold(key));
             aggregate
@@ -104,16 +153,33 @@ fn rewrite(node: &mut Node, subqueries: &[Option<Subquery>], hoisted: &mut Vec<E
         }
         _ => {}
     }
-    node.inputs.iter_mut().for_each(|input| rewrite(input, subqueries, hoisted, context));
-    node.height = 1 + node.inputs.iter().map(|input| input.height).max().unwrap_or(0);
+    node.inputs
+        .iter_mut()
+        .for_each(|input| rewrite(input, subqueries, hoisted, context));
+    node.height = 1 + node
+        .inputs
+        .iter()
+        .map(|input| input.height)
+        .max()
+        .unwrap_or(0);
 }
 
 /// The join that does what a condition does, if the condition is a subquery of the right kind.
-fn as_join(condition: &Expr, subqueries: &[Option<Subquery>]) -> Option<(JoinKind, Node, Vec<Expr>)> {
-    let (negated, condition) =
-        if let ExprKind::Not(operand) = &condition.kind { (true, &**operand) } else { (false, condition) };
-    let ExprKind::Subquery { id, arguments } = &condition.kind else { return None };
-    let subquery = subqueries[*id].as_ref().filter(|subquery| !subquery.volatile)?;
+fn as_join(
+    condition: &Expr,
+    subqueries: &[Option<Subquery>],
+) -> Option<(JoinKind, Node, Vec<Expr>)> {
+    let (negated, condition) = if let ExprKind::Not(operand) = &condition.kind {
+        (true, &**operand)
+    } else {
+        (false, condition)
+    };
+    let ExprKind::Subquery { id, arguments } = &condition.kind else {
+        return None;
+    };
+    let subquery = subqueries[*id]
+        .as_ref()
+        .filter(|subquery| !subquery.volatile)?;
     let (outer, operands) = arguments.split_at(subquery.outer.len());
     let kind = match (subquery.kind, negated) {
         // An EXISTS that reads nothing from outside is evaluated only once as it is.
@@ -122,13 +188,27 @@ fn as_join(condition: &Expr, subqueries: &[Option<Subquery>]) -> Option<(JoinKin
         (SubqueryKind::Exists | SubqueryKind::Any, false) => JoinKind::Semi,
         _ => return None,
     };
-    let is_in_place =
-        outer.iter().zip(&subquery.outer).all(|(argument, slot)| argument.kind == ExprKind::Column(*slot));
-    if !is_in_place || operands.iter().any(|operand| crate::bind::is_volatile(operand, subqueries)) {
+    let is_in_place = outer
+        .iter()
+        .zip(&subquery.outer)
+        .all(|(argument, slot)| argument.kind == ExprKind::Column(*slot));
+    if !is_in_place
+        || operands
+            .iter()
+            .any(|operand| crate::bind::is_volatile(operand, subqueries))
+    {
         return None;
     }
     let mut test = subquery.result.clone();
-    substitute(&mut test, &subquery.operands.iter().copied().zip(operands.iter().cloned()).collect::<Vec<_>>());
+    substitute(
+        &mut test,
+        &subquery
+            .operands
+            .iter()
+            .copied()
+            .zip(operands.iter().cloned())
+            .collect::<Vec<_>>(),
+    );
     let mut conditions = test.conjuncts();
     let right = lift_conditions(subquery.node.clone(), &subquery.outer, &mut conditions);
     Some((kind, right, conditions))
@@ -142,12 +222,19 @@ fn lift_conditions(mut node: Node, outer: &[usize], conditions: &mut Vec<Expr>) 
             Step::Distinct { adjacent, .. } if !*adjacent || conditions.is_empty() => {}
             Step::Project(_) if conditions.is_empty() => {}
             Step::Limit(limit) if conditions.is_empty() && limit.offset.is_none() => {
-                if limit.count.as_ref().and_then(|count| count.as_constant()?.as_int()).is_none_or(|count| count < 1) {
+                if limit
+                    .count
+                    .as_ref()
+                    .and_then(|count| count.as_constant()?.as_int())
+                    .is_none_or(|count| count < 1)
+                {
                     return node;
                 }
             }
             Step::Filter(own) => {
-                conditions.extend(own.extract_if(.., |condition| reads_any(condition, |slot| outer.contains(&slot))));
+                conditions.extend(own.extract_if(.., |condition| {
+                    reads_any(condition, |slot| outer.contains(&slot))
+                }));
                 return node;
             }
             _ => return node,

@@ -29,7 +29,8 @@ pub struct Request {
 impl Request {
     pub fn send(&self) -> Result<()> {
         let stream = address(&self.dir).and_then(|address| UnixStream::connect_addr(&address));
-        let mut stream = stream.with_context(|| format!("no fleet is running in {}", self.dir.display()))?;
+        let mut stream =
+            stream.with_context(|| format!("no fleet is running in {}", self.dir.display()))?;
         write!(stream, "{} {}", self.node, self.action)?;
         stream.shutdown(Shutdown::Write)?;
         let answer = io::read_to_string(stream)?;
@@ -52,14 +53,17 @@ pub struct Control(UnixListener);
 impl Control {
     pub fn claim(folder: &Path) -> Result<Self> {
         let listener = UnixListener::bind_addr(&address(folder)?);
-        Ok(Self(listener.with_context(|| format!("a fleet is already running in {}", folder.display()))?))
+        Ok(Self(listener.with_context(|| {
+            format!("a fleet is already running in {}", folder.display())
+        })?))
     }
 
     pub fn serve(self, links: Vec<NamedLink>) {
         std::thread::spawn(move || {
             for mut stream in self.0.incoming().flatten() {
                 let request = io::read_to_string((&stream).take(REQUEST_SIZE)).unwrap_or_default();
-                let answer = carry_out(&request, &links).unwrap_or_else(|error| format!("!{error}"));
+                let answer =
+                    carry_out(&request, &links).unwrap_or_else(|error| format!("!{error}"));
                 let _ = stream.write_all(answer.as_bytes());
             }
         });
@@ -69,15 +73,26 @@ impl Control {
 fn carry_out(request: &str, links: &[NamedLink]) -> Result<String, String> {
     let (node, action) = request.split_once(' ').unwrap_or_default();
     let mut answer = String::new();
-    for NamedLink { ends, link } in links.iter().filter(|named| named.ends.iter().any(|end| end == node)) {
+    for NamedLink { ends, link } in links
+        .iter()
+        .filter(|named| named.ends.iter().any(|end| end == node))
+    {
         match action {
             "cut" => link.cut(),
             "heal" => link.heal(),
-            profile => link.set_profile(profile.parse().map_err(|error| format!("{error}; or say cut or heal"))?),
+            profile => link.set_profile(
+                profile
+                    .parse()
+                    .map_err(|error| format!("{error}; or say cut or heal"))?,
+            ),
         }
         answer += &format!("{} <-> {}: {action}\n", ends[0], ends[1]);
     }
-    if answer.is_empty() { Err(format!("no node called \"{node}\" has a link")) } else { Ok(answer) }
+    if answer.is_empty() {
+        Err(format!("no node called \"{node}\" has a link"))
+    } else {
+        Ok(answer)
+    }
 }
 
 /// An abstract name needs no cleaning up, and is short whatever the folder's path.

@@ -9,8 +9,12 @@ use siding_fleet::{Fleet, Node, wait_until};
 
 use crate::support::*;
 
-const QUERIES: &[&str] =
-    &["TABLE parts", "TABLE defects", "TABLE readings", "SELECT id FROM defects ORDER BY severity"];
+const QUERIES: &[&str] = &[
+    "TABLE parts",
+    "TABLE defects",
+    "TABLE readings",
+    "SELECT id FROM defects ORDER BY severity",
+];
 
 fn restore(file: &Path, folder: &Path) -> String {
     succeeds(siding("restore", folder).arg(file))
@@ -44,20 +48,40 @@ fn backups_under_load_have_every_acknowledged_commit_and_no_torn_one() {
     depot.run("INSERT INTO parts (name) SELECT md5(n::text) FROM generate_series(1, 50000) n");
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     let mut backups = Vec::new();
-    meanwhile(&[(&depot, &add_balanced), (&depot, &add_balanced), (&tablet, &add_balanced)], || {
-        for number in 1..=3 {
-            depot.eventually(&format!("SELECT count(*) > {number} * 20 FROM defects"), &["t"]);
-            let (file, acknowledged) =
-                (fleet.folder().join(format!("{number}.backup")), depot.rows("SELECT id FROM defects"));
-            succeeds(siding("backup", depot.data()).arg(&file));
-            backups.push((file, acknowledged));
-        }
-    });
+    meanwhile(
+        &[
+            (&depot, &add_balanced),
+            (&depot, &add_balanced),
+            (&tablet, &add_balanced),
+        ],
+        || {
+            for number in 1..=3 {
+                depot.eventually(
+                    &format!("SELECT count(*) > {number} * 20 FROM defects"),
+                    &["t"],
+                );
+                let (file, acknowledged) = (
+                    fleet.folder().join(format!("{number}.backup")),
+                    depot.rows("SELECT id FROM defects"),
+                );
+                succeeds(siding("backup", depot.data()).arg(&file));
+                backups.push((file, acknowledged));
+            }
+        },
+    );
     for (file, acknowledged) in backups {
         let folder = file.with_extension("restored");
         restore(&file, &folder);
-        let restored = fleet.node("restored").data(folder).dial_only().start().unwrap();
-        let kept = format!("SELECT count(*) FROM defects WHERE id IN ({})", acknowledged.join(","));
+        let restored = fleet
+            .node("restored")
+            .data(folder)
+            .dial_only()
+            .start()
+            .unwrap();
+        let kept = format!(
+            "SELECT count(*) FROM defects WHERE id IN ({})",
+            acknowledged.join(",")
+        );
         assert_eq!(restored.number(&kept), acknowledged.len() as i64);
         let torn = "SELECT d.id FROM defects d FULL JOIN readings r ON r.defect = d.id GROUP BY d.id, severity
                     HAVING count(value) IS DISTINCT FROM 2 * severity OR sum(value) <> 0";
@@ -84,19 +108,40 @@ fn a_restored_node_is_the_same_node_and_has_all_that_it_once_had_when_it_first_a
 
     restore(&file, &fleet.folder().join("alone"));
     let alone = fleet.node("alone").dial_only().start().unwrap();
-    alone.expect("SELECT on_no_peer, siding.reached_depot() FROM siding.unsynced", &["1|f"]);
+    alone.expect(
+        "SELECT on_no_peer, siding.reached_depot() FROM siding.unsynced",
+        &["1|f"],
+    );
 
     tablet.kill();
-    assert_says(&refuses(siding("restore", tablet.data()).arg(&file)), "is not empty");
+    assert_says(
+        &refuses(siding("restore", tablet.data()).arg(&file)),
+        "is not empty",
+    );
     fs::remove_dir_all(tablet.data()).unwrap();
     assert_says(&restore(&file, tablet.data()), "Restored tablet");
     tablet.restart().unwrap();
     tablet.wait_for_sync().unwrap();
-    tablet.expect("SELECT rows_received BETWEEN 2100 AND 2120 FROM siding.peers", &["t"]);
-    tablet.expect("SELECT rolname FROM pg_roles WHERE rolname = 'clerk'", &["clerk"]);
-    meanwhile(&[(&tablet, &|session, _| session.run(insert)), (&depot, &add_balanced)], || ());
+    tablet.expect(
+        "SELECT rows_received BETWEEN 2100 AND 2120 FROM siding.peers",
+        &["t"],
+    );
+    tablet.expect(
+        "SELECT rolname FROM pg_roles WHERE rolname = 'clerk'",
+        &["clerk"],
+    );
+    meanwhile(
+        &[
+            (&tablet, &|session, _| session.run(insert)),
+            (&depot, &add_balanced),
+        ],
+        || (),
+    );
     tablet.wait_for_sync().unwrap();
-    depot.expect("SELECT count(*) > 3500, count(*) = count(DISTINCT id) FROM defects", &["t|t"]);
+    depot.expect(
+        "SELECT count(*) > 3500, count(*) = count(DISTINCT id) FROM defects",
+        &["t|t"],
+    );
     depot.expect("SELECT count(*) FROM siding.nodes", &["2"]);
     assert_identical(&[&depot, &tablet], QUERIES);
 }
@@ -122,26 +167,43 @@ fn a_restored_depot_is_known_to_be_old_even_if_it_wrote_nothing_after_the_backup
 
 /// Joins from a folder that was loaded from a file, and tells how many rows the node then had to fetch.
 fn join_seeded(fleet: &Fleet, name: &str, depot: &Node, scopes: &[&str]) -> (Node, i64) {
-    let node = fleet.node(name).join(depot.invite(scopes).unwrap()).peer(depot.sync_address()).start().unwrap();
+    let node = fleet
+        .node(name)
+        .join(depot.invite(scopes).unwrap())
+        .peer(depot.sync_address())
+        .start()
+        .unwrap();
     node.wait_for_sync().unwrap();
     let fetched = node.number("SELECT rows_received FROM siding.peers");
     (node, fetched)
 }
 
 #[test]
-fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches_only_the_difference() {
+fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches_only_the_difference()
+ {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
     depot.run("CREATE USER clerk PASSWORD 'pencil'");
     fill(&depot);
     let file = fleet.folder().join("seed");
-    succeeds(siding("seed", depot.data()).args(["--scopes", "1"]).arg(&file));
+    succeeds(
+        siding("seed", depot.data())
+            .args(["--scopes", "1"])
+            .arg(&file),
+    );
     // What follows the magic word and the two versions.
     let contents = zstd::decode_all(&fs::read(&file).unwrap()[21..]).unwrap();
     let has = |part: &[u8]| contents.windows(part.len()).any(|window| window == part);
     assert!(has(b"of region 1"));
     let key = fs::read(depot.data().join("node.key")).unwrap();
-    for secret in [&b"of region 0"[..], b"of region 2", b"moved", b"clerk", b"PRIVATE KEY", &key[..16]] {
+    for secret in [
+        &b"of region 0"[..],
+        b"of region 2",
+        b"moved",
+        b"clerk",
+        b"PRIVATE KEY",
+        &key[..16],
+    ] {
         assert!(!has(secret), "{}", secret.escape_ascii());
     }
 
@@ -151,22 +213,39 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
     }
     let (tablet, fetched) = join_seeded(&fleet, "tablet", &depot, &["1"]);
     assert!((100..1000).contains(&fetched), "{fetched} of 11,000 rows");
-    tablet.expect("SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'", &["0"]);
+    tablet.expect(
+        "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'",
+        &["0"],
+    );
     tablet.run("INSERT INTO defects (region) VALUES (1)");
     tablet.wait_for_sync().unwrap();
 
     let (mate, _) = join_seeded(&fleet, "mate", &depot, &["1"]);
     let (wider, _) = join_seeded(&fleet, "wider", &depot, &["1", "2"]);
-    wider.expect("SELECT siding.fingerprint('2')", &[&depot.value("SELECT siding.fingerprint('2')")]);
+    wider.expect(
+        "SELECT siding.fingerprint('2')",
+        &[&depot.value("SELECT siding.fingerprint('2')")],
+    );
     let (unseeded, _link) = enrol(&fleet, "unseeded", &depot, &["1"]);
-    [&tablet, &mate].iter().for_each(|node| node.wait_for_sync().unwrap());
+    [&tablet, &mate]
+        .iter()
+        .for_each(|node| node.wait_for_sync().unwrap());
     assert_identical(&[&unseeded, &tablet, &mate], QUERIES);
 
     let narrower = fleet.node("narrower");
     assert_says(&refusal(narrower.clone()), "give --join an invite");
-    let narrower = narrower.join(depot.invite(&["2"]).unwrap()).peer(depot.sync_address());
+    let narrower = narrower
+        .join(depot.invite(&["2"]).unwrap())
+        .peer(depot.sync_address());
     assert_says(&refusal(narrower), "scopes that the invite lacks");
-    assert_says(&refuses(siding("seed", tablet.data()).args(["--scopes", "2"]).arg(&file)), "does not hold");
+    assert_says(
+        &refuses(
+            siding("seed", tablet.data())
+                .args(["--scopes", "2"])
+                .arg(&file),
+        ),
+        "does not hold",
+    );
 }
 
 #[test]
@@ -176,13 +255,26 @@ fn a_backup_or_a_seed_from_before_a_collection_brings_no_deleted_row_back() {
     let depot = node("depot").start().unwrap();
     depot.run(SCOPED_SCHEMA);
     fill(&depot);
-    let mut tablet = node("tablet").join(depot.invite(&["1"]).unwrap()).peer(depot.sync_address()).start().unwrap();
-    let [backup, seed, later_seed] = ["backup", "seed", "later-seed"].map(|name| fleet.folder().join(name));
+    let mut tablet = node("tablet")
+        .join(depot.invite(&["1"]).unwrap())
+        .peer(depot.sync_address())
+        .start()
+        .unwrap();
+    let [backup, seed, later_seed] =
+        ["backup", "seed", "later-seed"].map(|name| fleet.folder().join(name));
     succeeds(siding("backup", tablet.data()).arg(&backup));
-    succeeds(siding("seed", depot.data()).args(["--scopes", "1"]).arg(&seed));
+    succeeds(
+        siding("seed", depot.data())
+            .args(["--scopes", "1"])
+            .arg(&seed),
+    );
     depot.run("DELETE FROM defects WHERE id % 10 = 7");
     depot.eventually("TABLE siding.collection", &[]);
-    succeeds(siding("seed", depot.data()).args(["--scopes", "1"]).arg(&later_seed));
+    succeeds(
+        siding("seed", depot.data())
+            .args(["--scopes", "1"])
+            .arg(&later_seed),
+    );
 
     tablet.kill();
     fs::remove_dir_all(tablet.data()).unwrap();
@@ -192,9 +284,17 @@ fn a_backup_or_a_seed_from_before_a_collection_brings_no_deleted_row_back() {
     let (mate, _) = join_seeded(&fleet, "mate", &depot, &["1"]);
     // The mate never had the tombstones, and must know that it lacks them.
     restore(&seed, &fleet.folder().join("late"));
-    let late = node("late").join(depot.invite(&["1"]).unwrap()).peer(mate.sync_address()).start().unwrap();
-    [&late, &mate, &tablet, &mate, &late].iter().for_each(|node| node.wait_for_sync().unwrap());
-    [&depot, &late].iter().for_each(|node| node.expect("SELECT count(*) FROM defects WHERE id % 10 = 7", &["0"]));
+    let late = node("late")
+        .join(depot.invite(&["1"]).unwrap())
+        .peer(mate.sync_address())
+        .start()
+        .unwrap();
+    [&late, &mate, &tablet, &mate, &late]
+        .iter()
+        .for_each(|node| node.wait_for_sync().unwrap());
+    [&depot, &late]
+        .iter()
+        .for_each(|node| node.expect("SELECT count(*) FROM defects WHERE id % 10 = 7", &["0"]));
     assert_identical(&[&tablet, &mate, &late], QUERIES);
 }
 
@@ -203,9 +303,15 @@ fn a_new_depot_can_start_from_anothers_backup() {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
     fill(&depot);
-    let mut backup = siding("backup", depot.data()).arg("-").stdout(Stdio::piped()).spawn().unwrap();
+    let mut backup = siding("backup", depot.data())
+        .arg("-")
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
     succeeds(
-        siding("restore", &fleet.folder().join("second")).args(["--as-seed", "-"]).stdin(backup.stdout.take().unwrap()),
+        siding("restore", &fleet.folder().join("second"))
+            .args(["--as-seed", "-"])
+            .stdin(backup.stdout.take().unwrap()),
     );
     assert!(backup.wait().unwrap().success());
     depot.run("INSERT INTO parts (name) VALUES ('later')");
@@ -221,13 +327,17 @@ fn a_damaged_file_or_a_restore_that_is_cut_short_never_makes_a_node() {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
     fill(&depot);
-    let [file, damaged, folder] = ["backup", "damaged", "restored"].map(|name| fleet.folder().join(name));
+    let [file, damaged, folder] =
+        ["backup", "damaged", "restored"].map(|name| fleet.folder().join(name));
     succeeds(siding("backup", depot.data()).arg(&file));
     let whole = fs::read(&file).unwrap();
     for place in [0, 15, 40, whole.len() / 2, whole.len() - 1] {
         let mut flipped = whole.clone();
         // A single bit can be one that does not change what the file decodes to.
-        flipped[place..].iter_mut().take(16).for_each(|byte| *byte = !*byte);
+        flipped[place..]
+            .iter_mut()
+            .take(16)
+            .for_each(|byte| *byte = !*byte);
         for bytes in [&flipped, &whole[..place]] {
             fs::write(&damaged, bytes).unwrap();
             refuses(siding("restore", &folder).arg(&damaged));
@@ -235,11 +345,26 @@ fn a_damaged_file_or_a_restore_that_is_cut_short_never_makes_a_node() {
         }
     }
 
-    let mut cut_short = siding("restore", &folder).arg("-").stdin(Stdio::piped()).spawn().unwrap();
-    cut_short.stdin.as_mut().unwrap().write_all(&whole[..whole.len() / 2]).unwrap();
-    wait_until("it has begun", PATIENCE, || Ok(folder.join("rows").exists())).unwrap();
+    let mut cut_short = siding("restore", &folder)
+        .arg("-")
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    cut_short
+        .stdin
+        .as_mut()
+        .unwrap()
+        .write_all(&whole[..whole.len() / 2])
+        .unwrap();
+    wait_until("it has begun", PATIENCE, || {
+        Ok(folder.join("rows").exists())
+    })
+    .unwrap();
     cut_short.kill().and_then(|()| cut_short.wait()).unwrap();
-    assert_says(&refusal(fleet.node("restored")), "did not finish; run it again");
+    assert_says(
+        &refusal(fleet.node("restored")),
+        "did not finish; run it again",
+    );
     restore(&file, &folder);
     assert_identical(&[&depot, &fleet.node("restored").start().unwrap()], QUERIES);
 }

@@ -2,24 +2,38 @@
 
 use siding_fleet::{Port, Profile};
 use siding_lab::bench::{
-    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report, ReturnOptions,
+    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report,
+    ReturnOptions,
 };
 use siding_lab::plots::{self, Plot, SweepOptions};
 
 use crate::support::BINARY;
 
 fn options(scale: f64, table_scale: f64) -> Options {
-    Options { binary: BINARY.into(), seed: 1, scale, table_scale: Some(table_scale), keep: None, no_pinning: true }
+    Options {
+        binary: BINARY.into(),
+        seed: 1,
+        scale,
+        table_scale: Some(table_scale),
+        keep: None,
+        no_pinning: true,
+    }
 }
 
 #[track_caller]
 fn assert_at_most(report: &Report, figure: &str, limit: f64) {
-    assert!(report.figure(figure).unwrap() <= limit, "{figure} is over {limit}\n{report}");
+    assert!(
+        report.figure(figure).unwrap() <= limit,
+        "{figure} is over {limit}\n{report}"
+    );
 }
 
 #[test]
 fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
-    let variant = ReturnOptions { tenfold: true, ..ReturnOptions::plain(Profile::YARD) };
+    let variant = ReturnOptions {
+        tenfold: true,
+        ..ReturnOptions::plain(Profile::YARD)
+    };
     let report = bench::tablet_return(&options(0.005, 0.002), &variant).unwrap();
     assert_at_most(&report, "tenfold bytes", 1.2);
     assert_at_most(&report, "bytes for each changed row", 100.0);
@@ -27,14 +41,22 @@ fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
 
 #[test]
 fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
-    let variant =
-        ReturnOptions { stall: true, conflicts: true, postgres: true, ..ReturnOptions::plain(Profile::FLAPPING) };
+    let variant = ReturnOptions {
+        stall: true,
+        conflicts: true,
+        postgres: true,
+        ..ReturnOptions::plain(Profile::FLAPPING)
+    };
     bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
 }
 
 #[test]
 fn a_session_that_is_idle_in_a_transaction_holds_up_no_return_and_keeps_its_snapshot() {
-    let variant = ReturnOptions { stall: true, idle_transaction: true, ..ReturnOptions::plain(Profile::YARD) };
+    let variant = ReturnOptions {
+        stall: true,
+        idle_transaction: true,
+        ..ReturnOptions::plain(Profile::YARD)
+    };
     bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
 }
 
@@ -59,7 +81,14 @@ fn an_enrolled_tablet_has_everything_when_it_first_answers() {
 fn on_two_hosts(scenario: impl Fn(HostOptions) -> anyhow::Result<Report> + Sync) {
     let port = Port::claim().unwrap();
     let (hosts, meeting_port) = (vec!["127.0.0.1".to_owned(); 2], port.address().port());
-    let run = |host| scenario(HostOptions { hosts: hosts.clone(), host, meeting_port }).unwrap();
+    let run = |host| {
+        scenario(HostOptions {
+            hosts: hosts.clone(),
+            host,
+            meeting_port,
+        })
+        .unwrap()
+    };
     std::thread::scope(|scope| {
         scope.spawn(|| run(1));
         run(0);
@@ -71,13 +100,25 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
     on_two_hosts(|hosts| {
         bench::shift_end(
             &options(0.005, 0.0002),
-            &GroupOptions { tablets: 12, link: Profile::YARD, stall: true, latecomer: true, hosts },
+            &GroupOptions {
+                tablets: 12,
+                link: Profile::YARD,
+                stall: true,
+                latecomer: true,
+                hosts,
+            },
         )
     });
 }
 
 fn small_group(hosts: HostOptions) -> GroupOptions {
-    GroupOptions { tablets: 4, link: Profile::YARD, stall: false, latecomer: false, hosts }
+    GroupOptions {
+        tablets: 4,
+        link: Profile::YARD,
+        stall: false,
+        latecomer: false,
+        hosts,
+    }
 }
 
 #[test]
@@ -88,19 +129,40 @@ fn depots_that_were_split_while_their_tablets_returned_agree() {
 #[test]
 fn tablets_whose_depot_is_killed_finish_at_their_second() {
     on_two_hosts(|hosts| {
-        let failover = FailoverOptions { group: small_group(hosts), no_kill: false };
+        let failover = FailoverOptions {
+            group: small_group(hosts),
+            no_kill: false,
+        };
         bench::failover(&options(0.005, 0.0002), &failover)
     });
 }
 
 #[test]
 fn a_split_fleet_heals() {
-    on_two_hosts(|hosts| bench::fleet(&options(0.003, 0.1), &FleetOptions { connected: 2, split: 3, haste: 1, hosts }));
+    on_two_hosts(|hosts| {
+        bench::fleet(
+            &options(0.003, 0.1),
+            &FleetOptions {
+                connected: 2,
+                split: 3,
+                haste: 1,
+                hosts,
+            },
+        )
+    });
 }
 
 #[test]
 fn the_application_gets_the_answers_that_postgresql_gives() {
-    bench::local(&options(0.01, 0.005), &LocalOptions { seconds: 0.0, no_pgbench: true, cache_mb: 64 }).unwrap();
+    bench::local(
+        &options(0.01, 0.005),
+        &LocalOptions {
+            seconds: 0.0,
+            no_pgbench: true,
+            cache_mb: 64,
+        },
+    )
+    .unwrap();
 }
 
 #[test]
@@ -117,10 +179,23 @@ fn strict_commits_survive_their_writer() {
 fn a_sweep_records_each_run_and_its_plot_can_be_drawn_again() {
     let folder = tempfile::tempdir().unwrap();
     let (at, note, hosts) = (vec![100], "a test".into(), HostOptions::default());
-    let sweep = SweepOptions { plot: Plot::Difference, at, runs: 1, note, folder: folder.path().into(), hosts };
+    let sweep = SweepOptions {
+        plot: Plot::Difference,
+        at,
+        runs: 1,
+        note,
+        folder: folder.path().into(),
+        hosts,
+    };
     plots::sweep(&options(1.0, 0.0002), &sweep).unwrap();
     let picture = folder.path().join("difference.svg");
     std::fs::remove_file(&picture).unwrap();
     plots::draw_all(folder.path()).unwrap();
-    assert_eq!(std::fs::read_to_string(picture).unwrap().matches("<circle").count(), 2);
+    assert_eq!(
+        std::fs::read_to_string(picture)
+            .unwrap()
+            .matches("<circle")
+            .count(),
+        2
+    );
 }

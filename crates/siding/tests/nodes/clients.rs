@@ -26,9 +26,17 @@ impl Servers {
         let fleet = fleet();
         let postgres = Postgres::start(&["fsync=off"]).unwrap();
         let mut client = postgres.connect().unwrap();
-        client.batch_execute("CREATE USER siding SUPERUSER CREATEDB CREATEROLE REPLICATION BYPASSRLS").unwrap();
-        client.batch_execute("CREATE DATABASE siding OWNER siding").unwrap();
-        Self { node: fleet.node("depot").start().unwrap(), postgres, fleet }
+        client
+            .batch_execute("CREATE USER siding SUPERUSER CREATEDB CREATEROLE REPLICATION BYPASSRLS")
+            .unwrap();
+        client
+            .batch_execute("CREATE DATABASE siding OWNER siding")
+            .unwrap();
+        Self {
+            node: fleet.node("depot").start().unwrap(),
+            postgres,
+            fleet,
+        }
     }
 }
 
@@ -41,32 +49,60 @@ fn run(server: SocketAddr, program: impl AsRef<Path>, arguments: &[&str]) -> Str
     let output = Command::new(program.as_ref())
         .args(arguments)
         .current_dir(repository().join("tests/clients"))
-        .envs([("PGHOST", server.ip().to_string()), ("PGPORT", server.port().to_string())])
-        .envs([("PGUSER", "siding"), ("PGDATABASE", "siding"), ("PGPASSWORD", PASSWORD), ("TZ", "UTC")])
-        .env("NODE_PATH", repository().join("target/clients/node_modules"))
+        .envs([
+            ("PGHOST", server.ip().to_string()),
+            ("PGPORT", server.port().to_string()),
+        ])
+        .envs([
+            ("PGUSER", "siding"),
+            ("PGDATABASE", "siding"),
+            ("PGPASSWORD", PASSWORD),
+            ("TZ", "UTC"),
+        ])
+        .env(
+            "NODE_PATH",
+            repository().join("target/clients/node_modules"),
+        )
         .output()
         .expect("scripts/test installs the clients");
-    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{arguments:?}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap()
 }
 
 fn psql(server: SocketAddr, file: &str) -> String {
-    run(server, Postgres::program("psql"), &["--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file", file])
+    run(
+        server,
+        Postgres::program("psql"),
+        &["--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file", file],
+    )
 }
 
 /// A plain dump, without the random key that newer versions of `pg_dump` put in it.
 fn dump(server: SocketAddr) -> String {
     let dump = run(server, Postgres::program("pg_dump"), &[]);
-    let varies =
-        |line: &&str| ["\\restrict", "\\unrestrict", "-- Dumped from"].iter().any(|start| line.starts_with(start));
-    dump.lines().filter(|line| !varies(line)).map(|line| format!("{line}\n")).collect()
+    let varies = |line: &&str| {
+        ["\\restrict", "\\unrestrict", "-- Dumped from"]
+            .iter()
+            .any(|start| line.starts_with(start))
+    };
+    dump.lines()
+        .filter(|line| !varies(line))
+        .map(|line| format!("{line}\n"))
+        .collect()
 }
 
 #[track_caller]
 fn assert_same(ours: &str, theirs: &str) {
     assert!(!theirs.is_empty());
     for (line, (ours, theirs)) in (1..).zip(ours.lines().zip(theirs.lines())) {
-        assert_eq!(ours, theirs, "line {line}: Siding's is on the left, and PostgreSQL's on the right");
+        assert_eq!(
+            ours, theirs,
+            "line {line}: Siding's is on the left, and PostgreSQL's on the right"
+        );
     }
     assert_eq!(ours, theirs);
 }
@@ -127,17 +163,30 @@ fn node_postgres() {
 
 #[test]
 fn jdbc() {
-    compare(|server| run(server, "java", &["-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java"]));
+    compare(|server| {
+        run(
+            server,
+            "java",
+            &["-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java"],
+        )
+    });
 }
 
 #[test]
 fn pgbench_in_each_mode() {
     let fleet = fleet();
     let node = fleet.node("depot").start().unwrap();
-    let pgbench = |arguments: &[&str]| run(node.sql_address(), Postgres::program("pgbench"), arguments);
+    let pgbench =
+        |arguments: &[&str]| run(node.sql_address(), Postgres::program("pgbench"), arguments);
     pgbench(&["--initialize", "--foreign-keys", "--quiet"]);
     for mode in ["simple", "extended", "prepared"] {
-        pgbench(&["--no-vacuum", "--client=4", "--transactions=25", "--protocol", mode]);
+        pgbench(&[
+            "--no-vacuum",
+            "--client=4",
+            "--transactions=25",
+            "--protocol",
+            mode,
+        ]);
     }
     let books = "SELECT count(*), sum(delta) = ALL (
         SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(bbalance) FROM pgbench_branches
@@ -162,7 +211,10 @@ fn a_dump_goes_into_a_node_and_comes_out_whole() {
     // PostgreSQL words some expressions differently once it has read its own dump, so that is the measure.
     let third = Servers::start();
     restore(third.postgres.address(), &original);
-    assert_same(&dump(second.postgres.address()), &dump(third.postgres.address()));
+    assert_same(
+        &dump(second.postgres.address()),
+        &dump(third.postgres.address()),
+    );
 }
 
 #[test]
@@ -170,7 +222,10 @@ fn awkward_definitions_mean_the_same_after_a_dump_either_way() {
     let (first, second) = (Servers::start(), Servers::start());
     let file = first.fleet.folder().join("dump.sql");
     let (node, postgres) = (first.node.sql_address(), first.postgres.address());
-    let copies = [(node, second.postgres.address()), (postgres, second.node.sql_address())];
+    let copies = [
+        (node, second.postgres.address()),
+        (postgres, second.node.sql_address()),
+    ];
     for (original, copy) in copies {
         psql(original, "awkward.sql");
         std::fs::write(&file, dump(original)).unwrap();

@@ -6,8 +6,7 @@ use siding_fleet::{Fleet, Link, Node, NodeBuilder};
 
 use crate::support::*;
 
-const SCHEMA: &str =
-    "CREATE TABLE t (id bigserial PRIMARY KEY, a text, b text); INSERT INTO t (a, b) VALUES ('old', 'old')";
+const SCHEMA: &str = "CREATE TABLE t (id bigserial PRIMARY KEY, a text, b text); INSERT INTO t (a, b) VALUES ('old', 'old')";
 
 /// One node's wall clock, as an offset from the real time such as `+10y`.
 struct Clock(PathBuf);
@@ -21,12 +20,20 @@ impl Clock {
 
     fn set(&self, offset: &str) {
         let draft = self.0.with_extension("new");
-        std::fs::write(&draft, offset).and_then(|()| std::fs::rename(&draft, &self.0)).unwrap();
+        std::fs::write(&draft, offset)
+            .and_then(|()| std::fs::rename(&draft, &self.0))
+            .unwrap();
     }
 
     fn install(&self, node: NodeBuilder) -> NodeBuilder {
-        let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-        assert!(std::fs::exists(&library).unwrap(), "scripts/test installs libfaketime");
+        let library = format!(
+            "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1",
+            std::env::consts::ARCH
+        );
+        assert!(
+            std::fs::exists(&library).unwrap(),
+            "scripts/test installs libfaketime"
+        );
         node.environment("LD_PRELOAD", library)
             .environment("FAKETIME_TIMESTAMP_FILE", &self.0)
             .environment("FAKETIME_NO_CACHE", "1")
@@ -34,7 +41,10 @@ impl Clock {
 
     fn enrol(&self, fleet: &Fleet, depot: &Node) -> (Node, Link) {
         let link = link_to(depot);
-        let node = self.install(fleet.node("wrong")).join(depot.invite(&[]).unwrap()).peer(link.address());
+        let node = self
+            .install(fleet.node("wrong"))
+            .join(depot.invite(&[]).unwrap())
+            .peer(link.address());
         (node.start().unwrap(), link)
     }
 }
@@ -43,16 +53,23 @@ impl Clock {
 #[track_caller]
 fn take_turns(listener: &Node, dialler: &Node) {
     let before = listener.number("SELECT count(*) FROM t");
-    for (turn, node) in [listener, dialler, listener, dialler, listener].into_iter().enumerate() {
-        node.run(&format!("UPDATE t SET a = '{turn}'; INSERT INTO t (a) VALUES ('{turn}')"));
+    for (turn, node) in [listener, dialler, listener, dialler, listener]
+        .into_iter()
+        .enumerate()
+    {
+        node.run(&format!(
+            "UPDATE t SET a = '{turn}'; INSERT INTO t (a) VALUES ('{turn}')"
+        ));
         dialler.wait_for_sync().unwrap();
-        listener.expect("SELECT a, count(*) FROM t GROUP BY a", &[&format!("{turn}|{}", before + turn as i64 + 1)]);
+        listener.expect(
+            "SELECT a, count(*) FROM t GROUP BY a",
+            &[&format!("{turn}|{}", before + turn as i64 + 1)],
+        );
         assert_identical(&[listener, dialler], &["TABLE t"]);
     }
 }
 
-const SKEW_IN_YEARS: &str =
-    "SELECT round(extract(epoch FROM clock_skew) / 86400 / 365) FROM siding.peers WHERE name IN ('wrong', 'depot')";
+const SKEW_IN_YEARS: &str = "SELECT round(extract(epoch FROM clock_skew) / 86400 / 365) FROM siding.peers WHERE name IN ('wrong', 'depot')";
 
 #[test]
 fn a_clock_that_is_years_off_loses_nothing_drags_no_other_clock_and_shows_in_peers() {
@@ -68,20 +85,28 @@ fn a_clock_that_is_years_off_loses_nothing_drags_no_other_clock_and_shows_in_pee
         let (right, link) = enrol(&fleet, "right", &depot, &[]);
         for (first, second) in [(&depot, &right), (&right, &depot)] {
             wrong.run("UPDATE t SET a = 'wrong', b = 'wrong'");
-            [&wrong, &right].iter().for_each(|node| node.wait_for_sync().unwrap());
+            [&wrong, &right]
+                .iter()
+                .for_each(|node| node.wait_for_sync().unwrap());
             link.cut();
             first.run("UPDATE t SET a = 'first'; SELECT pg_sleep(0.01)");
             second.run("UPDATE t SET a = 'second'");
             link.heal();
-            [&right, &wrong].iter().for_each(|node| node.wait_for_sync().unwrap());
+            [&right, &wrong]
+                .iter()
+                .for_each(|node| node.wait_for_sync().unwrap());
             wrong.expect("SELECT DISTINCT a, b FROM t", &["second|wrong"]);
         }
         link.cut();
-        [&depot, &right].iter().for_each(|node| node.run("INSERT INTO t VALUES (0)"));
+        [&depot, &right]
+            .iter()
+            .for_each(|node| node.run("INSERT INTO t VALUES (0)"));
         link.heal();
         right.wait_for_sync().unwrap();
-        depot
-            .expect("SELECT written_at BETWEEN now() - interval '1 hour' AND now() FROM siding.conflicts", &["t", "t"]);
+        depot.expect(
+            "SELECT written_at BETWEEN now() - interval '1 hour' AND now() FROM siding.conflicts",
+            &["t", "t"],
+        );
     }
 }
 
@@ -90,7 +115,13 @@ fn a_clock_that_steps_loses_nothing_with_or_without_a_restart() {
     let fleet = fleet();
     let (depot, clock) = (found(&fleet, SCHEMA), Clock::new(&fleet, "+0"));
     let (mut wrong, link) = clock.enrol(&fleet, &depot);
-    for (offset, restarts) in [("-3", false), ("-1h", false), ("+20y", false), ("-30y", true), ("+0", true)] {
+    for (offset, restarts) in [
+        ("-3", false),
+        ("-1h", false),
+        ("+20y", false),
+        ("-30y", true),
+        ("+0", true),
+    ] {
         wrong.run("UPDATE t SET b = 'before'");
         link.cut();
         clock.set(offset);
@@ -120,13 +151,20 @@ fn a_step_shows_in_peers_while_the_two_stay_connected() {
 fn a_founder_whose_clock_is_years_off_can_invite_and_change_the_schema() {
     for offset in ["+10y", "-10y"] {
         let fleet = fleet();
-        let wrong = Clock::new(&fleet, offset).install(fleet.node("wrong")).start().unwrap();
+        let wrong = Clock::new(&fleet, offset)
+            .install(fleet.node("wrong"))
+            .start()
+            .unwrap();
         wrong.run(SCHEMA);
         let (depot, _link) = enrol(&fleet, "depot", &wrong, &[]);
         let (far, _link) = enrol(&fleet, "far", &depot, &[]);
         for (node, from, to) in [(&depot, "b", "c"), (&wrong, "c", "d"), (&far, "d", "b")] {
             node.run(&format!("ALTER TABLE t RENAME {from} TO {to}"));
-            depot.wait_for_sync().and(far.wait_for_sync()).and(depot.wait_for_sync()).unwrap();
+            depot
+                .wait_for_sync()
+                .and(far.wait_for_sync())
+                .and(depot.wait_for_sync())
+                .unwrap();
         }
         wrong.expect("SELECT b FROM t", &["old"]);
         take_turns(&wrong, &depot);

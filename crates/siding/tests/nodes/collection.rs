@@ -8,7 +8,8 @@ use crate::support::*;
 const PROMPTLY: [&str; 2] = ["--collect-every-ms", "20"];
 const COLLECTION: &str = "SELECT scope, tombstones, waiting_for FROM siding.collection";
 const NOTES: &str = "SELECT id, note FROM defects ORDER BY id";
-const CONFLICTS: &str = "SELECT kind, row_data, written_by FROM siding.conflicts ORDER BY row_data->'id'";
+const CONFLICTS: &str =
+    "SELECT kind, row_data, written_by FROM siding.conflicts ORDER BY row_data->'id'";
 
 fn depot(fleet: &Fleet) -> Node {
     let depot = fleet.node("depot").arguments(PROMPTLY).start().unwrap();
@@ -21,20 +22,32 @@ fn depot(fleet: &Fleet) -> Node {
 
 fn tablet(fleet: &Fleet, name: &str, peer: &Node, invite: String) -> (Node, Link) {
     let link = link_to(peer);
-    let node = fleet.node(name).arguments(PROMPTLY).join(invite).peer(link.address()).start().unwrap();
+    let node = fleet
+        .node(name)
+        .arguments(PROMPTLY)
+        .join(invite)
+        .peer(link.address())
+        .start()
+        .unwrap();
     node.wait_for_sync().unwrap();
     (node, link)
 }
 
 fn wait_for_collection(nodes: &[&Node]) {
     nodes.iter().for_each(|node| node.wait_for_sync().unwrap());
-    nodes.iter().for_each(|node| node.eventually(COLLECTION, &[]));
+    nodes
+        .iter()
+        .for_each(|node| node.eventually(COLLECTION, &[]));
 }
 
 #[test]
 fn a_lone_node_collects_what_is_deleted_truncated_or_dropped() {
     let fleet = fleet();
-    let mut node = fleet.node("lone").arguments(["--collect-every-ms", "1000000"]).start().unwrap();
+    let mut node = fleet
+        .node("lone")
+        .arguments(["--collect-every-ms", "1000000"])
+        .start()
+        .unwrap();
     node.run(
         "CREATE TABLE a AS SELECT generate_series(1, 3000) AS n; CREATE TABLE b AS TABLE a; CREATE TABLE c AS TABLE a",
     );
@@ -43,7 +56,12 @@ fn a_lone_node_collects_what_is_deleted_truncated_or_dropped() {
     let fingerprint = node.rows("SELECT siding.fingerprint()");
 
     node.stop().unwrap();
-    let node = fleet.node("again").data(node.data()).arguments(PROMPTLY).start().unwrap();
+    let node = fleet
+        .node("again")
+        .data(node.data())
+        .arguments(PROMPTLY)
+        .start()
+        .unwrap();
     node.eventually(COLLECTION, &[]);
     node.expect("SELECT count(*) FROM a", &["1000"]);
     assert_eq!(node.rows("SELECT siding.fingerprint()"), fingerprint);
@@ -67,7 +85,10 @@ fn a_tablet_that_is_away_holds_up_its_own_scopes_and_is_named() {
 
     link.heal();
     wait_for_collection(&[&away, &mate, &other, &depot]);
-    depot.expect(CONFLICTS, &[r#"update_delete|{"id": 1, "note": "late"}|away"#]);
+    depot.expect(
+        CONFLICTS,
+        &[r#"update_delete|{"id": 1, "note": "late"}|away"#],
+    );
     assert_identical(&[&mate, &away], &[NOTES]);
 }
 
@@ -94,7 +115,10 @@ fn a_folder_from_before_the_deletes_brings_no_row_back_and_loses_no_write() {
     depot.expect(NOTES, &["4|late", "6|six"]);
     depot.expect(
         CONFLICTS,
-        &[r#"update_delete|{"id": 2, "note": "late"}|old"#, r#"update_delete|{"id": 3, "region": 2}|old"#],
+        &[
+            r#"update_delete|{"id": 2, "note": "late"}|old"#,
+            r#"update_delete|{"id": 3, "region": 2}|old"#,
+        ],
     );
     assert_identical(&[&depot, &old], &[NOTES]);
 
@@ -110,7 +134,9 @@ fn a_revoked_tablet_holds_nothing_up_and_delivers_its_writes_when_it_joins_again
     let depot = depot(&fleet);
     let (mut lost, link) = tablet(&fleet, "lost", &depot, depot.invite(&["1", "2"]).unwrap());
     link.cut();
-    lost.run("UPDATE defects SET note = 'late' WHERE id IN (1, 3); DELETE FROM defects WHERE id = 4");
+    lost.run(
+        "UPDATE defects SET note = 'late' WHERE id IN (1, 3); DELETE FROM defects WHERE id = 4",
+    );
     depot.run("DELETE FROM defects WHERE id <= 2");
     depot.eventually(COLLECTION, &["1|2|lost"]);
     depot.run("SELECT siding.revoke('lost')");
@@ -119,7 +145,10 @@ fn a_revoked_tablet_holds_nothing_up_and_delivers_its_writes_when_it_joins_again
     lost.reconfigure(|node| node.join(depot.invite(&["1", "2"]).unwrap()));
     link.heal();
     lost.restart().unwrap();
-    depot.eventually(CONFLICTS, &[r#"update_delete|{"id": 1, "note": "late"}|lost"#]);
+    depot.eventually(
+        CONFLICTS,
+        &[r#"update_delete|{"id": 1, "note": "late"}|lost"#],
+    );
     wait_for_collection(&[&lost, &depot]);
     depot.expect(NOTES, &["3|late", "5|five"]);
     assert_identical(&[&depot, &lost], &[NOTES]);
@@ -139,7 +168,10 @@ fn an_update_that_commits_after_its_row_was_collected_is_listed() {
     depot.expect(NOTES, &["3|three", "4|four", "5|five"]);
     depot.expect(
         CONFLICTS,
-        &[r#"update_delete|{"id": 1, "note": "late"}|slow"#, r#"update_delete|{"id": 2, "region": 2}|slow"#],
+        &[
+            r#"update_delete|{"id": 1, "note": "late"}|slow"#,
+            r#"update_delete|{"id": 2, "region": 2}|slow"#,
+        ],
     );
     assert_identical(&[&depot, &slow], &[NOTES]);
 }

@@ -18,7 +18,12 @@ fn contend(node: &Node, allowed: &[&str], transaction: impl Fn(&mut StdRng) -> S
                 successes += 1;
                 continue;
             };
-            assert!(error.code().is_some_and(|code| allowed.contains(&code.code())), "{sql}: {error:?}");
+            assert!(
+                error
+                    .code()
+                    .is_some_and(|code| allowed.contains(&code.code())),
+                "{sql}: {error:?}"
+            );
             session.run("ROLLBACK");
         }
         successes
@@ -36,9 +41,14 @@ fn contend(node: &Node, allowed: &[&str], transaction: impl Fn(&mut StdRng) -> S
 #[test]
 fn transfers_that_deadlock_lose_no_money() {
     let fleet = fleet();
-    let node = found(&fleet, "CREATE TABLE accounts AS SELECT id, 100 AS money FROM generate_series(0, 4) AS id");
+    let node = found(
+        &fleet,
+        "CREATE TABLE accounts AS SELECT id, 100 AS money FROM generate_series(0, 4) AS id",
+    );
     contend(&node, &["40P01", "40001"], |random| {
-        let level = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"].choose(random).unwrap();
+        let level = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]
+            .choose(random)
+            .unwrap();
         let [from, to, sum] = [(); 3].map(|()| random.random_range(0..5));
         format!(
             "BEGIN ISOLATION LEVEL {level};
@@ -54,7 +64,10 @@ fn transfers_that_deadlock_lose_no_money() {
 #[test]
 fn serializable_transactions_never_skew() {
     let fleet = fleet();
-    let node = found(&fleet, "CREATE TABLE bookings (track int, crew int); CREATE INDEX ON bookings (track)");
+    let node = found(
+        &fleet,
+        "CREATE TABLE bookings (track int, crew int); CREATE INDEX ON bookings (track)",
+    );
     contend(&node, &["40P01", "40001"], |random| {
         let (track, crew) = (random.random_range(0..3), random.random_range(0..1000));
         let change = match random.random() {
@@ -82,7 +95,9 @@ fn racing_writes_make_no_duplicate_and_no_orphan() {
         let mut statement = || {
             let [key, other] = [(); 2].map(|()| random.random_range(0..6));
             match random.random_range(0..7) {
-                0 => format!("INSERT INTO parents VALUES ({key}, 0) ON CONFLICT (id) DO UPDATE SET n = parents.n + 1"),
+                0 => format!(
+                    "INSERT INTO parents VALUES ({key}, 0) ON CONFLICT (id) DO UPDATE SET n = parents.n + 1"
+                ),
                 1 => format!("INSERT INTO parents VALUES ({key}, 0)"),
                 2 => format!("UPDATE parents SET id = {other} WHERE id = {key}"),
                 3 => format!("DELETE FROM parents WHERE id = {key}"),

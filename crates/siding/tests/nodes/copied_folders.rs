@@ -10,7 +10,14 @@ use crate::support::*;
 
 pub fn copy(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).ok();
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([from, to])
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 /// Runs `sql`, has a copy taken, runs it again and syncs, and then stops the node and puts the copy back.
@@ -36,7 +43,9 @@ fn a_restored_tablet_that_has_caught_up_repeats_no_32_bit_key() {
         "CREATE TABLE t (id serial PRIMARY KEY, region int); SELECT siding.set_scope_column('t', 'region')",
     );
     let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
-    lose_some_inserts(&mut tablet, INSERT, |tablet| tablet.wait_for_sync().unwrap());
+    lose_some_inserts(&mut tablet, INSERT, |tablet| {
+        tablet.wait_for_sync().unwrap()
+    });
     tablet.restart().unwrap();
     tablet.wait_for_sync().unwrap();
     tablet.run(INSERT);
@@ -46,9 +55,14 @@ fn a_restored_tablet_that_has_caught_up_repeats_no_32_bit_key() {
 #[test]
 fn restored_nodes_that_work_offline_repeat_no_64_bit_key() {
     let fleet = fleet();
-    let mut depot = found(&fleet, "CREATE TABLE t (id bigserial PRIMARY KEY, region int)");
+    let mut depot = found(
+        &fleet,
+        "CREATE TABLE t (id bigserial PRIMARY KEY, region int)",
+    );
     let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
-    lose_some_inserts(&mut tablet, INSERT, |tablet| tablet.wait_for_sync().unwrap());
+    lose_some_inserts(&mut tablet, INSERT, |tablet| {
+        tablet.wait_for_sync().unwrap()
+    });
     link.cut();
     tablet.restart().unwrap();
     tablet.run(INSERT);
@@ -61,7 +75,10 @@ fn restored_nodes_that_work_offline_repeat_no_64_bit_key() {
 
     link.heal();
     tablet.wait_for_sync().unwrap();
-    depot.expect("SELECT count(DISTINCT id), max(id) < 2 ^ 53 FROM t", &["300|t"]);
+    depot.expect(
+        "SELECT count(DISTINCT id), max(id) < 2 ^ 53 FROM t",
+        &["300|t"],
+    );
 }
 
 const TABLE: &str = "CREATE TABLE t (id bigserial PRIMARY KEY, region int)";
@@ -72,7 +89,9 @@ fn an_old_or_emptied_folder_has_all_that_it_once_had_when_it_first_answers() {
     let depot = found(&fleet, TABLE);
     let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
     let insert = "INSERT INTO t (region) SELECT 3 FROM generate_series(1, 5000)";
-    lose_some_inserts(&mut tablet, insert, |tablet| tablet.wait_for_sync().unwrap());
+    lose_some_inserts(&mut tablet, insert, |tablet| {
+        tablet.wait_for_sync().unwrap()
+    });
     link.set_profile(Profile::BACKBONE);
     tablet.restart().unwrap();
     tablet.expect("SELECT count(*) FROM t", &["10000"]);
@@ -96,18 +115,28 @@ fn a_folder_and_its_clone_answer_offline_and_both_keep_what_they_write() {
     copy(tablet.data(), &folder);
     link.cut();
     tablet.restart().unwrap();
-    let clone = fleet.node("clone").data(folder).peer(link.address()).start().unwrap();
+    let clone = fleet
+        .node("clone")
+        .data(folder)
+        .peer(link.address())
+        .start()
+        .unwrap();
     [&tablet, &clone].iter().for_each(|node| node.run(INSERT));
     link.heal();
     [&tablet, &clone].iter().for_each(|node| node.run(INSERT));
-    [&tablet, &clone, &depot].iter().for_each(|node| node.eventually("SELECT count(DISTINCT id) FROM t", &["250"]));
+    [&tablet, &clone, &depot]
+        .iter()
+        .for_each(|node| node.eventually("SELECT count(DISTINCT id) FROM t", &["250"]));
     assert_identical(&[&tablet, &clone], &["TABLE t"]);
 }
 
 #[test]
 fn a_copy_from_before_the_first_peer_repeats_no_64_bit_key() {
     let fleet = fleet();
-    let mut depot = found(&fleet, "CREATE TABLE t (id bigserial PRIMARY KEY, region int)");
+    let mut depot = found(
+        &fleet,
+        "CREATE TABLE t (id bigserial PRIMARY KEY, region int)",
+    );
     let backup = depot.data().with_extension("copy");
     depot.run(INSERT);
     depot.stop().unwrap();
@@ -133,7 +162,9 @@ fn a_restored_node_goes_on_past_the_keys_that_it_took_after_a_setval() {
     let fleet = fleet();
     let depot = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, region int)");
     let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
-    let insert = format!("{INSERT}; COMMIT; SELECT setval('t_id_seq', count(*) * 100) FROM t; COMMIT; {INSERT}");
+    let insert = format!(
+        "{INSERT}; COMMIT; SELECT setval('t_id_seq', count(*) * 100) FROM t; COMMIT; {INSERT}"
+    );
     lose_some_inserts(&mut other, &insert, |other| other.wait_for_sync().unwrap());
     other.restart().unwrap();
     other.run(INSERT);

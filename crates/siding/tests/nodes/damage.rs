@@ -17,10 +17,14 @@ const TOTALS: &str = "SELECT count(*), sum(length(value)) FROM readings";
 
 /// Changes a byte among the rows of the stopped node's largest table file.
 fn spoil(node: &Node) {
-    let files = fs::read_dir(node.data().join("rows")).unwrap().map(|entry| entry.unwrap().path());
+    let files = fs::read_dir(node.data().join("rows"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     let tables = files.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
     let has_rows = |bytes: &[u8]| bytes.windows(8).position(|window| window == b"c4ca4238");
-    let found = tables.map(|path| (fs::read(&path).unwrap(), path)).find(|(bytes, _)| has_rows(bytes).is_some());
+    let found = tables
+        .map(|path| (fs::read(&path).unwrap(), path))
+        .find(|(bytes, _)| has_rows(bytes).is_some());
     let (mut bytes, path) = found.expect("a file has the first row");
     let at = has_rows(&bytes).unwrap() + 20_000;
     bytes[at] ^= 0x55;
@@ -56,7 +60,14 @@ fn a_lone_node_is_salvaged_only_when_the_operator_says_so() {
     node.fails(TOTALS, "XX001");
     node.stop().unwrap();
 
-    assert!(Command::new(BINARY).args(["salvage", "--data"]).arg(node.data()).status().unwrap().success());
+    assert!(
+        Command::new(BINARY)
+            .args(["salvage", "--data"])
+            .arg(node.data())
+            .status()
+            .unwrap()
+            .success()
+    );
     node.restart().unwrap();
     assert!((9_900..10_000).contains(&node.number("SELECT count(*) FROM readings")));
     assert_sound(&node);
@@ -65,7 +76,10 @@ fn a_lone_node_is_salvaged_only_when_the_operator_says_so() {
 #[test]
 fn a_founder_that_has_lost_every_file_of_its_database_gets_a_new_copy() {
     let fleet = fleet();
-    let mut depot = found(&fleet, "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)");
+    let mut depot = found(
+        &fleet,
+        "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)",
+    );
     let (other, _link) = enrol(&fleet, "other", &depot, &[]);
     depot.stop().unwrap();
     for file in std::fs::read_dir(depot.data().join("rows")).unwrap() {
@@ -117,11 +131,13 @@ const KINDS: [&str; 12] = [
 ];
 
 fn files_of_kind(node: &Node, kind: &str) -> Vec<PathBuf> {
-    let files =
-        [node.data().to_owned(), node.data().join("rows")].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let files = [node.data().to_owned(), node.data().join("rows")]
+        .into_iter()
+        .flat_map(|folder| fs::read_dir(folder).unwrap());
     let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
     files.retain(|file| {
-        file.file_name().unwrap().to_str().unwrap().contains(kind) && file.metadata().is_ok_and(|it| it.len() > 0)
+        file.file_name().unwrap().to_str().unwrap().contains(kind)
+            && file.metadata().is_ok_and(|it| it.len() > 0)
     });
     files.sort();
     files
@@ -129,20 +145,35 @@ fn files_of_kind(node: &Node, kind: &str) -> Vec<PathBuf> {
 
 /// A tablet has commits in its log that no peer has, and then something happens to one of its files. `seed` chooses what.
 fn harm_a_tablet(seed: usize) {
-    const SYNCED: &str = "SELECT count(*), sum(length(value)), sum(id) FROM readings WHERE id BETWEEN 1 AND 10000";
+    const SYNCED: &str =
+        "SELECT count(*), sum(length(value)), sum(id) FROM readings WHERE id BETWEEN 1 AND 10000";
     const UNSYNCED: &str = "SELECT batch, count(*) FROM notes GROUP BY batch ORDER BY batch";
-    let (kind, harm) = (KINDS[seed / Harm::ALL.len() % KINDS.len()], Harm::ALL[seed % Harm::ALL.len()]);
+    let (kind, harm) = (
+        KINDS[seed / Harm::ALL.len() % KINDS.len()],
+        Harm::ALL[seed % Harm::ALL.len()],
+    );
     let (fleet, mut random) = (fleet(), StdRng::seed_from_u64(seed as u64));
-    let depot = found(&fleet, &format!("{LOAD} CREATE TABLE notes (batch int, n int)"));
+    let depot = found(
+        &fleet,
+        &format!("{LOAD} CREATE TABLE notes (batch int, n int)"),
+    );
     let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
     tablet.restart().unwrap();
-    (0..20).for_each(|n| tablet.run(&format!("UPDATE readings SET value = upper(value) WHERE id % 500 = {n}")));
+    (0..20).for_each(|n| {
+        tablet.run(&format!(
+            "UPDATE readings SET value = upper(value) WHERE id % 500 = {n}"
+        ))
+    });
     tablet.wait_for_sync().unwrap();
     link.cut();
     // The zeros at its end are room for what comes next.
     let log = fs::read(files_of_kind(&tablet, ".log").pop().unwrap()).unwrap();
     let synced_log_bytes = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
-    (0..5).for_each(|batch| tablet.run(&format!("INSERT INTO notes SELECT {batch}, generate_series(1, 50)")));
+    (0..5).for_each(|batch| {
+        tablet.run(&format!(
+            "INSERT INTO notes SELECT {batch}, generate_series(1, 50)"
+        ))
+    });
     let expected = [SYNCED, UNSYNCED].map(|query| (query, tablet.rows(query)));
 
     let is_running = random.random_bool(0.3);
@@ -151,34 +182,69 @@ fn harm_a_tablet(seed: usize) {
         true => tablet.kill(),
         false => tablet.stop().unwrap(),
     }
-    let path = files_of_kind(&tablet, kind).choose(&mut random).unwrap().clone();
-    let at =
-        random.random_range(0..if kind == ".log" { synced_log_bytes - 4096 } else { path.metadata().unwrap().len() });
-    eprintln!("seed {seed}: {harm:?} at {at} of {}, running: {is_running}", path.display());
+    let path = files_of_kind(&tablet, kind)
+        .choose(&mut random)
+        .unwrap()
+        .clone();
+    let at = random.random_range(
+        0..if kind == ".log" {
+            synced_log_bytes - 4096
+        } else {
+            path.metadata().unwrap().len()
+        },
+    );
+    eprintln!(
+        "seed {seed}: {harm:?} at {at} of {}, running: {is_running}",
+        path.display()
+    );
     harm.befall(&path, at, &mut random).unwrap();
     if is_running {
         tablet.stop().unwrap();
     }
-    let loses_the_log = kind == ".log" && !is_running && matches!(harm, Harm::Truncate | Harm::Delete);
+    let loses_the_log =
+        kind == ".log" && !is_running && matches!(harm, Harm::Truncate | Harm::Delete);
 
     tablet.respawn().unwrap();
     let is_answering = |error: postgres::Error| error.code().is_some();
     wait_until(|| tablet.connect().map_or_else(is_answering, |_| true));
     let has_right_answer = |(query, rows): &(&str, Vec<String>)| {
-        tablet.try_rows(query).inspect(|found| assert_eq!(found, rows, "seed {seed}: {query}")).is_ok()
+        tablet
+            .try_rows(query)
+            .inspect(|found| assert_eq!(found, rows, "seed {seed}: {query}"))
+            .is_ok()
     };
-    expected.iter().for_each(|query| _ = has_right_answer(query));
+    expected
+        .iter()
+        .for_each(|query| _ = has_right_answer(query));
     link.heal();
-    let is_mended = || tablet.try_rows("SELECT count(*) FROM siding.check()").is_ok();
-    wait_until(|| is_mended() && tablet.try_rows("SELECT siding.wait_for_sync('1 s')").is_ok_and(|rows| rows == ["t"]));
-    assert!(expected[..2 - usize::from(loses_the_log)].iter().all(has_right_answer), "seed {seed}");
+    let is_mended = || {
+        tablet
+            .try_rows("SELECT count(*) FROM siding.check()")
+            .is_ok()
+    };
+    wait_until(|| {
+        is_mended()
+            && tablet
+                .try_rows("SELECT siding.wait_for_sync('1 s')")
+                .is_ok_and(|rows| rows == ["t"])
+    });
+    assert!(
+        expected[..2 - usize::from(loses_the_log)]
+            .iter()
+            .all(has_right_answer),
+        "seed {seed}"
+    );
     assert_identical(&[&depot, &tablet], &[SYNCED, UNSYNCED]);
 }
 
 /// `SIDING_SEEDS=0..500` tries every harm to every kind, at many places in the files.
 #[test]
 fn whatever_befalls_one_file_the_node_gives_no_wrong_answer_and_mends_itself() {
-    let seeds: Vec<usize> = match std::env::var("SIDING_SEEDS").ok().as_ref().and_then(|range| range.split_once("..")) {
+    let seeds: Vec<usize> = match std::env::var("SIDING_SEEDS")
+        .ok()
+        .as_ref()
+        .and_then(|range| range.split_once(".."))
+    {
         Some((first, end)) => (first.parse().unwrap()..end.parse().unwrap()).collect(),
         // Every harm to the first four kinds, and one to each of the others.
         None => (0..16).chain([16, 21, 26, 28, 32, 39, 40, 46]).collect(),

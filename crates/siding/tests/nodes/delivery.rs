@@ -6,7 +6,8 @@ use postgres::fallible_iterator::FallibleIterator;
 
 use crate::support::*;
 
-const UNSYNCED: &str = "SELECT on_no_peer, on_no_depot, siding.reached_depot() FROM siding.unsynced";
+const UNSYNCED: &str =
+    "SELECT on_no_peer, on_no_depot, siding.reached_depot() FROM siding.unsynced";
 
 #[test]
 fn commits_are_counted_until_a_peer_and_then_a_depot_has_them() {
@@ -24,7 +25,8 @@ fn commits_are_counted_until_a_peer_and_then_a_depot_has_them() {
     tablet.run("BEGIN; INSERT INTO parts (name) VALUES ('clip'); UPDATE defects SET note = 'x' WHERE id < 0; COMMIT");
     tablet.run("BEGIN; INSERT INTO parts (name) VALUES ('never'); ROLLBACK; CREATE TEMP TABLE t AS SELECT 1");
     tablet.run("UPDATE defects SET severity = 1 WHERE id = (SELECT min(id) FROM defects)");
-    let reached = format!("SELECT siding.reached_depot({early}), siding.reached_depot({early} + 1)");
+    let reached =
+        format!("SELECT siding.reached_depot({early}), siding.reached_depot({early} + 1)");
     tablet.expect(UNSYNCED, &["3|3|f"]);
     tablet.expect(&reached, &["t|f"]);
     tablet.restart().unwrap();
@@ -71,10 +73,19 @@ fn a_listener_hears_of_the_tables_that_a_merge_changed_and_of_no_others() {
         depot.run(sql);
         tablet.wait_for_sync().unwrap();
         depot.run("INSERT INTO yard.\"Last\" VALUES (1)");
-        let expected = BTreeSet::from_iter(tables.iter().chain(&["yard.\"Last\""]).map(ToString::to_string));
+        let expected = BTreeSet::from_iter(
+            tables
+                .iter()
+                .chain(&["yard.\"Last\""])
+                .map(ToString::to_string),
+        );
         let mut heard = BTreeSet::new();
         while !heard.is_superset(&expected) {
-            let sent = listener.notifications().timeout_iter(PATIENCE).next().unwrap();
+            let sent = listener
+                .notifications()
+                .timeout_iter(PATIENCE)
+                .next()
+                .unwrap();
             heard.insert(sent.expect("a notification comes").payload().to_owned());
         }
         assert_eq!(heard, expected);
@@ -82,8 +93,17 @@ fn a_listener_hears_of_the_tables_that_a_merge_changed_and_of_no_others() {
 
     tablet.run("INSERT INTO parts (name) VALUES ('local')");
     tablet.wait_for_sync().unwrap();
-    hears("INSERT INTO defects (id, region) VALUES (1, 1)", &["defects"]);
-    hears("INSERT INTO readings (defect) SELECT 1 FROM generate_series(1, 5000)", &["readings"]);
-    hears("INSERT INTO defects (id, region) VALUES (2, 2); DELETE FROM parts", &["parts"]);
+    hears(
+        "INSERT INTO defects (id, region) VALUES (1, 1)",
+        &["defects"],
+    );
+    hears(
+        "INSERT INTO readings (defect) SELECT 1 FROM generate_series(1, 5000)",
+        &["readings"],
+    );
+    hears(
+        "INSERT INTO defects (id, region) VALUES (2, 2); DELETE FROM parts",
+        &["parts"],
+    );
     hears("UPDATE defects SET region = 2", &["defects", "readings"]);
 }

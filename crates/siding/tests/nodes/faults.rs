@@ -20,5 +20,8 @@ fn every_promise_holds_while_nodes_fail() {
     };
     let verdict = run(&options, options.seed).unwrap();
     assert!(verdict.is_clean(), "{verdict}");
-    assert!(verdict.count("commits") > 20 && verdict.count("reads") > 20, "too little was checked\n{verdict}");
+    assert!(
+        verdict.count("commits") > 20 && verdict.count("reads") > 20,
+        "too little was checked\n{verdict}"
+    );
 }

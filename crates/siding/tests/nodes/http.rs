@@ -10,9 +10,16 @@ pub fn get(address: SocketAddr, path: &str) -> String {
 
 /// Each of `headers` ends with its line break.
 pub fn request(address: SocketAddr, method: &str, path: &str, headers: &str, body: &str) -> String {
-    let Ok(mut stream) = TcpStream::connect(address) else { return String::new() };
-    let head = format!("{method} {path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {}\r\n{headers}", body.len());
-    stream.write_all(format!("{head}\r\n{body}").as_bytes()).unwrap();
+    let Ok(mut stream) = TcpStream::connect(address) else {
+        return String::new();
+    };
+    let head = format!(
+        "{method} {path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {}\r\n{headers}",
+        body.len()
+    );
+    stream
+        .write_all(format!("{head}\r\n{body}").as_bytes())
+        .unwrap();
     let (mut stream, mut answer) = (BufReader::new(stream), String::new());
     while stream.read_line(&mut answer).unwrap() > "\r\n".len() {}
     let length = header(&answer, "content-length").map_or(0, |length| length.parse().unwrap());
@@ -21,8 +28,14 @@ pub fn request(address: SocketAddr, method: &str, path: &str, headers: &str, bod
 }
 
 pub fn header<'a>(answer: &'a str, name: &str) -> Option<&'a str> {
-    let headers = answer.lines().take_while(|line| !line.is_empty()).filter_map(|line| line.split_once(':'));
-    headers.into_iter().find(|(found, _)| found.eq_ignore_ascii_case(name)).map(|(_, value)| value.trim())
+    let headers = answer
+        .lines()
+        .take_while(|line| !line.is_empty())
+        .filter_map(|line| line.split_once(':'));
+    headers
+        .into_iter()
+        .find(|(found, _)| found.eq_ignore_ascii_case(name))
+        .map(|(_, value)| value.trim())
 }
 
 pub fn body(answer: &str) -> &str {

@@ -36,23 +36,41 @@ impl Move {
     fn start(sql: &str) -> Self {
         let (postgres, fleet) = (Postgres::start(&["fsync=off"]).unwrap(), fleet());
         postgres.run(sql);
-        Self { postgres, depot: fleet.node("depot").start().unwrap(), fleet }
+        Self {
+            postgres,
+            depot: fleet.node("depot").start().unwrap(),
+            fleet,
+        }
     }
 
     fn import(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(["import", "--from", &self.postgres.url(), "--to", &self.depot.url()]).args(arguments);
+        command
+            .args([
+                "import",
+                "--from",
+                &self.postgres.url(),
+                "--to",
+                &self.depot.url(),
+            ])
+            .args(arguments);
         command
     }
 
     #[track_caller]
     fn assert_same(&self, query: &str) {
-        assert!(self.depot.rows(query) == self.postgres.rows(query), "{query}");
+        assert!(
+            self.depot.rows(query) == self.postgres.rows(query),
+            "{query}"
+        );
     }
 
     #[track_caller]
     fn assert_untouched(&self) {
-        self.depot.expect("SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace", &[]);
+        self.depot.expect(
+            "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace",
+            &[],
+        );
     }
 }
 
@@ -65,12 +83,21 @@ impl Sql for Postgres {
 #[test]
 fn rows_sequences_and_scopes_arrive_and_no_trigger_fires_on_the_way() {
     let site = Move::start(RAIL);
-    let scopes = ["--scope", "region", "--scope-parent", "readings.defect", "--scope-children"];
+    let scopes = [
+        "--scope",
+        "region",
+        "--scope-parent",
+        "readings.defect",
+        "--scope-children",
+    ];
     assert_says(
         &succeeds(site.import(&scopes[..4]).arg("--dry-run")),
         "\"The Yard\".photos: they refer to tables with a scope",
     );
-    assert_says(&succeeds(site.import(&scopes).arg("--dry-run")), "To copy: 4 tables with about 72001 rows");
+    assert_says(
+        &succeeds(site.import(&scopes).arg("--dry-run")),
+        "To copy: 4 tables with about 72001 rows",
+    );
     site.assert_untouched();
     let printed = succeeds(&mut site.import(&scopes));
     assert_says(&printed, "Imported 4 tables with 72001 rows");
@@ -86,8 +113,14 @@ fn rows_sequences_and_scopes_arrive_and_no_trigger_fires_on_the_way() {
     let (tablet, _link) = enrol(&site.fleet, "tablet", &site.depot, &["1"]);
     let counts = "SELECT count(DISTINCT d.id), count(r.id), count(picture) FROM defects d
                   FULL JOIN readings r ON defect = d.id FULL JOIN \"The Yard\".photos ON \"Reading\" = r.id";
-    assert_eq!(tablet.rows(counts), site.postgres.rows(&format!("{counts} WHERE region = 1")));
-    assert_says(&refuses(&mut site.import(&[])), "already exists on the node, and nothing was changed");
+    assert_eq!(
+        tablet.rows(counts),
+        site.postgres.rows(&format!("{counts} WHERE region = 1"))
+    );
+    assert_says(
+        &refuses(&mut site.import(&[])),
+        "already exists on the node, and nothing was changed",
+    );
 }
 
 #[test]
@@ -98,17 +131,26 @@ fn a_database_that_is_in_use_is_copied_as_of_one_moment() {
         scope.spawn(|| {
             let mut client = site.postgres.connect().unwrap();
             while !is_done.load(std::sync::atomic::Ordering::Relaxed) {
-                client.batch_execute("INSERT INTO readings (defect) VALUES (1 + floor(random() * 60000))").unwrap();
+                client
+                    .batch_execute(
+                        "INSERT INTO readings (defect) VALUES (1 + floor(random() * 60000))",
+                    )
+                    .unwrap();
             }
         });
-        site.postgres.eventually("SELECT count(*) > 6000 FROM readings", &["t"]);
+        site.postgres
+            .eventually("SELECT count(*) > 6000 FROM readings", &["t"]);
         let (is_success, printed) = outcome(&mut site.import(&["--jobs", "1"]));
         is_done.store(true, std::sync::atomic::Ordering::Relaxed);
         assert!(is_success, "{printed}");
     });
-    let counts = "SELECT sum(total) = (SELECT count(*) FROM readings), sum(total) > 6000 FROM defects";
+    let counts =
+        "SELECT sum(total) = (SELECT count(*) FROM readings), sum(total) > 6000 FROM defects";
     site.depot.expect(counts, &["t|t"]);
-    site.depot.expect("SELECT nextval('readings_id_seq') > (SELECT max(id) FROM readings)", &["t"]);
+    site.depot.expect(
+        "SELECT nextval('readings_id_seq') > (SELECT max(id) FROM readings)",
+        &["t"],
+    );
 }
 
 #[test]
@@ -123,10 +165,14 @@ fn a_partitioned_table_becomes_a_plain_one() {
          INSERT INTO visits SELECT n, n % 3 FROM generate_series(1, 100) n; INSERT INTO notes TABLE visits",
     );
     let printed = succeeds(&mut site.import(&["--scope", "visits.year", "--scope-children"]));
-    assert_says(&printed, "partitioned table public.visits: it becomes one plain table");
+    assert_says(
+        &printed,
+        "partitioned table public.visits: it becomes one plain table",
+    );
     assert_says(&printed, "Imported 2 tables with 200 rows");
     site.assert_same("SELECT * FROM visits JOIN notes USING (id, year) ORDER BY id");
-    site.depot.fails("INSERT INTO visits VALUES (1, 1)", "23505");
+    site.depot
+        .fails("INSERT INTO visits VALUES (1, 1)", "23505");
 }
 
 #[test]
@@ -151,12 +197,24 @@ fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
     ] {
         assert_says(&printed, words);
     }
-    assert_says(&refuses(&mut site.import(&["--scope", "plain.region"])), "is NULL in some rows");
-    assert_says(&refuses(&mut site.import(&["--scope", "plain.nothing"])), "no column plain.nothing");
-    assert_says(&refuses(&mut site.import(&["--scope-parent", "plain.id"])), "is no foreign key");
+    assert_says(
+        &refuses(&mut site.import(&["--scope", "plain.region"])),
+        "is NULL in some rows",
+    );
+    assert_says(
+        &refuses(&mut site.import(&["--scope", "plain.nothing"])),
+        "no column plain.nothing",
+    );
+    assert_says(
+        &refuses(&mut site.import(&["--scope-parent", "plain.id"])),
+        "is no foreign key",
+    );
     site.assert_untouched();
 
-    assert_says(&succeeds(&mut site.import(&["--skip-unsupported"])), "Imported 1 tables with 1 rows");
+    assert_says(
+        &succeeds(&mut site.import(&["--skip-unsupported"])),
+        "Imported 1 tables with 1 rows",
+    );
     site.assert_same("TABLE plain");
 }
 
@@ -164,7 +222,8 @@ fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
 fn the_schema_that_the_clients_are_tested_with_dumps_the_same_after_an_import() {
     let site = Move::start(include_str!("../../../../tests/clients/schema.sql"));
     // PostgreSQL itself words this one differently once it has been through a dump.
-    site.postgres.run("ALTER TABLE routes DROP CONSTRAINT routes_kind_check");
+    site.postgres
+        .run("ALTER TABLE routes DROP CONSTRAINT routes_kind_check");
     succeeds(&mut site.import(&[]));
     let dump = |url: String| {
         let dump = succeeds(Command::new(Postgres::program("pg_dump")).args(["--no-owner", &url]));

@@ -20,36 +20,81 @@ impl Drop for Running {
 /// Connects to two depots and two tablets, by the lines that the command prints.
 fn start(folder: &Path) -> (Running, Vec<Client>) {
     let mut command = Command::new(BINARY);
-    command.args(["fleet", "--depots", "2", "--tablets", "2", "--link", "yard", "--dir"]).arg(folder);
+    command
+        .args([
+            "fleet",
+            "--depots",
+            "2",
+            "--tablets",
+            "2",
+            "--link",
+            "yard",
+            "--dir",
+        ])
+        .arg(folder);
     let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
-    let lines = BufReader::new(running.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let text = lines.take_while(|line| !line.contains("is ready")).collect::<Vec<_>>().join(" ");
-    let urls = text.split(' ').filter(|word| word.starts_with("postgresql://"));
-    (running, urls.map(|url| Client::connect(url, NoTls).unwrap()).collect())
+    let lines = BufReader::new(running.0.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let text = lines
+        .take_while(|line| !line.contains("is ready"))
+        .collect::<Vec<_>>()
+        .join(" ");
+    let urls = text
+        .split(' ')
+        .filter(|word| word.starts_with("postgresql://"));
+    (
+        running,
+        urls.map(|url| Client::connect(url, NoTls).unwrap())
+            .collect(),
+    )
 }
 
 fn is_in_sync(client: &mut Client, seconds: f64) -> bool {
-    client.query_one("SELECT siding.wait_for_sync($1 * interval '1 second')", &[&seconds]).unwrap().get(0)
+    client
+        .query_one(
+            "SELECT siding.wait_for_sync($1 * interval '1 second')",
+            &[&seconds],
+        )
+        .unwrap()
+        .get(0)
 }
 
 #[test]
 fn a_change_crosses_a_cut_and_healed_link_and_survives_a_restart_of_the_fleet() {
     let folder = tempfile::tempdir().unwrap();
     let link = |node, action| {
-        Command::new(BINARY).args(["link", node, action, "--dir"]).arg(folder.path()).output().unwrap().status.success()
+        Command::new(BINARY)
+            .args(["link", node, action, "--dir"])
+            .arg(folder.path())
+            .output()
+            .unwrap()
+            .status
+            .success()
     };
-    let count = |client: &mut Client| client.query_one("SELECT count(*) FROM t", &[]).unwrap().get::<_, i64>(0);
+    let count = |client: &mut Client| {
+        client
+            .query_one("SELECT count(*) FROM t", &[])
+            .unwrap()
+            .get::<_, i64>(0)
+    };
     let (mut running, mut clients) = start(folder.path());
     assert_eq!(clients.len(), 4);
     clients[0].batch_execute("CREATE TABLE t (n int)").unwrap();
     assert!(clients.iter_mut().all(|client| is_in_sync(client, 120.0)));
 
     assert!(link("tablet-2", "cut") && !link("tablet-3", "cut") && !link("tablet-2", "mend"));
-    clients[3].batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    clients[3]
+        .batch_execute("INSERT INTO t VALUES (1)")
+        .unwrap();
     assert!(!is_in_sync(&mut clients[3], 0.5));
     assert_eq!(count(&mut clients[1]), 0);
     assert!(link("tablet-2", "heal"));
-    assert!([3, 1, 2].into_iter().all(|node| is_in_sync(&mut clients[node], 120.0)));
+    assert!(
+        [3, 1, 2]
+            .into_iter()
+            .all(|node| is_in_sync(&mut clients[node], 120.0))
+    );
 
     rustix::process::kill_process(Pid::from_child(&running.0), Signal::TERM).unwrap();
     assert!(running.0.wait().unwrap().success());

@@ -22,7 +22,8 @@ fn meet(depot: &Node, other: &Node, link: &Link) {
 
 #[test]
 fn each_column_keeps_its_latest_write() {
-    let (depot, other, link) = apart("CREATE TABLE t AS SELECT 'old' AS a, 'old' AS b, 'old' AS c, 'old' AS d, 0 AS n");
+    let (depot, other, link) =
+        apart("CREATE TABLE t AS SELECT 'old' AS a, 'old' AS b, 'old' AS c, 'old' AS d, 0 AS n");
     other.run("UPDATE t SET c = 'first'");
     depot.run("UPDATE t SET a = 'depot', c = 'second', d = 'depot', n = n + 1");
     other.run("UPDATE t SET b = 'other', d = 'old', n = n + 1");
@@ -41,7 +42,10 @@ fn serial_keys_count_on_a_lone_node_and_do_not_collide_offline() {
         node.run("INSERT INTO t (n) SELECT generate_series(1, 5000)");
     }
     meet(&depot, &other, &link);
-    depot.expect("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c) FROM t", &["10002|10002|10002"]);
+    depot.expect(
+        "SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c) FROM t",
+        &["10002|10002|10002"],
+    );
 }
 
 #[test]
@@ -50,7 +54,10 @@ fn two_inserts_of_one_key_stay_two_rows_and_are_listed_until_one_is_changed() {
     depot.run("INSERT INTO t VALUES (1001, 'north')");
     other.run("INSERT INTO t VALUES (1001, 'south')");
     meet(&depot, &other, &link);
-    depot.expect("SELECT crew FROM t WHERE id = 1001 ORDER BY 1", &["north", "south"]);
+    depot.expect(
+        "SELECT crew FROM t WHERE id = 1001 ORDER BY 1",
+        &["north", "south"],
+    );
     depot.expect(
         "SELECT kind, constraint_name, row_data->>'crew', written_by
          FROM siding.conflicts JOIN t ON row_id = _row_id ORDER BY crew",
@@ -75,7 +82,10 @@ fn a_delete_beats_an_update_and_an_orphan_is_kept() {
     depot.expect("TABLE child", &["1"]);
     depot.expect(
         "SELECT kind, table_name, row_data FROM siding.conflicts ORDER BY 1",
-        &[r#"foreign_key|child|{"parent": 1}"#, r#"update_delete|t|{"id": 1, "note": "late"}"#],
+        &[
+            r#"foreign_key|child|{"parent": 1}"#,
+            r#"update_delete|t|{"id": 1, "note": "late"}"#,
+        ],
     );
 }
 
@@ -113,15 +123,26 @@ fn peers_wait_for_sync_and_fingerprints_tell_the_truth() {
     let (depot, other, link) = apart("CREATE TABLE t (n int)");
     other.run("INSERT INTO t SELECT generate_series(1, 100)");
     other.expect("SELECT siding.wait_for_sync(interval '0.3 s')", &["f"]);
-    assert_ne!(other.value("SELECT siding.fingerprint()"), depot.value("SELECT siding.fingerprint()"));
-    other.eventually("SELECT name, connected, in_sync, last_error IS NOT NULL FROM siding.peers", &["depot|f|f|t"]);
+    assert_ne!(
+        other.value("SELECT siding.fingerprint()"),
+        depot.value("SELECT siding.fingerprint()")
+    );
+    other.eventually(
+        "SELECT name, connected, in_sync, last_error IS NOT NULL FROM siding.peers",
+        &["depot|f|f|t"],
+    );
     let received = depot.number("SELECT rows_received FROM siding.peers");
 
     meet(&depot, &other, &link);
-    let state =
-        "SELECT name, connected, in_sync, last_synced_at IS NOT NULL, bytes_sent > 0, last_error FROM siding.peers";
+    let state = "SELECT name, connected, in_sync, last_synced_at IS NOT NULL, bytes_sent > 0, last_error FROM siding.peers";
     other.eventually(state, &["depot|t|t|t|t|"]);
     depot.eventually(state, &["other|t|t|t|t|"]);
-    other.expect("SELECT address FROM siding.peers", &[&link.address().to_string()]);
-    assert_eq!(depot.number("SELECT rows_received FROM siding.peers") - received, 100);
+    other.expect(
+        "SELECT address FROM siding.peers",
+        &[&link.address().to_string()],
+    );
+    assert_eq!(
+        depot.number("SELECT rows_received FROM siding.peers") - received,
+        100
+    );
 }

@@ -45,16 +45,22 @@ impl Run {
     }
 
     fn value(&mut self) -> Option<i32> {
-        self.random.random_ratio(5, 6).then(|| self.random.random_range(0..9))
+        self.random
+            .random_ratio(5, 6)
+            .then(|| self.random.random_range(0..9))
     }
 
     /// A statement and its effect, if the node's state allows one of the kind that was drawn.
     fn statement(&mut self, node: usize) -> Option<(String, Vec<Event>)> {
         let table = *[Table::Parents, Table::Children].choose(&mut self.random)?;
         let (values, tag) = ([(); 8].map(|()| self.value()), self.events.len());
-        let (state, random) = (State::new(&self.events, &self.known[node]), &mut self.random);
+        let (state, random) = (
+            State::new(&self.events, &self.known[node]),
+            &mut self.random,
+        );
         let (columns, row) = (state.columns(table), state.rows(table).choose(random));
-        let literal = |value: Option<i32>| value.map_or("NULL".to_owned(), |value| value.to_string());
+        let literal =
+            |value: Option<i32>| value.map_or("NULL".to_owned(), |value| value.to_string());
         Some(match random.random_range(0..100) {
             0..35 => {
                 let mut cells = Vec::from_iter(columns.iter().copied().zip(values));
@@ -66,23 +72,60 @@ impl Run {
                     state.names(table),
                     literals.join(", ")
                 );
-                let writes = cells.into_iter().map(|(column, value)| Event::Write { tag, column, value });
-                (sql, [Event::Insert { table }].into_iter().chain(writes).collect())
+                let writes =
+                    cells
+                        .into_iter()
+                        .map(|(column, value)| Event::Write { tag, column, value });
+                (
+                    sql,
+                    [Event::Insert { table }]
+                        .into_iter()
+                        .chain(writes)
+                        .collect(),
+                )
             }
             35..75 => {
-                let (tag, cells) =
-                    (row?, Vec::from_iter(columns.choose_multiple(random, 1 + tag % 2).copied().zip(values)));
-                let settings = Vec::from_iter(
-                    cells.iter().map(|(column, value)| format!("{} = {}", state.name(table, column), literal(*value))),
+                let (tag, cells) = (
+                    row?,
+                    Vec::from_iter(
+                        columns
+                            .choose_multiple(random, 1 + tag % 2)
+                            .copied()
+                            .zip(values),
+                    ),
                 );
-                let changed = cells.into_iter().filter(|(column, value)| state.value(tag, column) != *value);
+                let settings = Vec::from_iter(cells.iter().map(|(column, value)| {
+                    format!("{} = {}", state.name(table, column), literal(*value))
+                }));
+                let changed = cells
+                    .into_iter()
+                    .filter(|(column, value)| state.value(tag, column) != *value);
                 let writes = changed.map(|(column, value)| Event::Write { tag, column, value });
-                (format!("UPDATE {table} SET {} WHERE tag = {tag}", settings.join(", ")), writes.collect())
+                (
+                    format!(
+                        "UPDATE {table} SET {} WHERE tag = {tag}",
+                        settings.join(", ")
+                    ),
+                    writes.collect(),
+                )
             }
-            75..85 => (format!("DELETE FROM {table} WHERE tag = {}", row?), state.delete(row?)),
-            85 => ("TRUNCATE children".into(), state.rows(Table::Children).flat_map(|tag| state.delete(tag)).collect()),
+            75..85 => (
+                format!("DELETE FROM {table} WHERE tag = {}", row?),
+                state.delete(row?),
+            ),
+            85 => (
+                "TRUNCATE children".into(),
+                state
+                    .rows(Table::Children)
+                    .flat_map(|tag| state.delete(tag))
+                    .collect(),
+            ),
             86..91 => {
-                let tag = state.conflicts().into_iter().map(|conflict| conflict.tag).choose(random)?;
+                let tag = state
+                    .conflicts()
+                    .into_iter()
+                    .map(|conflict| conflict.tag)
+                    .choose(random)?;
                 let (id, _) = self.row_ids.iter().find(|(_, known)| **known == tag)?;
                 (format!("SELECT siding.dismiss('{id}')"), state.dismiss(tag))
             }
@@ -91,7 +134,9 @@ impl Run {
     }
 
     fn write(&mut self, node: usize) {
-        let Some((sql, effect)) = self.statement(node) else { return };
+        let Some((sql, effect)) = self.statement(node) else {
+            return;
+        };
         // Between nodes, "later" is by the clock, in milliseconds.
         if std::mem::replace(&mut self.last_writer, node) != node {
             std::thread::sleep(Duration::from_millis(3));
@@ -100,13 +145,26 @@ impl Run {
         self.events.extend(effect);
         self.known[node].extend(first..self.events.len());
         let should_succeed = self.state(node).violations().is_subset(&before);
-        self.history.push(format!("{}: {sql}{}", NODES[node], if should_succeed { "" } else { " -- fails" }));
+        self.history.push(format!(
+            "{}: {sql}{}",
+            NODES[node],
+            if should_succeed { "" } else { " -- fails" }
+        ));
         if should_succeed {
             let answer = self.sessions[node].rows(&sql);
-            self.row_ids.extend(sql.starts_with("INSERT").then(|| (answer.concat(), first)));
+            self.row_ids
+                .extend(sql.starts_with("INSERT").then(|| (answer.concat(), first)));
         } else {
-            let error = self.sessions[node].send(&sql).err().unwrap_or_else(|| panic!("{sql} should have failed"));
-            assert!(error.code().is_some_and(|code| code.code().starts_with("23")), "{sql}: {error:?}");
+            let error = self.sessions[node]
+                .send(&sql)
+                .err()
+                .unwrap_or_else(|| panic!("{sql} should have failed"));
+            assert!(
+                error
+                    .code()
+                    .is_some_and(|code| code.code().starts_with("23")),
+                "{sql}: {error:?}"
+            );
             self.events.truncate(first);
             self.known[node].retain(|event| *event < first);
         }
@@ -114,8 +172,13 @@ impl Run {
 
     fn sync(&mut self, nodes: &[usize]) {
         self.history.push(format!("sync {nodes:?}"));
-        self.yard.sync(&Vec::from_iter(nodes.iter().map(|node| NODES[*node])));
-        let all: Knowledge = nodes.iter().chain([&0]).flat_map(|node| self.known[*node].clone()).collect();
+        self.yard
+            .sync(&Vec::from_iter(nodes.iter().map(|node| NODES[*node])));
+        let all: Knowledge = nodes
+            .iter()
+            .chain([&0])
+            .flat_map(|node| self.known[*node].clone())
+            .collect();
         for &node in nodes.iter().chain([&0]) {
             self.known[node] = all.clone();
             self.compare(node);
@@ -128,15 +191,25 @@ impl Run {
         for table in [Table::Parents, Table::Children] {
             let columns = state.columns(table);
             let rows = state.rows(table).map(|tag| {
-                columns.iter().fold(tag.to_string(), |row, column| row + "|" + &show(state.value(tag, column)))
+                columns.iter().fold(tag.to_string(), |row, column| {
+                    row + "|" + &show(state.value(tag, column))
+                })
             });
             assert_eq!(
-                session.rows(&format!("SELECT tag, {} FROM {table} ORDER BY tag", state.names(table))),
+                session.rows(&format!(
+                    "SELECT tag, {} FROM {table} ORDER BY tag",
+                    state.names(table)
+                )),
                 Vec::from_iter(rows)
             );
-            for (column, value) in ["id", "a", "b"].into_iter().zip([self.events.len() as i32 % 9; 3]) {
-                let found =
-                    state.rows(table).filter(|tag| state.value(*tag, column) == Some(value)).map(|tag| tag.to_string());
+            for (column, value) in ["id", "a", "b"]
+                .into_iter()
+                .zip([self.events.len() as i32 % 9; 3])
+            {
+                let found = state
+                    .rows(table)
+                    .filter(|tag| state.value(*tag, column) == Some(value))
+                    .map(|tag| tag.to_string());
                 assert_eq!(
                     session.rows(&format!(
                         "SELECT tag FROM {table} WHERE {} = {value} ORDER BY tag",
@@ -147,17 +220,30 @@ impl Run {
             }
         }
         if state.has(Rule::View) {
-            let values = state.rows(Table::Parents).filter_map(|tag| Some((tag, state.value(tag, "b")?)));
-            let shown = values.filter(|(_, b)| *b > 0).map(|(tag, b)| format!("{tag}|{b}"));
-            assert_eq!(session.rows("SELECT * FROM shown ORDER BY tag"), Vec::from_iter(shown));
+            let values = state
+                .rows(Table::Parents)
+                .filter_map(|tag| Some((tag, state.value(tag, "b")?)));
+            let shown = values
+                .filter(|(_, b)| *b > 0)
+                .map(|(tag, b)| format!("{tag}|{b}"));
+            assert_eq!(
+                session.rows("SELECT * FROM shown ORDER BY tag"),
+                Vec::from_iter(shown)
+            );
         }
         let mut listed = session.rows("SELECT row_id, kind, constraint_name FROM siding.conflicts");
         listed.iter_mut().for_each(|entry| {
-            *entry = entry.split_once('|').map(|(id, rest)| format!("{}|{rest}", self.row_ids[id])).unwrap()
+            *entry = entry
+                .split_once('|')
+                .map(|(id, rest)| format!("{}|{rest}", self.row_ids[id]))
+                .unwrap()
         });
         listed.sort();
-        let expected: BTreeSet<_> =
-            state.conflicts().iter().map(|it| format!("{}|{}|{}", it.tag, it.kind, it.constraint)).collect();
+        let expected: BTreeSet<_> = state
+            .conflicts()
+            .iter()
+            .map(|it| format!("{}|{}|{}", it.tag, it.kind, it.constraint))
+            .collect();
         assert_eq!(listed, Vec::from_iter(expected), "on {}", NODES[node]);
     }
 }
@@ -177,8 +263,16 @@ fn run(seed: u64) {
     let sessions = Vec::from_iter(NODES.iter().map(|name| session(&yard.nodes[name])));
     let (events, known, row_ids, last_writer) = Default::default();
     let history = vec![format!("seed {seed}")];
-    let mut run =
-        Run { random: StdRng::seed_from_u64(seed), yard, sessions, events, known, row_ids, last_writer, history };
+    let mut run = Run {
+        random: StdRng::seed_from_u64(seed),
+        yard,
+        sessions,
+        events,
+        known,
+        row_ids,
+        last_writer,
+        history,
+    };
     for _ in 0..STEPS {
         let node = run.random.random_range(0..NODES.len());
         match run.random.random_range(0..20) {
@@ -198,7 +292,11 @@ fn for_each_seed(usual: &str, run: fn(u64)) {
     let seeds = std::env::var("SIDING_MODEL_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
     for seeds in Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).chunks(4) {
-        std::thread::scope(|scope| seeds.iter().for_each(|seed| drop(scope.spawn(|| run(*seed)))));
+        std::thread::scope(|scope| {
+            seeds
+                .iter()
+                .for_each(|seed| drop(scope.spawn(|| run(*seed))))
+        });
     }
 }
 

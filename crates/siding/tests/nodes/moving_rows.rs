@@ -13,7 +13,10 @@ fn two_regions() -> (Node, [(Node, Link); 2]) {
     depot.run(
         "INSERT INTO defects (region, note) VALUES (1, 'crack'); INSERT INTO readings (defect, value) VALUES (1, 10)",
     );
-    let tablets = [enrol(&fleet, "old", &depot, &["1"]), enrol(&fleet, "new", &depot, &["2"])];
+    let tablets = [
+        enrol(&fleet, "old", &depot, &["1"]),
+        enrol(&fleet, "new", &depot, &["2"]),
+    ];
     (depot, tablets)
 }
 
@@ -37,7 +40,10 @@ fn edits_and_children_made_offline_in_the_old_scope_follow_the_row() {
         node.expect(ROWS, &["2|wider|11", "2|wider|12"]);
         node.expect("TABLE siding.conflicts", &[]);
     }
-    old.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+    old.expect(
+        "SELECT id FROM defects UNION ALL SELECT id FROM readings",
+        &[],
+    );
     old.expect("TABLE siding.conflicts", &[]);
 }
 
@@ -67,7 +73,10 @@ fn a_delete_made_offline_beats_a_move() {
     link.heal();
     sync(&[&old, &new]);
     for node in [&depot, &old, &new] {
-        node.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+        node.expect(
+            "SELECT id FROM defects UNION ALL SELECT id FROM readings",
+            &[],
+        );
     }
 }
 
@@ -85,15 +94,22 @@ fn two_moves_of_one_row_end_in_the_later_one() {
     depot.expect(ROWS, &["3|crack|10"]);
     assert_identical(&[&depot, &other], &["TABLE defects", "TABLE readings"]);
     for tablet in [&old, &new] {
-        tablet.expect("SELECT id FROM defects UNION ALL SELECT id FROM readings", &[]);
+        tablet.expect(
+            "SELECT id FROM defects UNION ALL SELECT id FROM readings",
+            &[],
+        );
     }
 }
 
 #[test]
 fn a_depot_that_is_lost_with_half_of_its_forwarding_holds_nobody_back() {
-    const ROWS: &str = "SELECT region, note, value FROM defects JOIN readings ON defect = defects.id";
+    const ROWS: &str =
+        "SELECT region, note, value FROM defects JOIN readings ON defect = defects.id";
     let fleet = fleet();
-    let depot = found(&fleet, &format!("{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'found')"));
+    let depot = found(
+        &fleet,
+        &format!("{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'found')"),
+    );
     let (mut relay, upstream) = enrol(&fleet, "relay", &depot, &[]);
     let (tablet, link) = enrol(&fleet, "tablet", &relay, &["1"]);
     link.cut();
@@ -111,7 +127,9 @@ fn a_depot_that_is_lost_with_half_of_its_forwarding_holds_nobody_back() {
     upstream.heal();
     relay.restart().unwrap();
     depot.eventually(ROWS, &["2|late|7"]);
-    [&tablet, &relay].into_iter().for_each(|node| node.wait_for_sync().unwrap());
+    [&tablet, &relay]
+        .into_iter()
+        .for_each(|node| node.wait_for_sync().unwrap());
     assert_identical(&[&depot, &relay], &[ROWS]);
     depot.expect("SELECT kind FROM siding.conflicts", &[]);
 }

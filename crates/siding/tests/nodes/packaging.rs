@@ -11,22 +11,59 @@ use crate::support::*;
 #[test]
 fn the_packages_unit_starts_its_binary_with_its_settings() {
     let (folder, port) = (tempfile::tempdir().unwrap(), Port::claim().unwrap());
-    let mut package = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package"));
-    succeeds(package.arg(BINARY).arg(folder.path()).env("DPKG_DEB_COMPRESSOR_TYPE", "none"));
-    let (package, root) = (fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path(), folder.path().join("root"));
-    assert_says(&succeeds(Command::new("dpkg-deb").arg("--info").arg(&package)), "Depends: adduser, libc6");
-    assert_says(&succeeds(Command::new("dpkg-deb").arg("--contents").arg(&package)), "-rw------- root/root");
-    succeeds(Command::new("dpkg-deb").arg("--extract").args([&package, &root]));
+    let mut package =
+        Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package"));
+    succeeds(
+        package
+            .arg(BINARY)
+            .arg(folder.path())
+            .env("DPKG_DEB_COMPRESSOR_TYPE", "none"),
+    );
+    let (package, root) = (
+        fs::read_dir(&folder)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path(),
+        folder.path().join("root"),
+    );
+    assert_says(
+        &succeeds(Command::new("dpkg-deb").arg("--info").arg(&package)),
+        "Depends: adduser, libc6",
+    );
+    assert_says(
+        &succeeds(Command::new("dpkg-deb").arg("--contents").arg(&package)),
+        "-rw------- root/root",
+    );
+    succeeds(
+        Command::new("dpkg-deb")
+            .arg("--extract")
+            .args([&package, &root]),
+    );
 
     let unit = fs::read_to_string(root.join("lib/systemd/system/siding.service")).unwrap();
-    let start = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-    let mut words = start.split(' ').map(|word| word.strip_prefix('/').map_or(word.into(), |path| root.join(path)));
+    let start = unit
+        .lines()
+        .find_map(|line| line.strip_prefix("ExecStart="))
+        .unwrap();
+    let mut words = start.split(' ').map(|word| {
+        word.strip_prefix('/')
+            .map_or(word.into(), |path| root.join(path))
+    });
     let data = root.join("var/lib/siding");
     let mut node = Command::new(words.next().unwrap());
-    node.args(words).env("SIDING_DATA", &data).env("SIDING_LISTEN", port.address().to_string());
-    let mut node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    let is_ready =
-        wait_until("it is ready", PATIENCE, || Ok(outcome(&mut siding("status", &data)).1.contains("is ready")));
+    node.args(words)
+        .env("SIDING_DATA", &data)
+        .env("SIDING_LISTEN", port.address().to_string());
+    let mut node = node
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let is_ready = wait_until("it is ready", PATIENCE, || {
+        Ok(outcome(&mut siding("status", &data)).1.contains("is ready"))
+    });
     node.kill().and_then(|()| node.wait()).unwrap();
     is_ready.unwrap();
 }
@@ -34,15 +71,29 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
 #[test]
 fn every_command_and_option_has_help() {
     let overview = succeeds(Command::new(BINARY).arg("--help"));
-    let commands = overview.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
-    let commands =
-        Vec::from_iter(commands.filter_map(|line| line.split_whitespace().next()).filter(|it| *it != "help"));
+    let commands = overview
+        .lines()
+        .skip_while(|line| *line != "Commands:")
+        .skip(1)
+        .take_while(|line| !line.is_empty());
+    let commands = Vec::from_iter(
+        commands
+            .filter_map(|line| line.split_whitespace().next())
+            .filter(|it| *it != "help"),
+    );
     assert!(commands.contains(&"restore"), "{overview}");
     for command in commands {
         let help = succeeds(Command::new(BINARY).args([command, "--help"]));
         let lines = Vec::from_iter(help.lines().map(str::trim));
-        for (line, next) in lines.iter().zip(&lines[1..]).filter(|(line, _)| line.starts_with("--")) {
-            assert!(line.contains("  ") || next.starts_with(char::is_uppercase), "siding {command} {line}");
+        for (line, next) in lines
+            .iter()
+            .zip(&lines[1..])
+            .filter(|(line, _)| line.starts_with("--"))
+        {
+            assert!(
+                line.contains("  ") || next.starts_with(char::is_uppercase),
+                "siding {command} {line}"
+            );
         }
     }
 }

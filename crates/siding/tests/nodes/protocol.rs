@@ -48,23 +48,46 @@ fn parameters_results_and_copy_work_in_binary_and_in_text() {
     let node = found(&fleet(), TABLE);
     let mut client = node.connect().unwrap();
     let long = "é".repeat(3_000_000);
-    let row = client.query_one("INSERT INTO t VALUES ($1, $2) RETURNING id + 1, name", &[&1, &long]).unwrap();
-    assert_eq!((row.get::<_, i32>(0), row.get::<_, &str>(1)), (2, long.as_str()));
+    let row = client
+        .query_one(
+            "INSERT INTO t VALUES ($1, $2) RETURNING id + 1, name",
+            &[&1, &long],
+        )
+        .unwrap();
+    assert_eq!(
+        (row.get::<_, i32>(0), row.get::<_, &str>(1)),
+        (2, long.as_str())
+    );
     client.execute("DELETE FROM t", &[]).unwrap();
 
     let mut text = client.copy_in("COPY t FROM STDIN").unwrap();
     text.write_all(b"1\ta\\tb\n2\t\\N\n").unwrap();
     assert_eq!(text.finish().unwrap(), 2);
     let types = [Type::INT4, Type::TEXT];
-    let mut binary = BinaryCopyInWriter::new(client.copy_in("COPY t FROM STDIN (FORMAT binary)").unwrap(), &types);
+    let mut binary = BinaryCopyInWriter::new(
+        client.copy_in("COPY t FROM STDIN (FORMAT binary)").unwrap(),
+        &types,
+    );
     binary.write(&[&3, &"c"]).unwrap();
     assert_eq!(binary.finish().unwrap(), 1);
 
     let mut copied = String::new();
-    client.copy_out("COPY t TO STDOUT").unwrap().read_to_string(&mut copied).unwrap();
+    client
+        .copy_out("COPY t TO STDOUT")
+        .unwrap()
+        .read_to_string(&mut copied)
+        .unwrap();
     assert_eq!(copied, "1\ta\\tb\n2\t\\N\n3\tc\n");
-    let rows = BinaryCopyOutIter::new(client.copy_out("COPY t TO STDOUT (FORMAT binary)").unwrap(), &types);
-    assert_eq!(rows.map(|row| Ok(row.get::<i32>(0))).collect::<Vec<_>>().unwrap(), [1, 2, 3]);
+    let rows = BinaryCopyOutIter::new(
+        client.copy_out("COPY t TO STDOUT (FORMAT binary)").unwrap(),
+        &types,
+    );
+    assert_eq!(
+        rows.map(|row| Ok(row.get::<i32>(0)))
+            .collect::<Vec<_>>()
+            .unwrap(),
+        [1, 2, 3]
+    );
 }
 
 #[test]
@@ -78,8 +101,14 @@ fn a_copy_that_fails_or_is_cut_off_stores_nothing() {
         client.send(last_tag, last_body);
         client.answers()
     };
-    assert_eq!(copy(b"1\ta\n", b'f', b"changed my mind\0"), "G ERROR:57014 Z:I");
-    assert_eq!(copy(b"1\ta\nnot a number\tb\n", b'c', b""), "G ERROR:22P02 Z:I");
+    assert_eq!(
+        copy(b"1\ta\n", b'f', b"changed my mind\0"),
+        "G ERROR:57014 Z:I"
+    );
+    assert_eq!(
+        copy(b"1\ta\nnot a number\tb\n", b'c', b""),
+        "G ERROR:22P02 Z:I"
+    );
     assert_eq!(copy(b"1\ta\n", b'Q', b"SELECT 1\0"), "G FATAL:08P01 closed");
     node.expect("SELECT count(*) FROM t", &["0"]);
 }
@@ -101,14 +130,23 @@ fn a_malformed_message_gets_an_error_and_fails_the_transaction() {
     assert_eq!(client.answers(), "ERROR:08P01 Z:I");
     client.query("SELEC 1");
     assert_eq!(client.answers(), "ERROR:42601 Z:I");
-    client.query(&format!("SELECT {}1{}", "(SELECT ".repeat(50_000), ")".repeat(50_000)));
+    client.query(&format!(
+        "SELECT {}1{}",
+        "(SELECT ".repeat(50_000),
+        ")".repeat(50_000)
+    ));
     assert!(client.answers().starts_with("ERROR:"));
 }
 
 #[test]
 fn a_message_that_cannot_be_framed_ends_the_connection() {
     let node = found(&fleet(), TABLE);
-    for bytes in [&b"?\0\0\0\x04"[..], b"Q\0\0\0\x03", b"Q\x7f\xff\xff\xff", b"Q\xff\xff\xff\xff"] {
+    for bytes in [
+        &b"?\0\0\0\x04"[..],
+        b"Q\0\0\0\x03",
+        b"Q\x7f\xff\xff\xff",
+        b"Q\xff\xff\xff\xff",
+    ] {
         let mut client = RawClient::log_in(&node);
         client.send_bytes(bytes);
         assert_eq!(client.answers(), "FATAL:08P01 closed");
@@ -128,7 +166,10 @@ fn a_newer_client_is_told_which_version_it_gets() {
     let node = found(&fleet(), TABLE);
     let mut client = RawClient::connect(&node);
     client.send_opening(b"\0\x03\0\x02user\0siding\0_pq_.new\0on\0\0");
-    assert_eq!(client.receive(), Some((b'v', b"\0\x03\0\0\0\0\0\x01_pq_.new\0".to_vec())));
+    assert_eq!(
+        client.receive(),
+        Some((b'v', b"\0\x03\0\0\0\0\0\x01_pq_.new\0".to_vec()))
+    );
     assert_eq!(client.receive_summary(), "R");
 }
 
@@ -157,7 +198,10 @@ fn damaged_messages_never_panic_the_node() {
         }
         client.send(b'S', b"");
         let answers = client.answers();
-        assert!(answers.ends_with("Z:I") && !answers.contains("XX000"), "{answers}");
+        assert!(
+            answers.ends_with("Z:I") && !answers.contains("XX000"),
+            "{answers}"
+        );
     }
     assert!(!node.log().contains("this is a bug"), "{}", node.log());
 }
@@ -176,7 +220,10 @@ fn only_the_right_key_cancels_a_statement() {
     assert_eq!(client.answers(), "T D: C Z:I");
 
     client.query("SELECT pg_sleep(1000)");
-    node.eventually("SELECT state FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(1000)'", &["active"]);
+    node.eventually(
+        "SELECT state FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(1000)'",
+        &["active"],
+    );
     cancel(&client.cancel_key);
     assert!(client.answers().ends_with("ERROR:57014 Z:I"));
 }
@@ -187,7 +234,10 @@ fn a_cancel_request_between_two_statements_stops_a_pipeline_but_not_what_follows
     for (flushes, ending) in [(false, "ERROR:57014 Z:I"), (true, "D:2 C Z:I")] {
         let mut client = RawClient::log_in(&node);
         client.execute("SELECT pg_advisory_xact_lock(1)", 0);
-        node.eventually("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'", &["1"]);
+        node.eventually(
+            "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'",
+            &["1"],
+        );
         if flushes {
             client.send(b'H', &[]);
             while client.receive_summary() != "C" {}
@@ -205,9 +255,24 @@ fn a_notification_reaches_a_client_that_is_idle() {
     let mut listener = node.connect().unwrap();
     listener.batch_execute("LISTEN defects").unwrap();
     node.run("NOTIFY defects, 'broken rail'");
-    let notification = listener.notifications().timeout_iter(PATIENCE).next().unwrap().unwrap();
-    assert_eq!((notification.channel(), notification.payload()), ("defects", "broken rail"));
-    assert!(listener.notifications().timeout_iter(Duration::from_millis(50)).next().unwrap().is_none());
+    let notification = listener
+        .notifications()
+        .timeout_iter(PATIENCE)
+        .next()
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        (notification.channel(), notification.payload()),
+        ("defects", "broken rail")
+    );
+    assert!(
+        listener
+            .notifications()
+            .timeout_iter(Duration::from_millis(50))
+            .next()
+            .unwrap()
+            .is_none()
+    );
 }
 
 #[test]

@@ -18,21 +18,33 @@ fn large_merges_lose_no_local_write_to_the_same_rows_and_are_never_seen_in_part(
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     let hot_row = |session: &Session, _| session.run("UPDATE t SET ours = ours + 1 WHERE id = 1");
     let scattered = |session: &Session, round: i64| {
-        session.run(&format!("UPDATE t SET ours = ours + 1 WHERE id = {}", 2 + round * 7919 % (ROWS - 1)));
+        session.run(&format!(
+            "UPDATE t SET ours = ours + 1 WHERE id = {}",
+            2 + round * 7919 % (ROWS - 1)
+        ));
     };
     let reader = |session: &Session, _| {
         let by_index = "SELECT count(*) FROM t WHERE theirs = (SELECT theirs FROM t WHERE id = 1)";
-        session.expect(&format!("SELECT count(DISTINCT theirs), ({by_index}) FROM t"), &[&format!("1|{ROWS}")]);
+        session.expect(
+            &format!("SELECT count(DISTINCT theirs), ({by_index}) FROM t"),
+            &[&format!("1|{ROWS}")],
+        );
     };
-    let rounds = meanwhile(&[(&depot, &hot_row), (&depot, &scattered), (&depot, &reader)], || {
-        for round in 1..=3 {
-            tablet.run(&format!("UPDATE t SET theirs = {round}"));
-            tablet.wait_for_sync().unwrap();
-        }
-    });
+    let rounds = meanwhile(
+        &[(&depot, &hot_row), (&depot, &scattered), (&depot, &reader)],
+        || {
+            for round in 1..=3 {
+                tablet.run(&format!("UPDATE t SET theirs = {round}"));
+                tablet.wait_for_sync().unwrap();
+            }
+        },
+    );
     tablet.wait_for_sync().unwrap();
     assert_eq!(depot.number("SELECT ours FROM t WHERE id = 1"), rounds[0]);
-    assert_eq!(depot.number("SELECT sum(ours) FROM t WHERE id > 1 AND theirs = 3"), rounds[1]);
+    assert_eq!(
+        depot.number("SELECT sum(ours) FROM t WHERE id > 1 AND theirs = 3"),
+        rounds[1]
+    );
     assert_identical(&[&depot, &tablet], &["TABLE t"]);
 }
 
@@ -42,7 +54,10 @@ fn a_session_that_is_idle_in_a_transaction_holds_up_no_merge_and_keeps_its_snaps
     let depot = found(&fleet, &schema());
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     let (reading, writing) = (session(&depot), session(&depot));
-    reading.expect("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(theirs) FROM t", &["0"]);
+    reading.expect(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(theirs) FROM t",
+        &["0"],
+    );
     writing.run("BEGIN; UPDATE t SET ours = 1 WHERE id <= 100");
 
     tablet.run("UPDATE t SET theirs = 1");
@@ -50,7 +65,10 @@ fn a_session_that_is_idle_in_a_transaction_holds_up_no_merge_and_keeps_its_snaps
     assert_eq!(depot.number("SELECT sum(theirs) FROM t"), ROWS);
     reading.expect("SELECT count(*) FROM t WHERE theirs = 1", &["0"]);
     writing.run("COMMIT");
-    depot.expect("SELECT count(*) FROM t WHERE ours = 1 AND theirs = 1", &["100"]);
+    depot.expect(
+        "SELECT count(*) FROM t WHERE ours = 1 AND theirs = 1",
+        &["100"],
+    );
     tablet.wait_for_sync().unwrap();
     assert_identical(&[&depot, &tablet], &["TABLE t"]);
 }
@@ -59,8 +77,10 @@ fn a_session_that_is_idle_in_a_transaction_holds_up_no_merge_and_keeps_its_snaps
 #[test]
 fn overlapping_transactions_are_never_torn_on_a_relay_or_beyond_it_while_links_come_and_go() {
     let fleet = fleet();
-    let depot =
-        found(&fleet, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 999), 0");
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(0, 999), 0",
+    );
     let (relay, first) = enrol(&fleet, "relay", &depot, &[]);
     let (far, second) = enrol(&fleet, "far", &relay, &["1"]);
     let writer = |session: &Session, round: i64| {
@@ -68,16 +88,20 @@ fn overlapping_transactions_are_never_torn_on_a_relay_or_beyond_it_while_links_c
         session
             .run(&format!("UPDATE t SET n = n + {round} * (id % 2 * 2 - 1) WHERE id >= {start} AND id < {start} + 50"));
     };
-    let reader = |session: &Session, _| session.expect("SELECT sum(n), count(*) FROM t", &["0|1000"]);
-    meanwhile(&[(&depot, &writer), (&relay, &reader), (&far, &reader)], || {
-        for link in [&first, &second, &first, &second] {
-            link.cut();
-            std::thread::sleep(std::time::Duration::from_millis(300));
-            link.heal();
-            relay.wait_for_sync().unwrap();
-            far.wait_for_sync().unwrap();
-        }
-    });
+    let reader =
+        |session: &Session, _| session.expect("SELECT sum(n), count(*) FROM t", &["0|1000"]);
+    meanwhile(
+        &[(&depot, &writer), (&relay, &reader), (&far, &reader)],
+        || {
+            for link in [&first, &second, &first, &second] {
+                link.cut();
+                std::thread::sleep(std::time::Duration::from_millis(300));
+                link.heal();
+                relay.wait_for_sync().unwrap();
+                far.wait_for_sync().unwrap();
+            }
+        },
+    );
     relay.wait_for_sync().unwrap();
     far.wait_for_sync().unwrap();
     assert_identical(&[&depot, &relay, &far], &["TABLE t"]);
@@ -93,11 +117,15 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
 
     // A commit that starts and ends between the arrival of the index and its appearance was not held up by it.
     let received = "SELECT sum(rows_received) FROM siding.peers";
-    let (session, before, mut commits, mut during) = (session(&other), other.number(received), 0, 0);
+    let (session, before, mut commits, mut during) =
+        (session(&other), other.number(received), 0, 0);
     link.heal();
     while session.value("SELECT to_regclass('slow') IS NULL") == "t" {
         let has_arrived = session.number(received) > before;
-        session.run(&format!("UPDATE t SET ours = ours + 1 WHERE id = {}", 1 + commits % ROWS));
+        session.run(&format!(
+            "UPDATE t SET ours = ours + 1 WHERE id = {}",
+            1 + commits % ROWS
+        ));
         commits += 1;
         during += i64::from(has_arrived);
     }
@@ -117,7 +145,10 @@ fn a_statement_whose_columns_a_merge_moves_fails_with_40001_or_writes_the_right_
     );
     let (other, _link) = enrol(&fleet, "other", &depot, &[]);
     let wait = "nextval('waiting') > 0 AND pg_advisory_xact_lock_shared(1) IS NOT NULL";
-    let (holder, renumber) = (session(&other), format!("UPDATE t SET id = 2 WHERE id = 1 AND {wait}"));
+    let (holder, renumber) = (
+        session(&other),
+        format!("UPDATE t SET id = 2 WHERE id = 1 AND {wait}"),
+    );
     holder.run("SELECT pg_advisory_lock(1)");
     std::thread::scope(|scope| {
         // Moved in here, so that a failure releases the lock.
@@ -131,7 +162,13 @@ fn a_statement_whose_columns_a_merge_moves_fails_with_40001_or_writes_the_right_
     });
     other.run(&renumber);
     other.wait_for_sync().unwrap();
-    depot.expect("SELECT t.*, child.id FROM t LEFT JOIN child USING (id) ORDER BY 1", &["2|10|2", "5|50|"]);
-    depot.expect("SELECT kind, row_data->'spare' FROM siding.conflicts", &["schema|7"]);
+    depot.expect(
+        "SELECT t.*, child.id FROM t LEFT JOIN child USING (id) ORDER BY 1",
+        &["2|10|2", "5|50|"],
+    );
+    depot.expect(
+        "SELECT kind, row_data->'spare' FROM siding.conflicts",
+        &["schema|7"],
+    );
     assert_identical(&[&depot, &other], &["TABLE t"]);
 }

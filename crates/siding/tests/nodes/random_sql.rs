@@ -6,7 +6,16 @@ use crate::support::BINARY;
 
 #[test]
 fn random_statements_give_postgresqls_answers() {
-    let tally = compare(&Options { binary: BINARY.into(), seed: 1, statements: 3000, scripts: None }).unwrap();
+    let tally = compare(&Options {
+        binary: BINARY.into(),
+        seed: 1,
+        statements: 3000,
+        scripts: None,
+    })
+    .unwrap();
     assert!(tally.differences.is_empty(), "{tally}");
-    assert!(tally.with_rows > 1200, "too few statements were decided\n{tally}");
+    assert!(
+        tally.with_rows > 1200,
+        "too few statements were decided\n{tally}"
+    );
 }

@@ -19,7 +19,10 @@ impl RawClient {
         let stream = TcpStream::connect(node.sql_address()).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream.set_nodelay(true).unwrap();
-        Self { stream, cancel_key: Vec::new() }
+        Self {
+            stream,
+            cancel_key: Vec::new(),
+        }
     }
 
     pub fn log_in(node: &Node) -> Self {
@@ -28,7 +31,10 @@ impl RawClient {
         client.receive().unwrap();
         let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
         let length = (scram.message().len() as u32).to_be_bytes();
-        client.send(b'p', &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat());
+        client.send(
+            b'p',
+            &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat(),
+        );
         scram.update(&client.receive().unwrap().1[4..]).unwrap();
         client.send(b'p', scram.message());
         scram.finish(&client.receive().unwrap().1[4..]).unwrap();
@@ -78,7 +84,11 @@ impl RawClient {
     pub fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
         let mut header = [0; 5];
         if let Err(error) = self.stream.read_exact(&mut header) {
-            assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "the node neither answered nor closed");
+            assert_ne!(
+                error.kind(),
+                std::io::ErrorKind::WouldBlock,
+                "the node neither answered nor closed"
+            );
             return None;
         }
         let mut body = vec![0; u32::from_be_bytes(header[1..].try_into().unwrap()) as usize - 4];
@@ -88,9 +98,15 @@ impl RawClient {
 
     /// The next message in short: its tag, and for some the heart of their body.
     pub fn receive_summary(&mut self) -> String {
-        let Some((tag, body)) = self.receive() else { return "closed".into() };
+        let Some((tag, body)) = self.receive() else {
+            return "closed".into();
+        };
         let text = String::from_utf8_lossy(&body);
-        let field = |code| text.split('\0').find_map(|field| field.strip_prefix(code)).unwrap_or_default();
+        let field = |code| {
+            text.split('\0')
+                .find_map(|field| field.strip_prefix(code))
+                .unwrap_or_default()
+        };
         match tag {
             b'E' => format!("{}:{}", field('S'), field('C')),
             b'D' => format!("D:{}", String::from_utf8_lossy(&body[6..])),
@@ -102,7 +118,10 @@ impl RawClient {
     /// The summaries of the messages up to ReadyForQuery or the end of the connection.
     pub fn answers(&mut self) -> String {
         let mut summaries = vec![self.receive_summary()];
-        while summaries.last().is_some_and(|last| last != "closed" && !last.starts_with('Z')) {
+        while summaries
+            .last()
+            .is_some_and(|last| last != "closed" && !last.starts_with('Z'))
+        {
             summaries.push(self.receive_summary());
         }
         summaries.join(" ")

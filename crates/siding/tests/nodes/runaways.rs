@@ -3,12 +3,17 @@
 use crate::support::{Sql, fleet};
 
 /// Rows of 100 kB each, without end.
-const ENDLESS: &str = "(SELECT n, repeat('x', 100000) || n AS text FROM generate_series(1, 1000000000) n) endless";
+const ENDLESS: &str =
+    "(SELECT n, repeat('x', 100000) || n AS text FROM generate_series(1, 1000000000) n) endless";
 
 #[test]
 fn each_kind_of_runaway_costs_one_error() {
     let fleet = fleet();
-    let node = fleet.node("node").arguments(["--cache-mb", "8", "--memory-mb", "128"]).start().unwrap();
+    let node = fleet
+        .node("node")
+        .arguments(["--cache-mb", "8", "--memory-mb", "128"])
+        .start()
+        .unwrap();
     node.run("CREATE TABLE t (n int, text text)");
     let mut client = node.connect().unwrap();
     for statement in [

@@ -43,8 +43,13 @@ fn history_cache_size_and_cached_plans_change_no_result() {
 
     // These plans are made for empty tables, and again for each size that the tables go through.
     let warm = session(&depot);
-    QUERIES.iter().enumerate().for_each(|(at, query)| warm.run(&format!("PREPARE q{at}(int) AS {query}")));
-    let warm_up = |times| (0..QUERIES.len() * times).for_each(|at| warm.run(&format!("EXECUTE q{}(1)", at / times)));
+    QUERIES
+        .iter()
+        .enumerate()
+        .for_each(|(at, query)| warm.run(&format!("PREPARE q{at}(int) AS {query}")));
+    let warm_up = |times| {
+        (0..QUERIES.len() * times).for_each(|at| warm.run(&format!("EXECUTE q{}(1)", at / times)))
+    };
     warm_up(8);
     link.cut();
     depot.run(&load(1));
@@ -63,11 +68,17 @@ fn history_cache_size_and_cached_plans_change_no_result() {
     assert_identical(&[&depot, &other, &newcomer], &[]);
     let cold = [session(&other), session(&newcomer)];
     for (at, query) in QUERIES.iter().enumerate() {
-        cold.iter().for_each(|session| session.run(&format!("PREPARE q{at}(int) AS {query}")));
+        cold.iter()
+            .for_each(|session| session.run(&format!("PREPARE q{at}(int) AS {query}")));
         for number in [290, 3, 6000] {
-            for sql in [format!("EXECUTE q{at}({number})"), query.replace("$1", &number.to_string())] {
+            for sql in [
+                format!("EXECUTE q{at}({number})"),
+                query.replace("$1", &number.to_string()),
+            ] {
                 let answer = warm.rows(&sql);
-                cold.iter().for_each(|session| assert!(session.rows(&sql) == answer, "{query} with {number}"));
+                cold.iter().for_each(|session| {
+                    assert!(session.rows(&sql) == answer, "{query} with {number}")
+                });
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use siding_fleet::Node;
 
-use crate::support::{SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to, wait_until};
+use crate::support::{
+    SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to, wait_until,
+};
 
 const ROWS: &str = "
     INSERT INTO parts (name) VALUES ('clip');
@@ -27,7 +29,10 @@ fn a_tablet_holds_its_scopes_and_the_unscoped_tables_and_writes_nowhere_else() {
         &["one|10|clip", "three|30|clip"],
     );
     tablet.expect("SELECT count(*) FROM readings", &["2"]);
-    assert_eq!(tablet.value("SELECT siding.fingerprint('3')"), depot.value("SELECT siding.fingerprint('3')"));
+    assert_eq!(
+        tablet.value("SELECT siding.fingerprint('3')"),
+        depot.value("SELECT siding.fingerprint('3')")
+    );
 
     tablet.fails("INSERT INTO defects (region) VALUES (2)", "42501");
     tablet.fails("UPDATE defects SET region = 2", "42501");
@@ -38,7 +43,10 @@ fn a_tablet_holds_its_scopes_and_the_unscoped_tables_and_writes_nowhere_else() {
     tablet.run("CREATE TABLE IF NOT EXISTS parts (n int); CREATE TEMP TABLE scratch AS SELECT 1");
     tablet.run("INSERT INTO parts (name) VALUES ('pad'); INSERT INTO defects (region, note) VALUES (3, 'new')");
     tablet.wait_for_sync().unwrap();
-    depot.expect("SELECT (SELECT count(*) FROM parts), count(*) FROM defects", &["2|4"]);
+    depot.expect(
+        "SELECT (SELECT count(*) FROM parts), count(*) FROM defects",
+        &["2|4"],
+    );
 }
 
 #[test]
@@ -56,7 +64,10 @@ fn a_tablet_roams_to_a_regional_depot_and_its_work_gets_home() {
     tablet.expect("SELECT note, severity FROM defects", &["roamed|5"]);
     backbone.heal();
     regional.wait_for_sync().unwrap();
-    home.expect("SELECT note, severity FROM defects ORDER BY id", &["roamed|5", "two|5", "three|"]);
+    home.expect(
+        "SELECT note, severity FROM defects ORDER BY id",
+        &["roamed|5", "two|5", "three|"],
+    );
     regional.expect(NOTES, &["roamed", "two"]);
 }
 
@@ -86,7 +97,10 @@ fn carry_half_a_transaction(depot: &Node, tablet: &mut Node, other: &Node) {
     tablet.expect("SELECT severity FROM defects", &["9"]);
     tablet.set_peers(&[other.sync_address()]);
     tablet.restart().unwrap();
-    other.eventually("SELECT last_error LIKE '%held back%' FROM siding.peers WHERE name = 'tablet'", &["t"]);
+    other.eventually(
+        "SELECT last_error LIKE '%held back%' FROM siding.peers WHERE name = 'tablet'",
+        &["t"],
+    );
     other.expect("SELECT count(*) FROM defects WHERE severity = 9", &["0"]);
 }
 
@@ -107,7 +121,10 @@ fn half_of_a_transaction_waits_for_the_rest_even_over_a_restart() {
     backbone.heal();
     tablet.wait_for_sync().unwrap();
     other.wait_for_sync().unwrap();
-    depot.expect("SELECT note, severity FROM defects ORDER BY id", &["later|9", "two|9", "meanwhile|"]);
+    depot.expect(
+        "SELECT note, severity FROM defects ORDER BY id",
+        &["later|9", "two|9", "meanwhile|"],
+    );
     assert_identical(&[&depot, &other], &["TABLE defects"]);
 }
 
@@ -127,13 +144,21 @@ fn release_publishes_the_half_whose_rest_is_lost_for_good() {
     tablet.wait_for_sync().unwrap();
     third.wait_for_sync().unwrap();
     third.expect("SELECT severity FROM defects ORDER BY id", &["9", "", ""]);
-    third.expect("SELECT DISTINCT kind FROM siding.conflicts", &["incomplete"]);
+    third.expect(
+        "SELECT DISTINCT kind FROM siding.conflicts",
+        &["incomplete"],
+    );
     assert_identical(&[&other, &third], &["TABLE defects"]);
 
-    third.expect("SELECT DISTINCT written_by, siding.dismiss(row_id) FROM siding.conflicts", &["tablet|t"]);
+    third.expect(
+        "SELECT DISTINCT written_by, siding.dismiss(row_id) FROM siding.conflicts",
+        &["tablet|t"],
+    );
     third.wait_for_sync().unwrap();
     tablet.wait_for_sync().unwrap();
-    [&other, &third, &tablet].iter().for_each(|node| node.expect("TABLE siding.conflicts", &[]));
+    [&other, &third, &tablet]
+        .iter()
+        .for_each(|node| node.expect("TABLE siding.conflicts", &[]));
 }
 
 #[test]
@@ -179,7 +204,10 @@ fn a_tablet_that_hears_of_its_new_scopes_from_a_mate_keeps_its_unsynced_writes()
 #[test]
 fn scoping_a_table_that_has_rows_works_or_says_what_to_do() {
     let fleet = fleet();
-    let depot = found(&fleet, "CREATE TABLE t (region int NOT NULL); INSERT INTO t VALUES (1), (2)");
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (region int NOT NULL); INSERT INTO t VALUES (1), (2)",
+    );
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     match depot.send("SELECT siding.set_scope_column('t', 'region')") {
         Ok(_) => tablet.eventually("TABLE t", &["1"]),
@@ -203,9 +231,16 @@ fn a_tablet_is_sent_no_values_of_other_scopes_although_the_rows_were_loaded_befo
         depot.run("SELECT siding.set_scope_column('defects', 'region')");
         depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
         let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
-        tablet.expect("SELECT count(*) FROM defects JOIN readings ON defect = id", &["50"]);
-        assert!(tablet.number("SELECT rows_received FROM siding.peers WHERE connected") < rows_sent);
-        assert!(tablet.number("SELECT bytes_received FROM siding.peers WHERE connected") < bytes_sent);
+        tablet.expect(
+            "SELECT count(*) FROM defects JOIN readings ON defect = id",
+            &["50"],
+        );
+        assert!(
+            tablet.number("SELECT rows_received FROM siding.peers WHERE connected") < rows_sent
+        );
+        assert!(
+            tablet.number("SELECT bytes_received FROM siding.peers WHERE connected") < bytes_sent
+        );
         assert_sound(&depot);
         if let Some((early, _link)) = &early {
             early.wait_for_sync().unwrap();
@@ -219,8 +254,12 @@ fn a_tablet_is_sent_no_values_of_other_scopes_although_the_rows_were_loaded_befo
 fn a_tablet_that_lost_a_scope_while_it_was_away_gives_it_up_and_syncs_on() {
     const ROWS: &str = "SELECT region, note FROM defects ORDER BY region, note";
     let fleet = fleet();
-    let depot =
-        found(&fleet, &format!("{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'old'), (2, 'old')"));
+    let depot = found(
+        &fleet,
+        &format!(
+            "{SCOPED_SCHEMA} INSERT INTO defects (region, note) VALUES (1, 'old'), (2, 'old')"
+        ),
+    );
     let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1", "2"]);
     link.cut();
     depot.eventually("SELECT connected FROM siding.peers", &["f"]);
@@ -231,9 +270,15 @@ fn a_tablet_that_lost_a_scope_while_it_was_away_gives_it_up_and_syncs_on() {
     let mut rows = Vec::new();
     wait_until(|| {
         rows = tablet.rows(ROWS);
-        assert!(!rows.contains(&"1|wide".into()) || !rows.contains(&"2|old".into()), "torn: {rows:?}");
+        assert!(
+            !rows.contains(&"1|wide".into()) || !rows.contains(&"2|old".into()),
+            "torn: {rows:?}"
+        );
         rows.contains(&"3|wide".into())
     });
     assert_eq!(rows, ["1|offline", "1|old", "1|wide", "3|wide"]);
-    depot.expect("SELECT count(*) FROM defects WHERE note = 'offline'", &["2"]);
+    depot.expect(
+        "SELECT count(*) FROM defects WHERE note = 'offline'",
+        &["2"],
+    );
 }

@@ -7,7 +7,13 @@ use crate::support::{Sql, enrol, fleet, found, session};
 
 fn log_in(node: &Node, user: &str, password: &str) -> Result<Client, postgres::Error> {
     let port = node.sql_address().port();
-    postgres::Config::new().host("127.0.0.1").port(port).dbname("siding").user(user).password(password).connect(NoTls)
+    postgres::Config::new()
+        .host("127.0.0.1")
+        .port(port)
+        .dbname("siding")
+        .user(user)
+        .password(password)
+        .connect(NoTls)
 }
 
 #[test]
@@ -42,7 +48,12 @@ fn a_tablet_may_run_only_ddl_that_changes_nothing_or_is_temporary() {
     tablet.run(
         "CREATE TEMP TABLE scratch (id serial PRIMARY KEY); INSERT INTO scratch DEFAULT VALUES; DROP TABLE scratch",
     );
-    for sql in ["CREATE TABLE u (a int)", "DROP VIEW v", "COMMENT ON TABLE t IS 'x'", "ALTER TABLE t RENAME a TO b"] {
+    for sql in [
+        "CREATE TABLE u (a int)",
+        "DROP VIEW v",
+        "COMMENT ON TABLE t IS 'x'",
+        "ALTER TABLE t RENAME a TO b",
+    ] {
         tablet.fails(sql, "42501");
     }
 }
@@ -64,17 +75,24 @@ fn logins_outlive_a_crash_stay_on_their_node_and_lose_their_rights_at_once() {
     let mut app = log_in(&depot, "app", "pässword").unwrap();
     app.batch_execute("INSERT INTO t VALUES (1)").unwrap();
     depot.run("REVOKE pg_write_all_data FROM app");
-    for sql in
-        ["INSERT INTO t VALUES (2)", "SET ROLE siding", "SELECT set_config('session_authorization', 'siding', false)"]
-    {
-        assert_eq!(app.batch_execute(sql).unwrap_err().code().unwrap().code(), "42501");
+    for sql in [
+        "INSERT INTO t VALUES (2)",
+        "SET ROLE siding",
+        "SELECT set_config('session_authorization', 'siding', false)",
+    ] {
+        assert_eq!(
+            app.batch_execute(sql).unwrap_err().code().unwrap().code(),
+            "42501"
+        );
     }
 }
 
 #[test]
 fn a_crash_undoes_a_restart_of_a_sequence_unless_it_was_committed() {
-    let mut node =
-        found(&fleet(), "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t SELECT FROM generate_series(1, 50)");
+    let mut node = found(
+        &fleet(),
+        "CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t SELECT FROM generate_series(1, 50)",
+    );
     let open = session(&node);
     open.run("BEGIN; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES");
     node.restart().unwrap();
@@ -101,7 +119,10 @@ fn a_view_that_missed_a_rename_reads_no_other_table_of_the_old_name() {
 #[test]
 fn the_deepest_values_and_expressions_can_be_merged_and_read_back_at_a_start() {
     let fleet = fleet();
-    let depot = found(&fleet, "CREATE TABLE t (j jsonb, n int); CREATE INDEX ON t (j)");
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (j jsonb, n int); CREATE INDEX ON t (j)",
+    );
     let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
     depot.run(&format!("CREATE INDEX ON t ((n{}))", " + 1".repeat(990)));
     depot.run("INSERT INTO t VALUES ((repeat('[', 999) || repeat(']', 999))::jsonb, 1)");

@@ -11,8 +11,14 @@ use crate::support::{PATIENCE, Sql, assert_identical, enrol, fleet, found, link_
 const TABLE: &str = "CREATE TABLE t (id serial PRIMARY KEY, attempt int)";
 
 fn strict_writer(fleet: &Fleet, depot: &Node, link: &Link, timeout_ms: &str) -> Node {
-    let writer = fleet.node("writer").join(depot.invite(&[]).unwrap()).peer(link.address());
-    writer.arguments(["--strict", "--strict-timeout-ms", timeout_ms]).start().unwrap()
+    let writer = fleet
+        .node("writer")
+        .join(depot.invite(&[]).unwrap())
+        .peer(link.address());
+    writer
+        .arguments(["--strict", "--strict-timeout-ms", timeout_ms])
+        .start()
+        .unwrap()
 }
 
 #[test]
@@ -54,7 +60,9 @@ fn the_writers_of_one_row_are_refused_together() {
                 refusals.fetch_add(1, Ordering::Relaxed);
             });
         }
-        let outcome = wait_until("all are refused", PATIENCE, || Ok(refusals.load(Ordering::Relaxed) == 60));
+        let outcome = wait_until("all are refused", PATIENCE, || {
+            Ok(refusals.load(Ordering::Relaxed) == 60)
+        });
         writer.kill();
         outcome.unwrap();
     });
@@ -69,12 +77,24 @@ fn every_answer_holds_through_faults_under_load() {
     let mut depot = found(&fleet, TABLE);
     let link = link_to(&depot);
     let mut writer = strict_writer(&fleet, &depot, &link, "1500");
-    let (attempts, answers, stop) = (AtomicUsize::new(0), Answers::default(), AtomicBool::new(false));
-    let count =
-        |wanted: &[&str]| answers.lock().unwrap().values().filter(|code| wanted.contains(&code.as_str())).count();
+    let (attempts, answers, stop) = (
+        AtomicUsize::new(0),
+        Answers::default(),
+        AtomicBool::new(false),
+    );
+    let count = |wanted: &[&str]| {
+        answers
+            .lock()
+            .unwrap()
+            .values()
+            .filter(|code| wanted.contains(&code.as_str()))
+            .count()
+    };
     let await_more = |wanted: &[&str], more: usize| {
         let enough = count(wanted) + more;
-        wait_until("more commits are answered", PATIENCE, || Ok(count(wanted) >= enough))
+        wait_until("more commits are answered", PATIENCE, || {
+            Ok(count(wanted) >= enough)
+        })
     };
 
     std::thread::scope(|scope| {
@@ -83,9 +103,13 @@ fn every_answer_holds_through_faults_under_load() {
             scope.spawn(move || {
                 while !stop.load(Ordering::Relaxed) {
                     let attempt = attempts.fetch_add(1, Ordering::Relaxed);
-                    let code = match session.send(&format!("INSERT INTO t (attempt) VALUES ({attempt}), ({attempt})")) {
+                    let code = match session.send(&format!(
+                        "INSERT INTO t (attempt) VALUES ({attempt}), ({attempt})"
+                    )) {
                         Ok(_) => "00000".to_owned(),
-                        Err(error) => error.code().map_or(String::new(), |code| code.code().to_owned()),
+                        Err(error) => error
+                            .code()
+                            .map_or(String::new(), |code| code.code().to_owned()),
                     };
                     stop.fetch_or(code.is_empty(), Ordering::Relaxed);
                     answers.lock().unwrap().insert(attempt, code);
@@ -120,10 +144,17 @@ fn every_answer_holds_through_faults_under_load() {
         node.expect("SELECT attempt FROM t GROUP BY 1 HAVING count(*) <> 2", &[]);
         let present = node.rows("SELECT DISTINCT attempt FROM t");
         for (attempt, code) in &answers {
-            assert!(["00000", "58000", "08007", ""].contains(&code.as_str()), "{code}");
+            assert!(
+                ["00000", "58000", "08007", ""].contains(&code.as_str()),
+                "{code}"
+            );
             let is_present = present.contains(&attempt.to_string());
             assert!(
-                if is_present { code != "58000" } else { !committed.contains(&code.as_str()) },
+                if is_present {
+                    code != "58000"
+                } else {
+                    !committed.contains(&code.as_str())
+                },
                 "{attempt}: {code}"
             );
         }
@@ -143,18 +174,30 @@ fn a_quorum_does_without_one_peer_and_a_refusal_names_those_that_were_missed() {
     let depot = found(&fleet, TABLE);
     let (mut other, _link) = enrol(&fleet, "other", &depot, &[]);
     let link = link_to(&depot);
-    let writer = fleet.node("writer").join(depot.invite(&[]).unwrap()).peer(link.address()).peer(other.sync_address());
-    let writer = writer.arguments(["--strict", "--strict-quorum", "1"]).start().unwrap();
+    let writer = fleet
+        .node("writer")
+        .join(depot.invite(&[]).unwrap())
+        .peer(link.address())
+        .peer(other.sync_address());
+    let writer = writer
+        .arguments(["--strict", "--strict-quorum", "1"])
+        .start()
+        .unwrap();
     writer.wait_for_sync().unwrap();
     link.cut();
     writer.run("INSERT INTO t (attempt) VALUES (1)");
     other.expect("SELECT attempt FROM t", &["1"]);
 
     other.kill();
-    let error = writer.send("INSERT INTO t (attempt) VALUES (2); CREATE USER ghost").unwrap_err();
+    let error = writer
+        .send("INSERT INTO t (attempt) VALUES (2); CREATE USER ghost")
+        .unwrap_err();
     let error = error.as_db_error().unwrap();
     assert_eq!(error.code().code(), "58000");
-    assert!(error.message().contains("depot") && error.message().contains("other"), "{error}");
+    assert!(
+        error.message().contains("depot") && error.message().contains("other"),
+        "{error}"
+    );
     writer.expect("SELECT rolname FROM pg_roles WHERE rolname = 'ghost'", &[]);
     link.heal();
     depot.eventually("SELECT attempt FROM t", &["1"]);
@@ -170,14 +213,25 @@ fn what_a_destroyed_writer_left_in_doubt_blocks_nothing_and_can_be_settled() {
     link.cut_one_way(Direction::Down);
     let waiting = session(&writer);
     std::thread::scope(|scope| {
-        scope.spawn(move || waiting.send("UPDATE t SET attempt = 1; INSERT INTO t VALUES (2, 1)").unwrap_err());
-        depot.eventually("SELECT written_by, rows FROM siding.in_doubt", &["writer|2"]);
+        scope.spawn(move || {
+            waiting
+                .send("UPDATE t SET attempt = 1; INSERT INTO t VALUES (2, 1)")
+                .unwrap_err()
+        });
+        depot.eventually(
+            "SELECT written_by, rows FROM siding.in_doubt",
+            &["writer|2"],
+        );
         writer.kill();
     });
 
     depot.run("INSERT INTO t VALUES (3, 2); CREATE INDEX ON t (attempt)");
     depot.expect("TABLE t ORDER BY id", &["1|0", "3|2"]);
-    let settle = || Ok(depot.send("SELECT siding.settle(id, true) FROM siding.in_doubt").is_ok());
+    let settle = || {
+        Ok(depot
+            .send("SELECT siding.settle(id, true) FROM siding.in_doubt")
+            .is_ok())
+    };
     wait_until("the writer is known to be gone", PATIENCE, settle).unwrap();
     depot.expect("TABLE t ORDER BY id", &["1|1", "2|1", "3|2"]);
     depot.expect("TABLE siding.in_doubt", &[]);
@@ -199,10 +253,16 @@ fn an_emptied_peer_has_what_it_acknowledged_when_it_first_answers() {
     std::fs::remove_dir_all(depot.data()).unwrap();
     let invite = founder.invite(&[]).unwrap();
     depot.reconfigure(|node| node.join(invite));
-    link.set_profile(Profile { bits_per_second: Some(600_000), ..Profile::BACKBONE });
+    link.set_profile(Profile {
+        bits_per_second: Some(600_000),
+        ..Profile::BACKBONE
+    });
     link.reset_traffic();
     depot.respawn().unwrap();
-    wait_until("the writer is sending", PATIENCE, || Ok(link.bytes() > 100_000)).unwrap();
+    wait_until("the writer is sending", PATIENCE, || {
+        Ok(link.bytes() > 100_000)
+    })
+    .unwrap();
     uplink.heal();
     depot.wait_until_ready().unwrap();
     depot.expect("SELECT count(*) FROM t", &["20000"]);

@@ -43,7 +43,12 @@ pub fn link_to(node: &Node) -> Link {
 /// Enrols a node through a link to `depot`, with these scopes or, given none, with everything.
 pub fn enrol(fleet: &Fleet, name: &str, depot: &Node, scopes: &[&str]) -> (Node, Link) {
     let link = link_to(depot);
-    let node = fleet.node(name).join(depot.invite(scopes).unwrap()).peer(link.address()).start().unwrap();
+    let node = fleet
+        .node(name)
+        .join(depot.invite(scopes).unwrap())
+        .peer(link.address())
+        .start()
+        .unwrap();
     node.wait_for_sync().unwrap();
     (node, link)
 }
@@ -51,7 +56,12 @@ pub fn enrol(fleet: &Fleet, name: &str, depot: &Node, scopes: &[&str]) -> (Node,
 /// What a node logs before it gives up.
 pub fn refusal(node: NodeBuilder) -> String {
     let mut node = node.spawn().unwrap();
-    assert_eq!(node.wait_for_exit().unwrap().code(), Some(1), "{}", node.log());
+    assert_eq!(
+        node.wait_for_exit().unwrap().code(),
+        Some(1),
+        "{}",
+        node.log()
+    );
     node.log()
 }
 
@@ -66,7 +76,11 @@ pub fn siding(command: &str, folder: &Path) -> Command {
 pub fn outcome(command: &mut Command) -> (bool, String) {
     let output = command.output().unwrap();
     let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(matches!(output.status.code(), Some(0 | 1)), "{command:?}: {}\n{printed}", output.status);
+    assert!(
+        matches!(output.status.code(), Some(0 | 1)),
+        "{command:?}: {}\n{printed}",
+        output.status
+    );
     (output.status.success(), printed)
 }
 
@@ -94,9 +108,18 @@ pub fn assert_says(text: &str, words: &str) {
 #[track_caller]
 pub fn assert_identical(nodes: &[&Node], queries: &[&str]) {
     let (first, others) = (nodes[0], &nodes[1..]);
-    for query in queries.iter().chain(&["SELECT siding.fingerprint()", "SELECT * FROM siding.conflicts"]) {
+    for query in queries.iter().chain(&[
+        "SELECT siding.fingerprint()",
+        "SELECT * FROM siding.conflicts",
+    ]) {
         for other in others {
-            assert_eq!(first.rows(query), other.rows(query), "{} and {}: {query}", first.name(), other.name());
+            assert_eq!(
+                first.rows(query),
+                other.rows(query),
+                "{} and {}: {query}",
+                first.name(),
+                other.name()
+            );
         }
     }
     nodes.iter().for_each(|node| assert_sound(node));
@@ -136,11 +159,16 @@ pub fn meanwhile(tasks: &[(&Node, Task)], main: impl FnOnce()) -> Vec<i64> {
         for &(node, task) in tasks {
             let session = session(node);
             let rounds = (0..).take_while(|&round| round == 0 || !stopped.load(Ordering::Relaxed));
-            threads.push(scope.spawn(move || rounds.map(|round| task(&session, round)).count() as i64));
+            threads.push(
+                scope.spawn(move || rounds.map(|round| task(&session, round)).count() as i64),
+            );
         }
         main();
         drop(stop);
-        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap())
+            .collect()
     })
 }
 
@@ -156,9 +184,12 @@ pub trait Sql {
     /// Each row as psql's `-At` prints it: `a|b`, with nothing for NULL.
     fn try_rows(&self, sql: &str) -> Result<Vec<String>, postgres::Error> {
         let row = |message: &SimpleQueryMessage| match message {
-            SimpleQueryMessage::Row(row) => {
-                Some((0..row.len()).map(|column| row.get(column).unwrap_or_default()).collect::<Vec<_>>().join("|"))
-            }
+            SimpleQueryMessage::Row(row) => Some(
+                (0..row.len())
+                    .map(|column| row.get(column).unwrap_or_default())
+                    .collect::<Vec<_>>()
+                    .join("|"),
+            ),
             _ => None,
         };
         Ok(self.send(sql)?.iter().filter_map(row).collect())
@@ -202,8 +233,14 @@ pub trait Sql {
 
     #[track_caller]
     fn fails(&self, sql: &str, sqlstate: &str) {
-        let Err(error) = self.send(sql) else { panic!("{sql}\nshould have failed with {sqlstate}") };
-        assert_eq!(error.code().map(|code| code.code()), Some(sqlstate), "{sql}: {error:?}");
+        let Err(error) = self.send(sql) else {
+            panic!("{sql}\nshould have failed with {sqlstate}")
+        };
+        assert_eq!(
+            error.code().map(|code| code.code()),
+            Some(sqlstate),
+            "{sql}: {error:?}"
+        );
     }
 }
 

@@ -45,8 +45,14 @@ transcripts!(
 
 #[test]
 fn the_examples_of_the_guide_to_conflicts() {
-    let blocks = include_str!("../../../../docs/conflicts.md").split("```sql").skip(1);
-    run_on_a_fleet(&blocks.filter_map(|block| block.split("```").next()).collect::<String>());
+    let blocks = include_str!("../../../../docs/conflicts.md")
+        .split("```sql")
+        .skip(1);
+    run_on_a_fleet(
+        &blocks
+            .filter_map(|block| block.split("```").next())
+            .collect::<String>(),
+    );
 }
 
 /// Nodes that sync only when told to. Each reaches the others through `depot`.
@@ -59,7 +65,10 @@ pub struct Yard {
 impl Yard {
     pub fn new(others: impl IntoIterator<Item = &'static str>) -> Self {
         let fleet = fleet();
-        let (mut nodes, mut links) = (BTreeMap::from([("depot", found(&fleet, "SELECT 1"))]), BTreeMap::new());
+        let (mut nodes, mut links) = (
+            BTreeMap::from([("depot", found(&fleet, "SELECT 1"))]),
+            BTreeMap::new(),
+        );
         for name in others {
             let scopes: &[&str] = match name {
                 "tablet" => &["3"],
@@ -71,7 +80,11 @@ impl Yard {
             nodes.insert(name, node);
             links.insert(name, link);
         }
-        let yard = Self { nodes, links, _fleet: fleet };
+        let yard = Self {
+            nodes,
+            links,
+            _fleet: fleet,
+        };
         yard.sync_all();
         yard
     }
@@ -80,7 +93,10 @@ impl Yard {
     pub fn sync(&self, names: &[&str]) {
         names.iter().for_each(|name| self.links[name].heal());
         // Once to deliver, and once to receive what the others delivered.
-        names.iter().chain(names).for_each(|name| self.nodes[name].wait_for_sync().unwrap());
+        names
+            .iter()
+            .chain(names)
+            .for_each(|name| self.nodes[name].wait_for_sync().unwrap());
         names.iter().for_each(|name| self.links[name].cut());
     }
 
@@ -90,27 +106,47 @@ impl Yard {
 }
 
 fn run_on_a_fleet(script: &str) {
-    let is_named = |name: &&str| script.lines().any(|line| line.split(' ').nth(1) == Some(&format!("@{name}")));
+    let is_named = |name: &&str| {
+        script
+            .lines()
+            .any(|line| line.split(' ').nth(1) == Some(&format!("@{name}")))
+    };
     let mut yard = Yard::new(["depot2", "tablet", "tablet4"].into_iter().filter(is_named));
     run(script, &mut yard);
     yard.sync_all();
     yard.nodes.values().for_each(assert_sound);
-    assert_identical(&Vec::from_iter(["depot", "depot2"].iter().filter_map(|name| yard.nodes.get(name))), &[]);
+    assert_identical(
+        &Vec::from_iter(
+            ["depot", "depot2"]
+                .iter()
+                .filter_map(|name| yard.nodes.get(name)),
+        ),
+        &[],
+    );
 }
 
 fn lines(client: &mut Client, sql: &str) -> Vec<String> {
     let line = |message: &SimpleQueryMessage| match message {
-        SimpleQueryMessage::Row(row) => {
-            Some(Vec::from_iter((0..row.len()).map(|column| row.get(column).unwrap_or("NULL"))).join(" | "))
-        }
+        SimpleQueryMessage::Row(row) => Some(
+            Vec::from_iter((0..row.len()).map(|column| row.get(column).unwrap_or("NULL")))
+                .join(" | "),
+        ),
         _ => None,
     };
-    match client.simple_query(sql).map(|messages| Vec::from_iter(messages.iter().filter_map(line))) {
+    match client
+        .simple_query(sql)
+        .map(|messages| Vec::from_iter(messages.iter().filter_map(line)))
+    {
         Ok(rows) if rows.is_empty() => vec!["nothing".into()],
         Ok(rows) => rows,
         Err(error) => {
-            let error = error.as_db_error().unwrap_or_else(|| panic!("{sql}: {error}"));
-            vec![format!("ERROR {}", error.code().code()), error.message().into()]
+            let error = error
+                .as_db_error()
+                .unwrap_or_else(|| panic!("{sql}: {error}"));
+            vec![
+                format!("ERROR {}", error.code().code()),
+                error.message().into(),
+            ]
         }
     }
 }
@@ -136,17 +172,28 @@ fn run(script: &str, yard: &mut Yard) {
             None => sql = sql + line + "\n",
         }
         if sql.ends_with(";\n") {
-            let expected =
-                Vec::from_iter(std::iter::from_fn(|| script.next_if(|(_, line)| line.starts_with("--> "))?.1.get(4..)));
-            let result =
-                lines(clients.entry(speaker).or_insert_with(|| yard.nodes[speaker.0].connect().unwrap()), &sql);
+            let expected = Vec::from_iter(std::iter::from_fn(|| {
+                script
+                    .next_if(|(_, line)| line.starts_with("--> "))?
+                    .1
+                    .get(4..)
+            }));
+            let result = lines(
+                clients
+                    .entry(speaker)
+                    .or_insert_with(|| yard.nodes[speaker.0].connect().unwrap()),
+                &sql,
+            );
             let is_right = if result[0].starts_with("ERROR ") {
                 expected == result[..1]
             } else {
                 expected.is_empty() || expected == result
             };
             if !is_right {
-                eprintln!("line {}, on {speaker:?}: {sql}expected {expected:?}\n but got {result:?}", number + 1);
+                eprintln!(
+                    "line {}, on {speaker:?}: {sql}expected {expected:?}\n but got {result:?}",
+                    number + 1
+                );
                 wrong += 1;
             }
             sql.clear();

@@ -8,13 +8,20 @@ use crate::support::{PATIENCE, Sql, assert_identical, enrol, fleet, found, link_
 
 /// Each row has 32 random bytes, so that the transfer cannot be smaller than this.
 const NOISE: u64 = 60_000 * 32;
-const FILL: &str = "INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 60000) n";
+const FILL: &str =
+    "INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 60000) n";
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, noise text)";
 /// Slow enough to be caught half way, with little in flight to be lost.
-const LINK: Profile = Profile { bits_per_second: Some(5_000_000), ..Profile::BACKBONE };
+const LINK: Profile = Profile {
+    bits_per_second: Some(5_000_000),
+    ..Profile::BACKBONE
+};
 
 fn wait_for_bytes(link: &Link, direction: Direction, bytes: u64) {
-    wait_until("enough has been sent", PATIENCE, || Ok(link.traffic(direction).bytes >= bytes)).unwrap();
+    wait_until("enough has been sent", PATIENCE, || {
+        Ok(link.traffic(direction).bytes >= bytes)
+    })
+    .unwrap();
 }
 
 /// A depot, and a tablet that has sent it most of a large transaction before their link was cut.
@@ -39,10 +46,17 @@ fn assert_resumes(depot: &Node, tablet: &Node, link: &Link) {
     link.reset_traffic();
     link.heal();
     tablet.wait_for_sync().unwrap();
-    assert!(link.bytes() < NOISE * 3 / 4, "{} bytes after the break", link.bytes());
+    assert!(
+        link.bytes() < NOISE * 3 / 4,
+        "{} bytes after the break",
+        link.bytes()
+    );
     depot.expect("SELECT count(*) FROM t", &["60000"]);
     assert_identical(&[depot, tablet], &["TABLE t"]);
-    wait_until("staging is cleaned up", PATIENCE, || Ok(size(&depot.data().join("staging")) < 10_000)).unwrap();
+    wait_until("staging is cleaned up", PATIENCE, || {
+        Ok(size(&depot.data().join("staging")) < 10_000)
+    })
+    .unwrap();
 }
 
 fn size(path: &Path) -> u64 {
@@ -64,8 +78,10 @@ fn a_transfer_resumes_after_a_dropped_link_and_takes_later_writes_with_it() {
 fn a_transfer_resumes_after_a_crash_of_the_receiver() {
     let (mut depot, tablet, link) = most_of_a_transfer();
     // What is still in the receiver's socket buffers cannot survive its crash.
-    wait_until("what has arrived is staged", PATIENCE, || Ok(size(&depot.data().join("staging")) >= NOISE / 2))
-        .unwrap();
+    wait_until("what has arrived is staged", PATIENCE, || {
+        Ok(size(&depot.data().join("staging")) >= NOISE / 2)
+    })
+    .unwrap();
     depot.restart().unwrap();
     assert_resumes(&depot, &tablet, &link);
 }
@@ -84,12 +100,21 @@ fn an_interrupted_join_goes_on_with_the_same_invite() {
     depot.run(FILL);
     let link = link_to(&depot);
     link.set_profile(LINK);
-    let mut tablet = fleet.node("tablet").join(depot.invite(&["1"]).unwrap()).peer(link.address()).spawn().unwrap();
+    let mut tablet = fleet
+        .node("tablet")
+        .join(depot.invite(&["1"]).unwrap())
+        .peer(link.address())
+        .spawn()
+        .unwrap();
     wait_for_bytes(&link, Direction::Down, NOISE * 3 / 4);
     tablet.kill();
     link.reset_traffic();
     tablet.restart().unwrap();
-    assert!(link.bytes() < NOISE * 3 / 4, "{} bytes after the break", link.bytes());
+    assert!(
+        link.bytes() < NOISE * 3 / 4,
+        "{} bytes after the break",
+        link.bytes()
+    );
     tablet.expect("SELECT count(*) FROM t", &["60000"]);
 }
 
@@ -112,7 +137,10 @@ fn a_link_that_carries_only_one_way_delays_sync_and_no_more() {
 #[test]
 fn an_update_sends_only_the_cells_that_changed() {
     let fleet = fleet();
-    let depot = found(&fleet, &format!("{TABLE}; {FILL}; ALTER TABLE t ADD COLUMN flag int"));
+    let depot = found(
+        &fleet,
+        &format!("{TABLE}; {FILL}; ALTER TABLE t ADD COLUMN flag int"),
+    );
     let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
     link.reset_traffic();
     depot.run("UPDATE t SET flag = 1 WHERE id % 6 = 0");
@@ -125,19 +153,34 @@ fn the_receiver_shows_how_far_a_transfer_has_come() {
     let fleet = fleet();
     let depot = found(&fleet, TABLE);
     let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
-    link.set_profile(Profile { bits_per_second: Some(2_000_000), ..LINK });
+    link.set_profile(Profile {
+        bits_per_second: Some(2_000_000),
+        ..LINK
+    });
     tablet.run(FILL);
-    depot.eventually("SELECT receiving_done > 0, receiving_total, in_sync FROM siding.peers", &["t|60000|f"]);
+    depot.eventually(
+        "SELECT receiving_done > 0, receiving_total, in_sync FROM siding.peers",
+        &["t|60000|f"],
+    );
 }
 
 /// Two depots that are in touch, and a tablet with a cut link to each.
 fn tablet_with_two_depots() -> ([Node; 2], Node, [Link; 2]) {
     let fleet = fleet();
     let first = found(&fleet, TABLE);
-    let second = fleet.node("second").join(first.invite(&[]).unwrap()).peer(first.sync_address()).start().unwrap();
+    let second = fleet
+        .node("second")
+        .join(first.invite(&[]).unwrap())
+        .peer(first.sync_address())
+        .start()
+        .unwrap();
     let links = [link_to(&first), link_to(&second)];
     let tablet = fleet.node("tablet").join(first.invite(&["1"]).unwrap());
-    let tablet = tablet.peer(links[0].address()).peer(links[1].address()).start().unwrap();
+    let tablet = tablet
+        .peer(links[0].address())
+        .peer(links[1].address())
+        .start()
+        .unwrap();
     tablet.wait_for_sync().unwrap();
     for link in &links {
         link.cut();
@@ -165,7 +208,9 @@ fn a_tablet_whose_depot_is_killed_half_way_finishes_at_its_other_one() {
     let ([mut first, second], tablet, links) = tablet_with_two_depots();
     first.run(FILL);
     second.wait_for_sync().unwrap();
-    tablet.run("INSERT INTO t SELECT -n, md5(n || 'a') || md5(n || 'b') FROM generate_series(1, 60000) n");
+    tablet.run(
+        "INSERT INTO t SELECT -n, md5(n || 'a') || md5(n || 'b') FROM generate_series(1, 60000) n",
+    );
     links[0].reset_traffic();
     links[0].heal();
     wait_for_bytes(&links[0], Direction::Down, NOISE / 2);

@@ -31,24 +31,40 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(server: &Server) -> Result<Self> {
-        let mut connection =
-            Self { socket: TcpStream::connect(server.address)?, input: BytesMut::new(), messages: Vec::new() };
+        let mut connection = Self {
+            socket: TcpStream::connect(server.address)?,
+            input: BytesMut::new(),
+            messages: Vec::new(),
+        };
         connection.socket.set_read_timeout(Some(PATIENCE))?;
         connection.socket.set_nodelay(true)?;
-        connection
-            .write(|out| frontend::startup_message([("user", server.user), ("database", server.database)], out))?;
-        let mut scram = ScramSha256::new(siding_fleet::PASSWORD.as_bytes(), ChannelBinding::unsupported());
+        connection.write(|out| {
+            frontend::startup_message([("user", server.user), ("database", server.database)], out)
+        })?;
+        let mut scram = ScramSha256::new(
+            siding_fleet::PASSWORD.as_bytes(),
+            ChannelBinding::unsupported(),
+        );
         loop {
-            match connection.receive()?.context("the server closed the connection")? {
+            match connection
+                .receive()?
+                .context("the server closed the connection")?
+            {
                 Message::AuthenticationSasl(_) => {
-                    connection.write(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out))?;
+                    connection.write(|out| {
+                        frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)
+                    })?;
                 }
                 Message::AuthenticationSaslContinue(body) => {
                     scram.update(body.data())?;
                     connection.write(|out| frontend::sasl_response(scram.message(), out))?;
                 }
                 Message::ErrorResponse(body) => {
-                    bail!("{} {:?}", connection.report(body.fields())?, connection.messages)
+                    bail!(
+                        "{} {:?}",
+                        connection.report(body.fields())?,
+                        connection.messages
+                    )
                 }
                 Message::ReadyForQuery(_) => return Ok(connection),
                 _ => {}
@@ -71,7 +87,9 @@ impl Connection {
             match self.socket.read(&mut buffer) {
                 Ok(0) => return Ok(None),
                 Ok(length) => self.input.extend_from_slice(&buffer[..length]),
-                Err(error) if error.kind() == std::io::ErrorKind::ConnectionReset => return Ok(None),
+                Err(error) if error.kind() == std::io::ErrorKind::ConnectionReset => {
+                    return Ok(None);
+                }
                 Err(error) => return Err(error).context("no answer came"),
             }
         }
@@ -85,7 +103,11 @@ impl Connection {
     pub fn start_blocked(&mut self, sql: &str) -> Result<Vec<String>> {
         self.send(sql)?;
         self.socket.set_read_timeout(Some(BLOCKED))?;
-        ensure!(self.socket.peek(&mut [0]).is_err(), "{sql} did not block: {:?}", self.answer("")?);
+        ensure!(
+            self.socket.peek(&mut [0]).is_err(),
+            "{sql} did not block: {:?}",
+            self.answer("")?
+        );
         self.socket.set_read_timeout(Some(PATIENCE))?;
         Ok(Vec::new())
     }
@@ -109,16 +131,17 @@ impl Connection {
                     lines.push(self.report(body.fields())?);
                 }
                 Message::NoticeResponse(body) => lines.push(self.report(body.fields())?),
-                Message::NotificationResponse(body) => {
-                    lines.push(format!("NOTIFICATION {} {}", body.channel()?, body.message()?))
-                }
+                Message::NotificationResponse(body) => lines.push(format!(
+                    "NOTIFICATION {} {}",
+                    body.channel()?,
+                    body.message()?
+                )),
                 Message::CopyData(body) => lines.push(body.data().escape_ascii().to_string()),
                 Message::CopyInResponse(_) => self.write(|out| {
                     // Pieces of three bytes split lines, escapes and characters.
-                    copy_data
-                        .as_bytes()
-                        .chunks(3)
-                        .try_for_each(|piece| frontend::CopyData::new(piece).map(|data| data.write(out)))?;
+                    copy_data.as_bytes().chunks(3).try_for_each(|piece| {
+                        frontend::CopyData::new(piece).map(|data| data.write(out))
+                    })?;
                     frontend::copy_done(out);
                     Ok(())
                 })?,
@@ -131,28 +154,55 @@ impl Connection {
 
     /// The severity and the SQLSTATE, and the message too if the script's own RAISE wrote it.
     fn report(&mut self, fields: ErrorFields) -> Result<String> {
-        let fields: Vec<(u8, String)> =
-            fields.map(|field| Ok((field.type_(), String::from_utf8_lossy(field.value_bytes()).into()))).collect()?;
-        let field = |code| fields.iter().find(|(known, _)| *known == code).map_or("", |(_, text)| text);
+        let fields: Vec<(u8, String)> = fields
+            .map(|field| {
+                Ok((
+                    field.type_(),
+                    String::from_utf8_lossy(field.value_bytes()).into(),
+                ))
+            })
+            .collect()?;
+        let field = |code| {
+            fields
+                .iter()
+                .find(|(known, _)| *known == code)
+                .map_or("", |(_, text)| text)
+        };
         self.messages.push(field(b'M').to_owned());
-        let is_raised = field(b'W').lines().next().is_some_and(|line| line.ends_with("at RAISE"));
-        Ok(format!("{} {} {}", field(b'S'), field(b'C'), if is_raised { field(b'M') } else { "" })
-            .trim_end()
-            .to_owned())
+        let is_raised = field(b'W')
+            .lines()
+            .next()
+            .is_some_and(|line| line.ends_with("at RAISE"));
+        Ok(format!(
+            "{} {} {}",
+            field(b'S'),
+            field(b'C'),
+            if is_raised { field(b'M') } else { "" }
+        )
+        .trim_end()
+        .to_owned())
     }
 }
 
 /// A user's types have no fixed OIDs, and are all shown alike.
 fn columns(body: &RowDescriptionBody) -> Result<String> {
     let type_name = |oid| Type::from_oid(oid).map_or("user".to_owned(), |ty| ty.name().to_owned());
-    let columns: Vec<String> =
-        body.fields().map(|field| Ok(format!("{} {}", field.name(), type_name(field.type_oid())))).collect()?;
+    let columns: Vec<String> = body
+        .fields()
+        .map(|field| Ok(format!("{} {}", field.name(), type_name(field.type_oid()))))
+        .collect()?;
     Ok(columns.join(" | "))
 }
 
 fn row(body: &DataRowBody) -> Result<String> {
     let text = |range: Option<std::ops::Range<usize>>| {
-        range.map_or("NULL".into(), |range| String::from_utf8_lossy(&body.buffer()[range]))
+        range.map_or("NULL".into(), |range| {
+            String::from_utf8_lossy(&body.buffer()[range])
+        })
     };
-    Ok(body.ranges().map(|range| Ok(text(range))).collect::<Vec<_>>()?.join(" | "))
+    Ok(body
+        .ranges()
+        .map(|range| Ok(text(range)))
+        .collect::<Vec<_>>()?
+        .join(" | "))
 }

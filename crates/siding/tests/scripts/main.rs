@@ -21,16 +21,30 @@ fn main() -> Result<ExitCode> {
     let oracle = Arc::new(Postgres::start(&["fsync=off", "max_connections=400"])?);
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scripts");
     let mut trials = Vec::new();
-    for path in entries(&root)?.iter().filter(|path| path.is_dir()).flat_map(|folder| entries(folder)).flatten() {
-        let name = path.strip_prefix(&root)?.with_extension("").display().to_string();
+    for path in entries(&root)?
+        .iter()
+        .filter(|path| path.is_dir())
+        .flat_map(|folder| entries(folder))
+        .flatten()
+    {
+        let name = path
+            .strip_prefix(&root)?
+            .with_extension("")
+            .display()
+            .to_string();
         let oracle = Some(Arc::clone(&oracle)).filter(|_| !name.starts_with("siding/"));
-        trials.push(Trial::test(name.clone(), move || Ok(run(&name, &path, oracle.as_deref())?)));
+        trials.push(Trial::test(name.clone(), move || {
+            Ok(run(&name, &path, oracle.as_deref())?)
+        }));
     }
     Ok(libtest_mimic::run(&Arguments::from_args(), trials).exit_code())
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    let mut paths = folder
+        .read_dir()?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<Result<Vec<_>>>()?;
     paths.sort();
     Ok(paths)
 }
@@ -45,13 +59,34 @@ fn run(name: &str, path: &Path, oracle: Option<&Postgres>) -> Result<()> {
             text = transcript;
             return Ok(());
         }
-        ensure!(differences.is_empty(), "{who} answered otherwise:\n\n{differences}");
+        ensure!(
+            differences.is_empty(),
+            "{who} answered otherwise:\n\n{differences}"
+        );
         Ok(())
     };
     if let Some(oracle) = oracle {
-        oracle.connect()?.batch_execute(&format!("CREATE DATABASE \"{name}\""))?;
-        check("PostgreSQL", Server { address: oracle.address(), user: "postgres", database: name })?;
+        oracle
+            .connect()?
+            .batch_execute(&format!("CREATE DATABASE \"{name}\""))?;
+        check(
+            "PostgreSQL",
+            Server {
+                address: oracle.address(),
+                user: "postgres",
+                database: name,
+            },
+        )?;
     }
-    let node = Fleet::temporary(env!("CARGO_BIN_EXE_siding"))?.node("node").start()?;
-    check("Siding", Server { address: node.sql_address(), user: "siding", database: "siding" })
+    let node = Fleet::temporary(env!("CARGO_BIN_EXE_siding"))?
+        .node("node")
+        .start()?;
+    check(
+        "Siding",
+        Server {
+            address: node.sql_address(),
+            user: "siding",
+            database: "siding",
+        },
+    )
 }

@@ -35,7 +35,8 @@ struct Step<'a> {
 
 impl Step<'_> {
     fn is_complete(&self) -> bool {
-        self.statement.trim_end().ends_with(';') && self.statement.matches("$$").count().is_multiple_of(2)
+        self.statement.trim_end().ends_with(';')
+            && self.statement.matches("$$").count().is_multiple_of(2)
     }
 
     /// The connection's name, whether the statement is to block, and its SQL.
@@ -57,9 +58,13 @@ fn parse(text: &str) -> Vec<Step<'_>> {
         }
         let step = steps.last_mut().expect("there is always a step");
         match (step.is_complete(), line.strip_prefix('>')) {
-            (true, Some(answer)) => step.expected.push(answer.strip_prefix(' ').unwrap_or(answer)),
+            (true, Some(answer)) => step
+                .expected
+                .push(answer.strip_prefix(' ').unwrap_or(answer)),
             (true, None) => step.data += &format!("{}\n", line.get(2..).unwrap_or_default()),
-            _ if step.statement.is_empty() && (line.is_empty() || line.starts_with("--")) => step.line = index + 1,
+            _ if step.statement.is_empty() && (line.is_empty() || line.starts_with("--")) => {
+                step.line = index + 1
+            }
             _ => step.statement += &format!("{line}\n"),
         }
         if step.expected.is_empty() {
@@ -87,16 +92,33 @@ pub fn run(text: &str, server: &Server) -> Result<(String, String)> {
             "" => Vec::new(),
             "wait;" => connection.answer("")?,
             sql if blocks => connection.start_blocked(sql)?,
-            sql => connection.send(sql).and_then(|()| connection.answer(&step.data))?,
+            sql => connection
+                .send(sql)
+                .and_then(|()| connection.answer(&step.data))?,
         };
         let answer: Vec<&str> = answer.iter().flat_map(|line| line.split('\n')).collect();
-        step.written.iter().try_for_each(|line| writeln!(transcript, "{line}"))?;
-        answer.iter().try_for_each(|line| writeln!(transcript, ">{}{line}", if line.is_empty() { "" } else { " " }))?;
+        step.written
+            .iter()
+            .try_for_each(|line| writeln!(transcript, "{line}"))?;
+        answer.iter().try_for_each(|line| {
+            writeln!(
+                transcript,
+                ">{}{line}",
+                if line.is_empty() { "" } else { " " }
+            )
+        })?;
         if answer != step.expected {
             write!(differences, "line {}: {}", step.line + 1, step.statement)?;
-            step.expected.iter().try_for_each(|line| writeln!(differences, "  - {line}"))?;
-            answer.iter().try_for_each(|line| writeln!(differences, "  + {line}"))?;
-            connection.messages.iter().try_for_each(|message| writeln!(differences, "    ({message})"))?;
+            step.expected
+                .iter()
+                .try_for_each(|line| writeln!(differences, "  - {line}"))?;
+            answer
+                .iter()
+                .try_for_each(|line| writeln!(differences, "  + {line}"))?;
+            connection
+                .messages
+                .iter()
+                .try_for_each(|message| writeln!(differences, "    ({message})"))?;
         }
     }
     Ok((transcript, differences))

@@ -41,24 +41,47 @@ const RELATIONS: [(&str, &str, Reader); 7] = [
          last_seen_at timestamptz",
         nodes,
     ),
-    ("scope_rules", "table_name regclass, column_name text, parent_constraint text", scope_rules),
-    ("in_doubt", "id text, written_by text, written_at timestamptz, rows int8", in_doubt),
+    (
+        "scope_rules",
+        "table_name regclass, column_name text, parent_constraint text",
+        scope_rules,
+    ),
+    (
+        "in_doubt",
+        "id text, written_by text, written_at timestamptz, rows int8",
+        in_doubt,
+    ),
     (
         "unsynced",
         "on_no_peer int8, oldest_on_no_peer timestamptz, on_no_depot int8, oldest_on_no_depot timestamptz",
         unsynced,
     ),
-    ("collection", "scope text, tombstones int8, waiting_for text, waiting_since timestamptz", collection),
+    (
+        "collection",
+        "scope text, tombstones int8, waiting_for text, waiting_since timestamptz",
+        collection,
+    ),
 ];
 
 /// All of them. Their OIDs follow the schema's.
 pub fn relations() -> &'static [Arc<VirtualRelation>] {
     static DESCRIPTIONS: LazyLock<Vec<Arc<VirtualRelation>>> = LazyLock::new(|| {
-        let column =
-            |text: &str| text.split_once(' ').and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)));
+        let column = |text: &str| {
+            text.split_once(' ')
+                .and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)))
+        };
         let describe = |(oid, (name, columns, _)): (Oid, (&str, &str, Reader))| {
-            let columns = columns.split(", ").map(column).collect::<Option<_>>().expect("the columns are well formed");
-            Arc::new(VirtualRelation { oid, schema: "siding".to_owned(), name: name.to_owned(), columns })
+            let columns = columns
+                .split(", ")
+                .map(column)
+                .collect::<Option<_>>()
+                .expect("the columns are well formed");
+            Arc::new(VirtualRelation {
+                oid,
+                schema: "siding".to_owned(),
+                name: name.to_owned(),
+                columns,
+            })
         };
         (SIDING_SCHEMA + 1..).zip(RELATIONS).map(describe).collect()
     });
@@ -66,7 +89,11 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
 }
 
 pub fn relation(name: &str) -> Option<Relation> {
-    relations().iter().find(|relation| relation.name == name).cloned().map(Relation::Virtual)
+    relations()
+        .iter()
+        .find(|relation| relation.name == name)
+        .cloned()
+        .map(Relation::Virtual)
 }
 
 /// The rows of a relation, if it is one of these.
@@ -80,35 +107,87 @@ pub fn count(count: u64) -> Value {
 }
 
 fn time(time: SystemTime) -> Value {
-    let micros = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros();
+    let micros = time
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_micros();
     Value::TimestampTz(timestamp_from_unix_micros(micros as i64))
 }
 
 fn peers(runner: &Runner, _: &Snapshot) -> Rows {
-    let interval = |micros: Option<i64>| micros.map(|micros| Interval { micros, ..Interval::default() }).into();
+    let interval = |micros: Option<i64>| {
+        micros
+            .map(|micros| Interval {
+                micros,
+                ..Interval::default()
+            })
+            .into()
+    };
     let row = |peer: siding_net::PeerReport| {
-        let mut row = vec![peer.name.into(), peer.address.into(), peer.connected.into(), peer.in_sync.into()];
+        let mut row = vec![
+            peer.name.into(),
+            peer.address.into(),
+            peer.connected.into(),
+            peer.in_sync.into(),
+        ];
         row.push(peer.last_synced_at.map(time).into());
-        row.extend([peer.bytes_sent, peer.bytes_received, peer.rows_sent, peer.rows_received].map(count));
+        row.extend(
+            [
+                peer.bytes_sent,
+                peer.bytes_received,
+                peer.rows_sent,
+                peer.rows_received,
+            ]
+            .map(count),
+        );
         row.push(peer.last_error.into());
         for progress in [peer.sending, peer.receiving] {
-            row.extend(progress.map_or_else(Default::default, |progress| [progress.done, progress.total].map(count)));
+            row.extend(progress.map_or_else(Default::default, |progress| {
+                [progress.done, progress.total].map(count)
+            }));
         }
-        row.extend([peer.held_back.into(), interval(peer.round_trip_micros), interval(peer.clock_skew_micros)]);
+        row.extend([
+            peer.held_back.into(),
+            interval(peer.round_trip_micros),
+            interval(peer.clock_skew_micros),
+        ]);
         row.push(count(peer.control_bytes_received));
-        let micros_left = |transfer: Option<Transfer>| transfer?.time_left?.as_micros().try_into().ok();
-        row.extend([peer.sending, peer.receiving].map(micros_left).map(interval));
+        let micros_left =
+            |transfer: Option<Transfer>| transfer?.time_left?.as_micros().try_into().ok();
+        row.extend(
+            [peer.sending, peer.receiving]
+                .map(micros_left)
+                .map(interval),
+        );
         row
     };
-    Ok(runner.engine().network.peers().into_iter().map(row).collect())
+    Ok(runner
+        .engine()
+        .network
+        .peers()
+        .into_iter()
+        .map(row)
+        .collect())
 }
 
 fn collection(runner: &Runner, _: &Snapshot) -> Rows {
     let row = |it: siding_net::Collection| {
         let (name, since) = it.waiting_for.unzip();
-        vec![it.scope.into(), count(it.tombstones), name.into(), since.map(time).into()]
+        vec![
+            it.scope.into(),
+            count(it.tombstones),
+            name.into(),
+            since.map(time).into(),
+        ]
     };
-    Ok(runner.engine().network.collections().map_err(from_network)?.into_iter().map(row).collect())
+    Ok(runner
+        .engine()
+        .network
+        .collections()
+        .map_err(from_network)?
+        .into_iter()
+        .map(row)
+        .collect())
 }
 
 fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
@@ -127,7 +206,10 @@ fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
 }
 
 fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
-    let (local, last_seen) = (runner.engine().database.store().node(), runner.engine().network.last_seen());
+    let (local, last_seen) = (
+        runner.engine().database.store().node(),
+        runner.engine().network.last_seen(),
+    );
     let row = |member: siding_members::Member| {
         let scopes = match &member.scopes {
             Scopes::Everything => Value::Null,
@@ -141,10 +223,22 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             member.rights.members.into(),
             member.rights.schema.into(),
             member.shut_out.map(|reason| reason.to_string()).into(),
-            last_seen.get(&member.node).map(|sighting| time(sighting.at)).into(),
+            last_seen
+                .get(&member.node)
+                .map(|sighting| time(sighting.at))
+                .into(),
         ]
     };
-    Ok(runner.engine().network.membership().roster().members().map_err(from_members)?.into_iter().map(row).collect())
+    Ok(runner
+        .engine()
+        .network
+        .membership()
+        .roster()
+        .members()
+        .map_err(from_members)?
+        .into_iter()
+        .map(row)
+        .collect())
 }
 
 fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
@@ -155,25 +249,49 @@ fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
             ScopeRule::Column(position) => (position, None),
             ScopeRule::Parent(_) => {
                 let constraint = table.scope_key.as_ref()?;
-                (*constraint.foreign_key()?.columns.first()?, Some(&constraint.name))
+                (
+                    *constraint.foreign_key()?.columns.first()?,
+                    Some(&constraint.name),
+                )
             }
         };
-        Some(vec![table.oid.into(), Value::text(&table.columns.get(column)?.name), constraint.into()])
+        Some(vec![
+            table.oid.into(),
+            Value::text(&table.columns.get(column)?.name),
+            constraint.into(),
+        ])
     });
     Ok(rows.collect())
 }
 
 fn in_doubt(runner: &Runner, _: &Snapshot) -> Rows {
     let row = |found: siding_net::InDoubt| {
-        vec![found.id.into(), found.writer.into(), time(found.written_at), count(found.rows)]
+        vec![
+            found.id.into(),
+            found.writer.into(),
+            time(found.written_at),
+            count(found.rows),
+        ]
     };
-    Ok(runner.engine().network.in_doubt().map_err(from_network)?.into_iter().map(row).collect())
+    Ok(runner
+        .engine()
+        .network
+        .in_doubt()
+        .map_err(from_network)?
+        .into_iter()
+        .map(row)
+        .collect())
 }
 
 fn unsynced(runner: &Runner, _: &Snapshot) -> Rows {
-    let columns = [Reached::Peer, Reached::Depot].map(|reached| match runner.engine().network.unsynced(reached) {
-        Some(found) => [count(found.commits), time(SystemTime::UNIX_EPOCH + Duration::from_micros(found.oldest_time))],
-        None => [count(0), Value::Null],
+    let columns = [Reached::Peer, Reached::Depot].map(|reached| {
+        match runner.engine().network.unsynced(reached) {
+            Some(found) => [
+                count(found.commits),
+                time(SystemTime::UNIX_EPOCH + Duration::from_micros(found.oldest_time)),
+            ],
+            None => [count(0), Value::Null],
+        }
     });
     Ok(vec![columns.concat()])
 }

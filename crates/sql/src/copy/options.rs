@@ -36,11 +36,19 @@ pub struct Options {
 
 impl Options {
     pub fn new(given: &[NamedOption], columns: &[String], reading: bool) -> Result<Self> {
-        let format = match given.iter().find(|option| option.name == "format").map(text).transpose()? {
+        let format = match given
+            .iter()
+            .find(|option| option.name == "format")
+            .map(text)
+            .transpose()?
+        {
             None | Some("text") => CopyFormat::Text,
             Some("csv") => CopyFormat::Csv,
             Some("binary") => CopyFormat::Binary,
-            Some(other) => bail!(INVALID_PARAMETER_VALUE, "COPY format \"{other}\" not recognized"),
+            Some(other) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY format \"{other}\" not recognized"
+            ),
         };
         let (csv, binary) = (format == CopyFormat::Csv, format == CopyFormat::Binary);
         let mut options = Self {
@@ -62,12 +70,17 @@ impl Options {
             match name {
                 // Freezing is about PostgreSQL's vacuum, and changes nothing that a later transaction sees.
                 "format" | "freeze" => {}
-                "delimiter" | "null" if binary => bail!(SYNTAX_ERROR, "cannot specify {name} in BINARY mode"),
+                "delimiter" | "null" if binary => {
+                    bail!(SYNTAX_ERROR, "cannot specify {name} in BINARY mode")
+                }
                 "header" => options.header = header(option, reading)?,
                 "delimiter" => options.delimiter = one_byte(option)?,
                 "null" => options.null = text(option)?.to_owned(),
                 "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if !csv => {
-                    bail!(FEATURE_NOT_SUPPORTED, "COPY {name} available only in CSV mode")
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "COPY {name} available only in CSV mode"
+                    )
                 }
                 "quote" => options.quote = one_byte(option)?,
                 "escape" => options.escape = one_byte(option)?,
@@ -75,7 +88,10 @@ impl Options {
                 "force_not_null" if reading => options.force_not_null = chosen(option, columns)?,
                 "force_null" if reading => options.force_null = chosen(option, columns)?,
                 "force_quote" | "force_not_null" | "force_null" => {
-                    bail!(FEATURE_NOT_SUPPORTED, "COPY {name} is not available in this direction")
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "COPY {name} is not available in this direction"
+                    )
                 }
                 "encoding" if crate::settings::is_utf8(text(option)?) => {}
                 "encoding" => return Err(Error::unsupported("an encoding other than UTF8")),
@@ -92,16 +108,33 @@ impl Options {
     fn check(&self) -> Result<()> {
         let delimiter = self.delimiter;
         let starts_escape = matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9');
-        if matches!(delimiter, b'\r' | b'\n') || (self.format == CopyFormat::Text && starts_escape) {
-            bail!(INVALID_PARAMETER_VALUE, "COPY delimiter cannot be {:?}", char::from(delimiter));
+        if matches!(delimiter, b'\r' | b'\n') || (self.format == CopyFormat::Text && starts_escape)
+        {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY delimiter cannot be {:?}",
+                char::from(delimiter)
+            );
         } else if self.null.contains(['\r', '\n']) {
-            bail!(INVALID_PARAMETER_VALUE, "COPY null representation cannot use newline or carriage return");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY null representation cannot use newline or carriage return"
+            );
         } else if self.format == CopyFormat::Csv && delimiter == self.quote {
-            bail!(INVALID_PARAMETER_VALUE, "COPY delimiter and quote must be different");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY delimiter and quote must be different"
+            );
         } else if self.null.as_bytes().contains(&delimiter) {
-            bail!(FEATURE_NOT_SUPPORTED, "COPY delimiter must not appear in the NULL specification");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "COPY delimiter must not appear in the NULL specification"
+            );
         } else if self.format == CopyFormat::Binary && self.header != Header::Absent {
-            bail!(FEATURE_NOT_SUPPORTED, "cannot specify HEADER in BINARY mode");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot specify HEADER in BINARY mode"
+            );
         }
         Ok(())
     }
@@ -117,7 +150,11 @@ fn text(option: &NamedOption) -> Result<&str> {
 fn one_byte(option: &NamedOption) -> Result<u8> {
     match text(option)?.as_bytes() {
         [byte] => Ok(*byte),
-        _ => bail!(FEATURE_NOT_SUPPORTED, "COPY {} must be a single one-byte character", option.name),
+        _ => bail!(
+            FEATURE_NOT_SUPPORTED,
+            "COPY {} must be a single one-byte character",
+            option.name
+        ),
     }
 }
 
@@ -133,7 +170,10 @@ fn header(option: &NamedOption, reading: bool) -> Result<Header> {
             bail!(SYNTAX_ERROR, "header requires a Boolean value or \"match\"")
         }
         None if reading => Ok(Header::Matching),
-        None => bail!(FEATURE_NOT_SUPPORTED, "cannot use \"match\" with HEADER in COPY TO"),
+        None => bail!(
+            FEATURE_NOT_SUPPORTED,
+            "cannot use \"match\" with HEADER in COPY TO"
+        ),
     }
 }
 
@@ -141,9 +181,19 @@ fn chosen(option: &NamedOption, columns: &[String]) -> Result<Vec<bool>> {
     match &option.value {
         OptionValue::All => Ok(vec![true; columns.len()]),
         OptionValue::List(names) => match names.iter().find(|name| !columns.contains(name)) {
-            Some(name) => bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" not referenced by COPY"),
-            None => Ok(columns.iter().map(|column| names.contains(column)).collect()),
+            Some(name) => bail!(
+                INVALID_COLUMN_REFERENCE,
+                "column \"{name}\" not referenced by COPY"
+            ),
+            None => Ok(columns
+                .iter()
+                .map(|column| names.contains(column))
+                .collect()),
         },
-        _ => bail!(INVALID_PARAMETER_VALUE, "argument to option \"{}\" must be a list of column names", option.name),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "argument to option \"{}\" must be a list of column names",
+            option.name
+        ),
     }
 }

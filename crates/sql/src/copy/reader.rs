@@ -29,7 +29,9 @@ pub struct Record {
 
 impl Record {
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
-        self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
+        self.fields
+            .iter()
+            .map(|field| field.clone().map(|range| &self.bytes[range]))
     }
 
     /// Ends the field whose bytes began at `start`.
@@ -72,7 +74,11 @@ impl<'a> Reader<'a> {
     pub fn push(&mut self, piece: Option<&[u8]>) -> Result<()> {
         self.buffer.drain(..std::mem::take(&mut self.start));
         if self.buffer.len() > RECORD_LIMIT {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY data is longer than {} MB", RECORD_LIMIT >> 20);
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a row of COPY data is longer than {} MB",
+                RECORD_LIMIT >> 20
+            );
         }
         match piece {
             Some(_) if self.finished => {}
@@ -91,7 +97,9 @@ impl<'a> Reader<'a> {
         } else if self.options.format == CopyFormat::Binary {
             return self.next_binary(record);
         }
-        let Some(line) = self.next_line()? else { return Ok(false) };
+        let Some(line) = self.next_line()? else {
+            return Ok(false);
+        };
         let line = &self.buffer[line];
         if line == b"\\." {
             self.finished = true;
@@ -119,10 +127,18 @@ impl<'a> Reader<'a> {
 
     fn find_newline(&mut self) -> Option<usize> {
         let data = &self.buffer[self.start..];
-        let (csv, quote, escape) = (self.options.format == CopyFormat::Csv, self.options.quote, self.options.escape);
+        let (csv, quote, escape) = (
+            self.options.format == CopyFormat::Csv,
+            self.options.quote,
+            self.options.escape,
+        );
         loop {
             let unsearched = data.get(self.searched..)?;
-            let found = if csv { memchr3(b'\n', quote, escape, unsearched) } else { memchr2(b'\n', b'\\', unsearched) };
+            let found = if csv {
+                memchr3(b'\n', quote, escape, unsearched)
+            } else {
+                memchr2(b'\n', b'\\', unsearched)
+            };
             let Some(at) = found.map(|offset| self.searched + offset) else {
                 self.searched = data.len();
                 return None;
@@ -156,7 +172,11 @@ impl<'a> Reader<'a> {
             };
         }
         self.start = self.buffer.len() - data.len();
-        if std::mem::take(&mut self.header_due) { self.next_binary(record) } else { Ok(true) }
+        if std::mem::take(&mut self.header_due) {
+            self.next_binary(record)
+        } else {
+            Ok(true)
+        }
     }
 }
 
@@ -165,22 +185,33 @@ fn take<const N: usize>(data: &mut &[u8]) -> Option<[u8; N]> {
 }
 
 fn read_binary_header(data: &mut &[u8]) -> Result<bool> {
-    let Some(signature) = data.split_off(..BINARY_SIGNATURE.len()) else { return Ok(false) };
+    let Some(signature) = data.split_off(..BINARY_SIGNATURE.len()) else {
+        return Ok(false);
+    };
     if signature != BINARY_SIGNATURE {
         bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
     }
-    let (Some(flags), Some(extension)) = (take(data), take(data)) else { return Ok(false) };
+    let (Some(flags), Some(extension)) = (take(data), take(data)) else {
+        return Ok(false);
+    };
     if u32::from_be_bytes(flags) >> 16 != 0 {
-        bail!(BAD_COPY_FILE_FORMAT, "unrecognized critical flags in COPY file header");
+        bail!(
+            BAD_COPY_FILE_FORMAT,
+            "unrecognized critical flags in COPY file header"
+        );
     }
-    Ok(data.split_off(..u32::from_be_bytes(extension) as usize).is_some())
+    Ok(data
+        .split_off(..u32::from_be_bytes(extension) as usize)
+        .is_some())
 }
 
 fn read_binary_record(data: &mut &[u8], record: &mut Record) -> Option<()> {
     for _ in 0..u16::from_be_bytes(take(data)?) {
         let (start, length) = (record.bytes.len(), u32::from_be_bytes(take(data)?));
         if length != u32::MAX {
-            record.bytes.extend_from_slice(data.split_off(..length as usize)?);
+            record
+                .bytes
+                .extend_from_slice(data.split_off(..length as usize)?);
         }
         record.end_field(start, length == u32::MAX);
     }
@@ -190,7 +221,8 @@ fn read_binary_record(data: &mut &[u8], record: &mut Record) -> Option<()> {
 fn split_text(line: &[u8], options: &Options, record: &mut Record) {
     let (mut at, mut raw_start, mut start) = (0, 0, 0);
     loop {
-        let stop = memchr2(options.delimiter, b'\\', &line[at..]).map_or(line.len(), |offset| at + offset);
+        let stop =
+            memchr2(options.delimiter, b'\\', &line[at..]).map_or(line.len(), |offset| at + offset);
         record.bytes.extend_from_slice(&line[at..stop]);
         at = stop + 1;
         if line.get(stop) == Some(&b'\\') {
@@ -208,8 +240,13 @@ fn split_text(line: &[u8], options: &Options, record: &mut Record) {
 /// Decodes what follows a backslash, and returns its length.
 fn unescape(text: &[u8], out: &mut Vec<u8>) -> usize {
     let number = |digits: &[u8], radix: u32, most: usize| {
-        let digits = digits.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
-        digits.fold((0, 0), |(value, length), digit| ((u32::from(value) * radix + digit) as u8, length + 1))
+        let digits = digits
+            .iter()
+            .take(most)
+            .map_while(|&digit| char::from(digit).to_digit(radix));
+        digits.fold((0, 0), |(value, length), digit| {
+            ((u32::from(value) * radix + digit) as u8, length + 1)
+        })
     };
     let (byte, length) = match text {
         [] => return 0,
@@ -218,19 +255,33 @@ fn unescape(text: &[u8], out: &mut Vec<u8>) -> usize {
             let (byte, length) = number(&text[1..], 16, 2);
             (byte, length + 1)
         }
-        [letter, ..] => (ESCAPES.iter().find(|(_, known)| known == letter).map_or(*letter, |(byte, _)| *byte), 1),
+        [letter, ..] => (
+            ESCAPES
+                .iter()
+                .find(|(_, known)| known == letter)
+                .map_or(*letter, |(byte, _)| *byte),
+            1,
+        ),
     };
     out.push(byte);
     length
 }
 
 /// The control characters that the text format writes as a backslash and a letter.
-pub const ESCAPES: [(u8, u8); 6] = [(8, b'b'), (12, b'f'), (b'\n', b'n'), (b'\r', b'r'), (b'\t', b't'), (11, b'v')];
+pub const ESCAPES: [(u8, u8); 6] = [
+    (8, b'b'),
+    (12, b'f'),
+    (b'\n', b'n'),
+    (b'\r', b'r'),
+    (b'\t', b't'),
+    (11, b'v'),
+];
 
 fn split_csv(line: &[u8], options: &Options, record: &mut Record) {
     let (mut at, mut start, mut quoted) = (0, 0, false);
     loop {
-        let stop = memchr2(options.delimiter, options.quote, &line[at..]).map_or(line.len(), |offset| at + offset);
+        let stop = memchr2(options.delimiter, options.quote, &line[at..])
+            .map_or(line.len(), |offset| at + offset);
         record.bytes.extend_from_slice(&line[at..stop]);
         at = stop + 1;
         if line.get(stop) == Some(&options.quote) {
@@ -239,8 +290,15 @@ fn split_csv(line: &[u8], options: &Options, record: &mut Record) {
             continue;
         }
         let forced = |columns: &[bool]| columns.get(record.fields.len()) == Some(&true);
-        let may_be_null = if quoted { forced(&options.force_null) } else { !forced(&options.force_not_null) };
-        record.end_field(start, may_be_null && &record.bytes[start..] == options.null.as_bytes());
+        let may_be_null = if quoted {
+            forced(&options.force_null)
+        } else {
+            !forced(&options.force_not_null)
+        };
+        record.end_field(
+            start,
+            may_be_null && &record.bytes[start..] == options.null.as_bytes(),
+        );
         if stop == line.len() {
             return;
         }
@@ -255,7 +313,9 @@ fn unquote(text: &[u8], options: &Options, out: &mut Vec<u8>) -> usize {
         out.extend_from_slice(&text[at..at + offset]);
         at += offset;
         match (text[at], text.get(at + 1)) {
-            (byte, Some(&next)) if byte == options.escape && (next == options.quote || next == options.escape) => {
+            (byte, Some(&next))
+                if byte == options.escape && (next == options.quote || next == options.escape) =>
+            {
                 out.push(next);
                 at += 2;
             }

@@ -20,7 +20,12 @@ pub struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     pub fn new(options: &'a Options, client: &'a mut dyn Client) -> Self {
-        Self { options, client, line: Vec::new(), field: Vec::new() }
+        Self {
+            options,
+            client,
+            line: Vec::new(),
+            field: Vec::new(),
+        }
     }
 
     /// Writes the header. A binary one travels with the first row, as drivers expect.
@@ -29,7 +34,8 @@ impl<'a> Writer<'a> {
             self.line = [BINARY_SIGNATURE, &[0; 8]].concat();
         } else if self.options.header == Header::Present {
             for (index, name) in names.iter().enumerate() {
-                self.line.extend((index > 0).then_some(self.options.delimiter));
+                self.line
+                    .extend((index > 0).then_some(self.options.delimiter));
                 write_field(name.as_bytes(), false, self.options, &mut self.line);
             }
             self.line.push(b'\n');
@@ -40,11 +46,18 @@ impl<'a> Writer<'a> {
 
     pub fn row(&mut self, runner: &Runner, row: &[Value], columns: &[OutputColumn]) -> Result<()> {
         if self.options.format == CopyFormat::Binary {
-            encode_row(runner, row, columns.iter().map(|column| &column.ty), &[Format::Binary], &mut self.line)?;
+            encode_row(
+                runner,
+                row,
+                columns.iter().map(|column| &column.ty),
+                &[Format::Binary],
+                &mut self.line,
+            )?;
             return self.send();
         }
         for (index, (value, column)) in row.iter().zip(columns).enumerate() {
-            self.line.extend((index > 0).then_some(self.options.delimiter));
+            self.line
+                .extend((index > 0).then_some(self.options.delimiter));
             if value.is_null() {
                 self.line.extend_from_slice(self.options.null.as_bytes());
                 continue;
@@ -52,7 +65,12 @@ impl<'a> Writer<'a> {
             self.field.clear();
             value.write_text(&column.ty, runner, &mut self.field);
             let like_end_marker = columns.len() == 1 && self.field == b"\\.";
-            write_field(&self.field, self.options.force_quote[index] || like_end_marker, self.options, &mut self.line);
+            write_field(
+                &self.field,
+                self.options.force_quote[index] || like_end_marker,
+                self.options,
+                &mut self.line,
+            );
         }
         self.line.push(b'\n');
         self.send()

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use siding_syntax::ast::{self, ColumnAction, TableAction, TriggerChoice};
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Definition, Enabled, Index, Relation, TableDefinition, Trigger, View,
+    Constraint, ConstraintKind, Definition, Enabled, Index, Relation, TableDefinition, Trigger,
+    View,
 };
 use siding_tables::{Table, TableLock};
 use siding_values::{Error, Result, bail};
@@ -34,7 +35,9 @@ fn pass(action: &TableAction) -> u8 {
 
 fn lock_for(action: &TableAction) -> TableLock {
     match action {
-        TableAction::AddConstraint(constraint) if matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_)) => {
+        TableAction::AddConstraint(constraint)
+            if matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_)) =>
+        {
             TableLock::ShareRowExclusive
         }
         TableAction::EnableTriggers { .. } => TableLock::ShareRowExclusive,
@@ -57,18 +60,35 @@ fn only_advises(action: &TableAction) -> bool {
 /// In PostgreSQL each USING sees the rows as they were before the statement. Here it sees them after the drops and the
 /// earlier changes of type, so it may not read those columns.
 fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
-    let dropped = actions
-        .iter()
-        .filter_map(|action| if let TableAction::DropColumn { column, .. } = action { Some(column) } else { None });
+    let dropped = actions.iter().filter_map(|action| {
+        if let TableAction::DropColumn { column, .. } = action {
+            Some(column)
+        } else {
+            None
+        }
+    });
     let mut changed: Vec<&String> = dropped.collect();
     for action in actions {
-        let TableAction::AlterColumn { column, action: ColumnAction::SetType { using, .. } } = action else { continue };
+        let TableAction::AlterColumn {
+            column,
+            action: ColumnAction::SetType { using, .. },
+        } = action
+        else {
+            continue;
+        };
         let reads = |name: &&&String| {
-            using.as_ref().is_some_and(|using| siding_tables::catalog::mentions_column(&using.to_string(), name))
+            using.as_ref().is_some_and(|using| {
+                siding_tables::catalog::mentions_column(&using.to_string(), name)
+            })
         };
         if let Some(name) = changed.iter().find(reads) {
-            let feature = format!("USING column \"{name}\" of \"{}\" in the statement that changes it", table.name);
-            return Err(Error::unsupported(feature).with_hint("Use one ALTER TABLE for each change."));
+            let feature = format!(
+                "USING column \"{name}\" of \"{}\" in the statement that changes it",
+                table.name
+            );
+            return Err(
+                Error::unsupported(feature).with_hint("Use one ALTER TABLE for each change.")
+            );
         }
         changed.push(column);
     }
@@ -76,22 +96,41 @@ fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
 }
 
 /// Storage parameters after SET or RESET.
-fn changed_options(method: &str, options: &[(String, String)], action: &TableAction) -> Result<Vec<(String, String)>> {
+fn changed_options(
+    method: &str,
+    options: &[(String, String)],
+    action: &TableAction,
+) -> Result<Vec<(String, String)>> {
     let (added, removed) = match action {
-        TableAction::SetStorage(given) => {
-            (storage::parameters(method, given)?, given.iter().map(|option| &option.name).collect())
-        }
+        TableAction::SetStorage(given) => (
+            storage::parameters(method, given)?,
+            given.iter().map(|option| &option.name).collect(),
+        ),
         TableAction::ResetStorage(names) => (Vec::new(), names.iter().collect()),
         _ => (Vec::new(), Vec::<&String>::new()),
     };
-    Ok(options.iter().filter(|(name, _)| !removed.contains(&name)).cloned().chain(added).collect())
+    Ok(options
+        .iter()
+        .filter(|(name, _)| !removed.contains(&name))
+        .cloned()
+        .chain(added)
+        .collect())
 }
 
 impl Runner {
     pub(super) fn alter_table(&self, alter: &ast::AlterTable) -> Result<()> {
-        let mode = alter.actions.iter().map(lock_for).max().unwrap_or(TableLock::AccessExclusive);
-        let Some(relation) = self.lock_relation(&alter.name, mode, siding_tables::Wait::Block)? else {
-            let error = self.check_schema_of(&alter.name).err().unwrap_or_else(|| undefined_relation(&alter.name));
+        let mode = alter
+            .actions
+            .iter()
+            .map(lock_for)
+            .max()
+            .unwrap_or(TableLock::AccessExclusive);
+        let Some(relation) = self.lock_relation(&alter.name, mode, siding_tables::Wait::Block)?
+        else {
+            let error = self
+                .check_schema_of(&alter.name)
+                .err()
+                .unwrap_or_else(|| undefined_relation(&alter.name));
             return self.fail_or_skip(error, alter.if_exists);
         };
         if let Relation::Table(table) = &relation {
@@ -105,18 +144,38 @@ impl Runner {
                 // No object has an owner, and every sequence is logged.
                 (_, TableAction::Owner(_) | TableAction::AsItIs)
                 | (Relation::Sequence(_), TableAction::SetLogged(_)) => {}
-                (Relation::Table(table), _) if table.materialized.is_none() || only_advises(action) => {
+                (Relation::Table(table), _)
+                    if table.materialized.is_none() || only_advises(action) =>
+                {
                     self.apply(&self.table(table.oid)?, action)?;
                 }
-                (Relation::Index(index), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
+                (
+                    Relation::Index(index),
+                    TableAction::SetStorage(_) | TableAction::ResetStorage(_),
+                ) => {
                     let options = changed_options(&index.method, &index.options, action)?;
-                    self.store(Definition::Index(Index { options, ..Index::clone(index) }))?;
+                    self.store(Definition::Index(Index {
+                        options,
+                        ..Index::clone(index)
+                    }))?;
                 }
-                (Relation::View(view), TableAction::SetStorage(_) | TableAction::ResetStorage(_)) => {
+                (
+                    Relation::View(view),
+                    TableAction::SetStorage(_) | TableAction::ResetStorage(_),
+                ) => {
                     let options = changed_options("view", &view.options, action)?;
-                    self.store(Definition::View(View { options, ..View::clone(view) }))?;
+                    self.store(Definition::View(View {
+                        options,
+                        ..View::clone(view)
+                    }))?;
                 }
-                (Relation::View(_), TableAction::AlterColumn { action: ColumnAction::SetDefault(_), .. }) => {
+                (
+                    Relation::View(_),
+                    TableAction::AlterColumn {
+                        action: ColumnAction::SetDefault(_),
+                        ..
+                    },
+                ) => {
                     return Err(Error::unsupported("a default for a column of a view"));
                 }
                 _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", alter.name.name),
@@ -128,34 +187,59 @@ impl Runner {
     fn apply(&self, table: &Arc<Table>, action: &TableAction) -> Result<()> {
         if let TableAction::AddColumn { .. }
         | TableAction::DropColumn { .. }
-        | TableAction::AlterColumn { action: ColumnAction::SetType { .. }, .. } = action
+        | TableAction::AlterColumn {
+            action: ColumnAction::SetType { .. },
+            ..
+        } = action
         {
             self.check_row_type_unused(table.oid)?;
         }
         match action {
-            TableAction::AddColumn { column, if_not_exists } => {
+            TableAction::AddColumn {
+                column,
+                if_not_exists,
+            } => {
                 if let Err(error) = naming::check_column_name(table, &column.name) {
                     return self.fail_or_skip(error, *if_not_exists);
                 }
                 self.add_column(table.oid, column)?;
-                let constraints = constraint::in_order_of_creation(column.constraints.iter().collect());
-                constraints.iter().try_for_each(|constraint| self.add_constraint(table.oid, constraint))
+                let constraints =
+                    constraint::in_order_of_creation(column.constraints.iter().collect());
+                constraints
+                    .iter()
+                    .try_for_each(|constraint| self.add_constraint(table.oid, constraint))
             }
-            TableAction::DropColumn { column, if_exists, cascade } => match column_position(table, column) {
-                Ok(position) => self.drop_with_dependents(vec![table.columns[position].oid], *cascade),
+            TableAction::DropColumn {
+                column,
+                if_exists,
+                cascade,
+            } => match column_position(table, column) {
+                Ok(position) => {
+                    self.drop_with_dependents(vec![table.columns[position].oid], *cascade)
+                }
                 Err(error) => self.fail_or_skip(error, *if_exists),
             },
             TableAction::AlterColumn { column, action } => self.alter_column(table, column, action),
             TableAction::AddConstraint(constraint) => self.add_constraint(table.oid, constraint),
-            TableAction::DropConstraint { name, if_exists, cascade } => match constraint::named(table, name) {
+            TableAction::DropConstraint {
+                name,
+                if_exists,
+                cascade,
+            } => match constraint::named(table, name) {
                 Ok(constraint) => self.drop_with_dependents(vec![constraint.oid], *cascade),
                 Err(error) => self.fail_or_skip(error, *if_exists),
             },
-            TableAction::ValidateConstraint(name) => self.store(Definition::Constraint(Constraint {
-                validated: true,
-                ..constraint::named(table, name)?.clone()
-            })),
-            TableAction::AlterConstraint { name, deferrable, initially_deferred } => {
+            TableAction::ValidateConstraint(name) => {
+                self.store(Definition::Constraint(Constraint {
+                    validated: true,
+                    ..constraint::named(table, name)?.clone()
+                }))
+            }
+            TableAction::AlterConstraint {
+                name,
+                deferrable,
+                initially_deferred,
+            } => {
                 let found = constraint::named(table, name)?;
                 if !matches!(found.kind, ConstraintKind::ForeignKey(_)) {
                     bail!(
@@ -165,9 +249,14 @@ impl Runner {
                     );
                 }
                 let deferral = constraint::deferral(*deferrable, *initially_deferred);
-                self.store(Definition::Constraint(Constraint { deferral, ..found.clone() }))
+                self.store(Definition::Constraint(Constraint {
+                    deferral,
+                    ..found.clone()
+                }))
             }
-            TableAction::EnableTriggers { triggers, enabled } => self.enable_triggers(table, triggers, *enabled),
+            TableAction::EnableTriggers { triggers, enabled } => {
+                self.enable_triggers(table, triggers, *enabled)
+            }
             TableAction::SetStorage(_) | TableAction::ResetStorage(_) => {
                 let mut definition = table.definition.clone();
                 definition.options = changed_options("heap", &table.options, action)?;
@@ -181,7 +270,12 @@ impl Runner {
         }
     }
 
-    fn enable_triggers(&self, table: &Table, choice: &TriggerChoice, enabled: (bool, bool)) -> Result<()> {
+    fn enable_triggers(
+        &self,
+        table: &Table,
+        choice: &TriggerChoice,
+        enabled: (bool, bool),
+    ) -> Result<()> {
         let enabled = match enabled {
             (false, false) => Enabled::Never,
             (true, false) => Enabled::AtOrigin,
@@ -189,7 +283,8 @@ impl Runner {
             (true, true) => Enabled::Always,
         };
         let catalog = self.catalog();
-        let has_foreign_keys = table.foreign_keys().next().is_some() || !catalog.references_to(table.oid).is_empty();
+        let has_foreign_keys =
+            table.foreign_keys().next().is_some() || !catalog.references_to(table.oid).is_empty();
         let mut triggers = catalog.triggers(table.oid).to_vec();
         match choice {
             TriggerChoice::All => {
@@ -197,13 +292,21 @@ impl Runner {
                 if ignores_foreign_keys {
                     self.check_superuser("disable the triggers of foreign keys")?;
                 }
-                self.store(Definition::Table(TableDefinition { ignores_foreign_keys, ..table.definition.clone() }))?;
+                self.store(Definition::Table(TableDefinition {
+                    ignores_foreign_keys,
+                    ..table.definition.clone()
+                }))?;
             }
             TriggerChoice::User => {}
-            TriggerChoice::Named(name) => triggers = vec![super::routine::trigger_named(&catalog, table.oid, name)?],
+            TriggerChoice::Named(name) => {
+                triggers = vec![super::routine::trigger_named(&catalog, table.oid, name)?]
+            }
         }
-        triggers
-            .iter()
-            .try_for_each(|trigger| self.store(Definition::Trigger(Trigger { enabled, ..Trigger::clone(trigger) })))
+        triggers.iter().try_for_each(|trigger| {
+            self.store(Definition::Trigger(Trigger {
+                enabled,
+                ..Trigger::clone(trigger)
+            }))
+        })
     }
 }

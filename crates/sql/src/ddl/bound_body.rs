@@ -12,7 +12,13 @@ use siding_values::{Error, Result, bail};
 use crate::runner::Runner;
 
 fn selection(expr: &ast::Expr) -> DataStatement {
-    let select = ast::Select { targets: vec![ast::Target { expr: expr.clone(), alias: None }], ..Default::default() };
+    let select = ast::Select {
+        targets: vec![ast::Target {
+            expr: expr.clone(),
+            alias: None,
+        }],
+        ..Default::default()
+    };
     DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()))
 }
 
@@ -20,14 +26,21 @@ fn selection(expr: &ast::Expr) -> DataStatement {
 pub fn statements(sql: &str) -> Result<Vec<DataStatement>> {
     let data = |parsed: siding_syntax::Parsed| match parsed.statement? {
         ast::Statement::Data(statement) => Ok(statement),
-        _ => Err(Error::corrupt("a function's body is not made of queries and writes")),
+        _ => Err(Error::corrupt(
+            "a function's body is not made of queries and writes",
+        )),
     };
     siding_syntax::parse(sql)?.into_iter().map(data).collect()
 }
 
 impl Runner {
     /// Gives a new routine its body.
-    pub(super) fn bind_body(&self, name: &str, routine: &mut Routine, body: &FunctionBody) -> Result<()> {
+    pub(super) fn bind_body(
+        &self,
+        name: &str,
+        routine: &mut Routine,
+        body: &FunctionBody,
+    ) -> Result<()> {
         let statements = match body {
             FunctionBody::Text(text) => {
                 routine.body.clone_from(text);
@@ -37,8 +50,14 @@ impl Runner {
             FunctionBody::Atomic(statements) => statements,
         };
         if routine.language != "sql" {
-            bail!(INVALID_FUNCTION_DEFINITION, "inline SQL function body only valid for language SQL");
-        } else if routine.inputs().any(|input| input.data_type.is_polymorphic()) {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "inline SQL function body only valid for language SQL"
+            );
+        } else if routine
+            .inputs()
+            .any(|input| input.data_type.is_polymorphic())
+        {
             bail!(
                 INVALID_FUNCTION_DEFINITION,
                 "SQL function with unquoted function body cannot have polymorphic arguments"
@@ -46,13 +65,27 @@ impl Runner {
         }
         let parameters = self.body_parameters(name, routine);
         let depends_on = self.dependencies_of(statements, &parameters)?;
-        let pinned = |statement| self.pinned(statement, |statement| Prepared::new(self, statement, &parameters));
-        routine.body = statements.iter().map(|statement| format!("{};\n", pinned(statement))).collect();
-        routine.bound_body = Some(BoundBody { is_return: matches!(body, FunctionBody::Return(_)), depends_on });
+        let pinned = |statement| {
+            self.pinned(statement, |statement| {
+                Prepared::new(self, statement, &parameters)
+            })
+        };
+        routine.body = statements
+            .iter()
+            .map(|statement| format!("{};\n", pinned(statement)))
+            .collect();
+        routine.bound_body = Some(BoundBody {
+            is_return: matches!(body, FunctionBody::Return(_)),
+            depends_on,
+        });
         Ok(())
     }
 
-    fn dependencies_of(&self, statements: &[DataStatement], parameters: &Parameters) -> Result<Vec<Oid>> {
+    fn dependencies_of(
+        &self,
+        statements: &[DataStatement],
+        parameters: &Parameters,
+    ) -> Result<Vec<Oid>> {
         let mut all = Vec::new();
         for statement in statements {
             let mut plan = Prepared::new(self, statement, parameters)?;
@@ -70,15 +103,34 @@ impl Runner {
     /// is a view where it reads a table's columns through a function.
     pub(super) fn keeping_bound_bodies(&self, rename: impl FnOnce() -> Result<()>) -> Result<()> {
         let catalog = self.catalog();
-        let functions = catalog.functions().filter(|function| !function.routine.depends_on().is_empty());
-        let calls = |query: &ViewQuery| query.depends_on.iter().any(|oid| catalog.function(*oid).is_some());
-        let views = catalog.queries().filter(|(_, query)| calls(query)).filter_map(|(oid, _)| catalog.relation(oid));
-        let users = functions.map(|it| (it.oid, it.name.as_str())).chain(views.map(|it| (it.oid(), it.name())));
-        let before: Vec<_> = users.filter_map(|(oid, name)| Some((oid, name, self.meaning(oid)?))).collect();
+        let functions = catalog
+            .functions()
+            .filter(|function| !function.routine.depends_on().is_empty());
+        let calls = |query: &ViewQuery| {
+            query
+                .depends_on
+                .iter()
+                .any(|oid| catalog.function(*oid).is_some())
+        };
+        let views = catalog
+            .queries()
+            .filter(|(_, query)| calls(query))
+            .filter_map(|(oid, _)| catalog.relation(oid));
+        let users = functions
+            .map(|it| (it.oid, it.name.as_str()))
+            .chain(views.map(|it| (it.oid(), it.name())));
+        let before: Vec<_> = users
+            .filter_map(|(oid, name)| Some((oid, name, self.meaning(oid)?)))
+            .collect();
         rename()?;
-        match before.into_iter().find(|(oid, _, before)| self.meaning(*oid).as_ref() != Some(before)) {
-            Some((_, name, _)) => Err(Error::unsupported(format_args!("renaming what \"{name}\" uses"))
-                .with_hint("Drop that first, and create it again afterwards.")),
+        match before
+            .into_iter()
+            .find(|(oid, _, before)| self.meaning(*oid).as_ref() != Some(before))
+        {
+            Some((_, name, _)) => Err(Error::unsupported(format_args!(
+                "renaming what \"{name}\" uses"
+            ))
+            .with_hint("Drop that first, and create it again afterwards.")),
             None => Ok(()),
         }
     }
@@ -87,9 +139,19 @@ impl Runner {
     fn meaning(&self, oid: Oid) -> Option<Vec<Oid>> {
         let catalog = self.catalog();
         let (sql, parameters) = match (catalog.function(oid), catalog.query(oid)) {
-            (Some(function), _) => (&function.routine.body, self.body_parameters(&function.name, &function.routine)),
-            (_, query) => (&query?.sql, Parameters { used: Some(query?.depends_on.clone()), ..Parameters::default() }),
+            (Some(function), _) => (
+                &function.routine.body,
+                self.body_parameters(&function.name, &function.routine),
+            ),
+            (_, query) => (
+                &query?.sql,
+                Parameters {
+                    used: Some(query?.depends_on.clone()),
+                    ..Parameters::default()
+                },
+            ),
         };
-        self.dependencies_of(&statements(sql).ok()?, &parameters).ok()
+        self.dependencies_of(&statements(sql).ok()?, &parameters)
+            .ok()
     }
 }

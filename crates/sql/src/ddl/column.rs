@@ -5,9 +5,13 @@ use std::sync::Arc;
 use siding_query::OutputColumn;
 use siding_syntax::ast::{self, ColumnAction, ColumnDefinition, SequenceOptions};
 use siding_syntax::parse_expression;
-use siding_tables::catalog::{Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid};
+use siding_tables::catalog::{
+    Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid,
+};
 use siding_tables::{Oid, Table};
-use siding_values::{Category, Coercion, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error};
+use siding_values::{
+    Category, Coercion, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error,
+};
 
 use super::expression::{collation, fields};
 use super::naming;
@@ -22,7 +26,11 @@ pub fn named_outputs(columns: &[OutputColumn], names: &[String]) -> Result<Vec<(
         bail!(SYNTAX_ERROR, "too many column names were specified");
     }
     let name = |index: usize| names.get(index).unwrap_or(&columns[index].name).clone();
-    Ok(columns.iter().enumerate().map(|(index, column)| (name(index), column.ty.clone())).collect())
+    Ok(columns
+        .iter()
+        .enumerate()
+        .map(|(index, column)| (name(index), column.ty.clone()))
+        .collect())
 }
 
 /// The type that `serial` or one of its kin stands for.
@@ -38,7 +46,10 @@ fn serial_type(written: &ast::TypeName) -> Option<Type> {
 
 pub fn check_storable(name: &str, ty: &Type) -> Result<()> {
     if matches!(ty.category(), Category::Pseudo | Category::Unknown) {
-        bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {ty}");
+        bail!(
+            INVALID_TABLE_DEFINITION,
+            "column \"{name}\" has pseudo-type {ty}"
+        );
     }
     Ok(())
 }
@@ -46,9 +57,15 @@ pub fn check_storable(name: &str, ty: &Type) -> Result<()> {
 /// Whether values of a type hold values of the one with this OID, at any depth.
 pub fn contains_type(ty: &Type, oid: Oid) -> bool {
     ty.oid() == oid
-        || ty.as_domain().is_some_and(|domain| contains_type(&domain.base, oid))
-        || ty.element().is_some_and(|element| contains_type(&element, oid))
-        || ty.fields().is_some_and(|fields| fields.iter().any(|field| contains_type(&field.ty, oid)))
+        || ty
+            .as_domain()
+            .is_some_and(|domain| contains_type(&domain.base, oid))
+        || ty
+            .element()
+            .is_some_and(|element| contains_type(&element, oid))
+        || ty
+            .fields()
+            .is_some_and(|fields| fields.iter().any(|field| contains_type(&field.ty, oid)))
 }
 
 fn next_value_of(sequence: Oid) -> String {
@@ -62,22 +79,44 @@ impl Runner {
         naming::check_column_name(&table, name)?;
         check_storable(name, &ty)?;
         if contains_type(&ty, row_type_oid(table.oid)) {
-            bail!(INVALID_TABLE_DEFINITION, "composite type {} cannot be made a member of itself", table.name);
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "composite type {} cannot be made a member of itself",
+                table.name
+            );
         }
         if table.columns.len() >= MOST_COLUMNS {
-            bail!(TOO_MANY_COLUMNS, "tables can have at most {MOST_COLUMNS} columns");
+            bail!(
+                TOO_MANY_COLUMNS,
+                "tables can have at most {MOST_COLUMNS} columns"
+            );
         }
-        Ok(Column::new(self.transaction.new_oid(ObjectKind::Column, table.oid, name)?, table.oid, name, ty))
+        Ok(Column::new(
+            self.transaction
+                .new_oid(ObjectKind::Column, table.oid, name)?,
+            table.oid,
+            name,
+            ty,
+        ))
     }
 
     /// A column as it was written, without its generation expression and constraints, and the sequence that it owns.
-    fn column_as_written(&self, table: Oid, written: &ColumnDefinition) -> Result<(Column, Option<Sequence>)> {
+    fn column_as_written(
+        &self,
+        table: Oid,
+        written: &ColumnDefinition,
+    ) -> Result<(Column, Option<Sequence>)> {
         let serial = serial_type(&written.type_name);
-        let ty = serial.clone().map_or_else(|| self.resolve_type(&written.type_name), Ok)?;
+        let ty = serial
+            .clone()
+            .map_or_else(|| self.resolve_type(&written.type_name), Ok)?;
         let mut column = self.new_column(table, &written.name, ty)?;
         column.collation = collation(written.collation.as_ref(), &column.data_type)?;
-        column.default = self.default_sql(written.default.as_ref(), &column.name, &column.data_type)?;
-        column.not_null = written.not_null.unwrap_or(serial.is_some() || written.identity.is_some());
+        column.default =
+            self.default_sql(written.default.as_ref(), &column.name, &column.data_type)?;
+        column.not_null = written
+            .not_null
+            .unwrap_or(serial.is_some() || written.identity.is_some());
         let sequence = match &written.identity {
             Some(identity) if serial.is_none() => self.give_identity(&mut column, identity)?,
             None if serial.is_none() => return Ok((column, None)),
@@ -86,17 +125,27 @@ impl Runner {
                 column.default = Some(next_value_of(sequence.oid));
                 sequence
             }
-            _ => bail!(SYNTAX_ERROR, "conflicting declarations for serial column \"{}\"", column.name),
+            _ => bail!(
+                SYNTAX_ERROR,
+                "conflicting declarations for serial column \"{}\"",
+                column.name
+            ),
         };
         Ok((column, Some(sequence)))
     }
 
     fn give_identity(&self, column: &mut Column, identity: &ast::Identity) -> Result<Sequence> {
         if !column.data_type.is_integer() {
-            bail!(INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "identity column type must be smallint, integer, or bigint"
+            );
         }
         let sequence = self.sequence_for(column, &identity.options)?;
-        column.identity = Some(Identity { always: identity.always, sequence: sequence.oid });
+        column.identity = Some(Identity {
+            always: identity.always,
+            sequence: sequence.oid,
+        });
         Ok(sequence)
     }
 
@@ -107,10 +156,19 @@ impl Runner {
     }
 
     /// Each of the two names the other, so the sequence gets its owner last.
-    pub(super) fn store_with_sequence(&self, column: Column, sequence: Option<Sequence>) -> Result<()> {
-        let Some(sequence) = sequence else { return self.store(Definition::Column(column)) };
+    pub(super) fn store_with_sequence(
+        &self,
+        column: Column,
+        sequence: Option<Sequence>,
+    ) -> Result<()> {
+        let Some(sequence) = sequence else {
+            return self.store(Definition::Column(column));
+        };
         let owner = Some(column.oid);
-        self.store(Definition::Sequence(Sequence { owner: None, ..sequence.clone() }))?;
+        self.store(Definition::Sequence(Sequence {
+            owner: None,
+            ..sequence.clone()
+        }))?;
         self.store(Definition::Column(column))?;
         self.store(Definition::Sequence(Sequence { owner, ..sequence }))
     }
@@ -118,7 +176,9 @@ impl Runner {
     /// Fails if a column holds whole rows of this relation, since those would keep their old shape.
     pub(super) fn check_row_type_unused(&self, relation: Oid) -> Result<()> {
         let catalog = self.catalog();
-        let mut columns = catalog.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+        let mut columns = catalog
+            .tables()
+            .flat_map(|table| table.columns.iter().map(move |column| (table, column)));
         match columns.find(|(_, column)| contains_type(&column.data_type, row_type_oid(relation))) {
             Some((table, column)) => {
                 bail!(
@@ -133,7 +193,12 @@ impl Runner {
     }
 
     /// Stores a changed copy of a column.
-    pub(super) fn change_column(&self, table: Oid, name: &str, change: impl FnOnce(&mut Column)) -> Result<()> {
+    pub(super) fn change_column(
+        &self,
+        table: Oid,
+        name: &str,
+        change: impl FnOnce(&mut Column),
+    ) -> Result<()> {
         let table = self.table(table)?;
         let mut column = table.columns[column_position(&table, name)?].clone();
         change(&mut column);
@@ -142,7 +207,11 @@ impl Runner {
 
     pub(super) fn make_generated(&self, table: Oid, name: &str, expr: &ast::Expr) -> Result<()> {
         let current = self.table(table)?;
-        let expression = self.generation(expr, &current, &current.columns[column_position(&current, name)?])?;
+        let expression = self.generation(
+            expr,
+            &current,
+            &current.columns[column_position(&current, name)?],
+        )?;
         self.change_column(table, name, |column| column.generated = Some(expression))
     }
 
@@ -152,7 +221,9 @@ impl Runner {
         if let Some(expr) = &written.generated {
             column.generated = Some(self.generation(expr, &*self.table(table)?, &column)?);
         }
-        sequence.iter().try_for_each(|sequence| self.store(Definition::Sequence(sequence.clone())))?;
+        sequence
+            .iter()
+            .try_for_each(|sequence| self.store(Definition::Sequence(sequence.clone())))?;
         let default = self.default_of(&column)?;
         let (owner, not_null) = (Some(column.oid), column.not_null);
         match default {
@@ -160,43 +231,81 @@ impl Runner {
                 column.not_null = false;
                 self.transaction.add_column(column, &Value::Null, self)?;
                 let position = column_position(&*self.table(table)?, &written.name)?;
-                self.transaction.fill_column(table, position, &mut |row| default.eval(row, self))?;
+                self.transaction
+                    .fill_column(table, position, &mut |row| default.eval(row, self))?;
                 self.change_column(table, &written.name, |column| column.not_null = not_null)?;
             }
-            Some(default) => self.transaction.add_column(column, &default.eval(&[], self)?, self)?,
+            Some(default) => {
+                self.transaction
+                    .add_column(column, &default.eval(&[], self)?, self)?
+            }
             None => {
-                if self.transaction.snapshot().scan(&self.table(table)?, &[])?.next(&mut [])?.is_some() {
+                if self
+                    .transaction
+                    .snapshot()
+                    .scan(&self.table(table)?, &[])?
+                    .next(&mut [])?
+                    .is_some()
+                {
                     crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
                 }
                 self.transaction.add_column(column, &Value::Null, self)?;
             }
         }
-        sequence.map_or(Ok(()), |sequence| self.store(Definition::Sequence(Sequence { owner, ..sequence })))
+        sequence.map_or(Ok(()), |sequence| {
+            self.store(Definition::Sequence(Sequence { owner, ..sequence }))
+        })
     }
 
     /// What a row gets if it is given no value: from the column's default, its identity or its domain.
     pub fn default_of(&self, column: &Column) -> Result<Option<Expr>> {
-        match column.default.clone().or(column.identity.map(|identity| next_value_of(identity.sequence))) {
-            Some(sql) => self.bind_default(&parse_expression(&sql)?, &column.name, &column.data_type).map(Some),
+        match column.default.clone().or(column
+            .identity
+            .map(|identity| next_value_of(identity.sequence)))
+        {
+            Some(sql) => self
+                .bind_default(&parse_expression(&sql)?, &column.name, &column.data_type)
+                .map(Some),
             None => {
-                let default = column.data_type.as_domain().and_then(|domain| domain.default.clone());
-                default.map(|default| default.assign_to(&column.name, &column.data_type, self)).transpose()
+                let default = column
+                    .data_type
+                    .as_domain()
+                    .and_then(|domain| domain.default.clone());
+                default
+                    .map(|default| default.assign_to(&column.name, &column.data_type, self))
+                    .transpose()
             }
         }
     }
 
-    pub(super) fn alter_column(&self, table: &Arc<Table>, name: &str, action: &ColumnAction) -> Result<()> {
+    pub(super) fn alter_column(
+        &self,
+        table: &Arc<Table>,
+        name: &str,
+        action: &ColumnAction,
+    ) -> Result<()> {
         let position = column_position(table, name)?;
         let mut column = table.columns[position].clone();
         let this = format!("column \"{name}\" of relation \"{}\"", table.name);
-        let not_identity = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{this} is not an identity column");
+        let not_identity = || {
+            error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "{this} is not an identity column"
+            )
+        };
         match action {
-            ColumnAction::SetType { type_name, collation: written, using } => {
+            ColumnAction::SetType {
+                type_name,
+                collation: written,
+                using,
+            } => {
                 column.data_type = self.resolve_type(type_name)?;
                 column.collation = collation(written.as_ref(), &column.data_type)?;
                 return self.change_type(table, position, column, using.as_ref());
             }
-            ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false) if column.identity.is_some() => {
+            ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false)
+                if column.identity.is_some() =>
+            {
                 bail!(SYNTAX_ERROR, "{this} is an identity column")
             }
             ColumnAction::SetDefault(_) if column.generated.is_some() => {
@@ -206,9 +315,15 @@ impl Runner {
                 column.default = self.default_sql(expr.as_ref(), name, &column.data_type)?
             }
             ColumnAction::SetNotNull(not_null) => {
-                let mut primary_key = table.primary_key().into_iter().flat_map(|index| &index.keys);
+                let mut primary_key = table
+                    .primary_key()
+                    .into_iter()
+                    .flat_map(|index| &index.keys);
                 if !not_null && primary_key.any(|key| key.position() == Some(position)) {
-                    bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
+                    bail!(
+                        INVALID_TABLE_DEFINITION,
+                        "column \"{name}\" is in a primary key"
+                    );
                 }
                 column.not_null = *not_null;
             }
@@ -218,8 +333,14 @@ impl Runner {
                         OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "{this} must be declared NOT NULL before identity can be added"
                     );
-                } else if column.identity.is_some() || column.default.is_some() || column.generated.is_some() {
-                    bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{this} already has an identity or a default value");
+                } else if column.identity.is_some()
+                    || column.default.is_some()
+                    || column.generated.is_some()
+                {
+                    bail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "{this} already has an identity or a default value"
+                    );
                 }
                 let sequence = self.give_identity(&mut column, identity)?;
                 return self.store_with_sequence(column, Some(sequence));
@@ -238,26 +359,46 @@ impl Runner {
             }
             ColumnAction::DropExpression { if_exists } => {
                 let Some(expression) = column.generated.take() else {
-                    let error = error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{this} is not a stored generated column");
+                    let error = error!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "{this} is not a stored generated column"
+                    );
                     return self.fail_or_skip(error, *if_exists);
                 };
-                return self.transaction.change_column_type(column, false, &mut |row| expression.bound.eval(row, self));
+                return self
+                    .transaction
+                    .change_column_type(column, false, &mut |row| {
+                        expression.bound.eval(row, self)
+                    });
             }
         }
         self.store(Definition::Column(column))
     }
 
-    fn change_type(&self, table: &Table, position: usize, column: Column, using: Option<&ast::Expr>) -> Result<()> {
+    fn change_type(
+        &self,
+        table: &Table,
+        position: usize,
+        column: Column,
+        using: Option<&ast::Expr>,
+    ) -> Result<()> {
         let (old, new) = (&table.columns[position], column.data_type.clone());
         check_storable(&old.name, &new)?;
         self.check_type_may_change(table, position, &new)?;
         if using.is_some() && old.generated.is_some() {
-            bail!(INVALID_COLUMN_DEFINITION, "cannot specify USING when altering type of generated column");
+            bail!(
+                INVALID_COLUMN_DEFINITION,
+                "cannot specify USING when altering type of generated column"
+            );
         }
         let source = match using {
-            Some(expr) => {
-                siding_query::bind_expression(self, expr, &table.name, &fields(table), "transform expressions")?
-            }
+            Some(expr) => siding_query::bind_expression(
+                self,
+                expr,
+                &table.name,
+                &fields(table),
+                "transform expressions",
+            )?,
             None => Expr::column(position, old.data_type.clone()),
         };
         if !can_coerce(&source.ty, &new, Coercion::Assignment) {
@@ -265,7 +406,11 @@ impl Runner {
                 DATATYPE_MISMATCH,
                 "column \"{}\" cannot be cast automatically to type {new}", old.name
             )
-            .with_hint(format!("You might need to specify \"USING {}::{}\".", old.name, new.full_name())));
+            .with_hint(format!(
+                "You might need to specify \"USING {}::{}\".",
+                old.name,
+                new.full_name()
+            )));
         }
         let operand = match using {
             Some(ast::Expr::Cast { operand, .. }) => Some(&**operand),
@@ -273,10 +418,13 @@ impl Runner {
         };
         let is_cast = operand.is_none_or(|operand| *operand == ast::Expr::column(&old.name));
         let convert = source.assign_to(&old.name, &new, self)?;
-        self.transaction.change_column_type(column, is_cast, &mut |row| convert.eval(row, self))?;
+        self.transaction
+            .change_column_type(column, is_cast, &mut |row| convert.eval(row, self))?;
         if let Some(identity) = old.identity {
-            let options =
-                SequenceOptions { type_name: Some(ast::TypeName::built_in(&new.name())), ..SequenceOptions::default() };
+            let options = SequenceOptions {
+                type_name: Some(ast::TypeName::built_in(&new.name())),
+                ..SequenceOptions::default()
+            };
             self.change_sequence(identity.sequence, &options)?;
         }
         self.rebind_users(table, position)
@@ -284,19 +432,46 @@ impl Runner {
 
     fn check_type_may_change(&self, table: &Table, position: usize, new: &Type) -> Result<()> {
         let (catalog, column) = (self.catalog(), &table.columns[position]);
-        let mut generated = table.columns.iter().filter_map(|other| other.generated.as_ref());
-        let user = catalog.queries().find(|(_, query)| query.depends_on.contains(&column.oid));
+        let mut generated = table
+            .columns
+            .iter()
+            .filter_map(|other| other.generated.as_ref());
+        let user = catalog
+            .queries()
+            .find(|(_, query)| query.depends_on.contains(&column.oid));
         if let Some(view) = user.and_then(|(view, _)| catalog.relation(view)) {
-            return Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
-                .with_detail(format!("rule _RETURN on view {} depends on column \"{}\"", view.name(), column.name)));
-        } else if catalog.functions().any(|function| function.routine.depends_on().contains(&column.oid)) {
-            bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a function or procedure");
+            return Err(error!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot alter type of a column used by a view or rule"
+            )
+            .with_detail(format!(
+                "rule _RETURN on view {} depends on column \"{}\"",
+                view.name(),
+                column.name
+            )));
+        } else if catalog
+            .functions()
+            .any(|function| function.routine.depends_on().contains(&column.oid))
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot alter type of a column used by a function or procedure"
+            );
         } else if generated.any(|expression| expression.bound.columns().contains(&position)) {
-            return Err(Error::unsupported("altering the type of a column used by a generated column"));
+            return Err(Error::unsupported(
+                "altering the type of a column used by a generated column",
+            ));
         } else if column.identity.is_some() && !new.is_integer() {
-            bail!(INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "identity column type must be smallint, integer, or bigint"
+            );
         }
-        match column.default.as_ref().map(|sql| self.bind_default(&parse_expression(sql)?, &column.name, new)) {
+        match column
+            .default
+            .as_ref()
+            .map(|sql| self.bind_default(&parse_expression(sql)?, &column.name, new))
+        {
             Some(Err(_)) => {
                 bail!(
                     DATATYPE_MISMATCH,
@@ -312,21 +487,46 @@ impl Runner {
     fn rebind_users(&self, before: &Table, position: usize) -> Result<()> {
         let table = self.table(before.oid)?;
         if let Some(expression) = &before.columns[position].generated {
-            self.make_generated(table.oid, &table.columns[position].name, &parse_expression(&expression.sql)?)?;
+            self.make_generated(
+                table.oid,
+                &table.columns[position].name,
+                &parse_expression(&expression.sql)?,
+            )?;
         }
-        for index in before.indexes.iter().filter(|index| super::index::columns(index).contains(&position)) {
+        for index in before
+            .indexes
+            .iter()
+            .filter(|index| super::index::columns(index).contains(&position))
+        {
             let written = super::index::as_written(before, index)?;
-            self.store(Definition::Index(self.bind_index(&table, &written, index.oid, index.name.clone())?))?;
+            self.store(Definition::Index(self.bind_index(
+                &table,
+                &written,
+                index.oid,
+                index.name.clone(),
+            )?))?;
         }
-        for constraint in before.constraints.iter().chain(self.catalog().references_to(table.oid)) {
+        for constraint in before
+            .constraints
+            .iter()
+            .chain(self.catalog().references_to(table.oid))
+        {
             match &constraint.kind {
-                ConstraintKind::Check(condition) if condition.bound.columns().contains(&position) => {
-                    let condition = self.condition(&parse_expression(&condition.sql)?, &table, "check constraints")?;
+                ConstraintKind::Check(condition)
+                    if condition.bound.columns().contains(&position) =>
+                {
+                    let condition = self.condition(
+                        &parse_expression(&condition.sql)?,
+                        &table,
+                        "check constraints",
+                    )?;
                     let mut constraint = Arc::unwrap_or_clone(Arc::clone(constraint));
                     constraint.kind = ConstraintKind::Check(condition);
                     self.store(Definition::Constraint(constraint))?;
                 }
-                ConstraintKind::ForeignKey(key) => self.check_key_types(&constraint.name, constraint.table, key)?,
+                ConstraintKind::ForeignKey(key) => {
+                    self.check_key_types(&constraint.name, constraint.table, key)?
+                }
                 _ => {}
             }
         }

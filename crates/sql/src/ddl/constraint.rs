@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use siding_syntax::ast::{self, ReferentialAction};
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Index, IndexKey, ObjectKind, Relation,
+    Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Index, IndexKey, ObjectKind,
+    Relation,
 };
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Coercion, Result, bail, can_coerce, error};
@@ -19,8 +20,13 @@ pub fn in_order_of_creation(mut written: Vec<&ast::Constraint>) -> Vec<ast::Cons
     let mut constraints: Vec<ast::Constraint> = Vec::new();
     for constraint in written {
         let repeats = |earlier: &&mut ast::Constraint| match (&earlier.kind, &constraint.kind) {
-            (ast::ConstraintKind::Key(first), ast::ConstraintKind::Key(second)) if !second.primary => {
-                ast::Key { primary: false, ..first.clone() } == *second
+            (ast::ConstraintKind::Key(first), ast::ConstraintKind::Key(second))
+                if !second.primary =>
+            {
+                ast::Key {
+                    primary: false,
+                    ..first.clone()
+                } == *second
                     && deferral_of(earlier) == deferral_of(constraint)
             }
             _ => false,
@@ -54,18 +60,38 @@ fn deferral_of(constraint: &ast::Constraint) -> Deferral {
 }
 
 pub fn key_kind(primary: bool, index: Oid) -> ConstraintKind {
-    if primary { ConstraintKind::PrimaryKey { index } } else { ConstraintKind::Unique { index } }
+    if primary {
+        ConstraintKind::PrimaryKey { index }
+    } else {
+        ConstraintKind::Unique { index }
+    }
 }
 
 pub fn named<'a>(table: &'a Table, name: &str) -> Result<&'a Constraint> {
-    let found = table.constraints.iter().find(|constraint| constraint.name == name).map(Arc::as_ref);
-    found.ok_or_else(|| error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name))
+    let found = table
+        .constraints
+        .iter()
+        .find(|constraint| constraint.name == name)
+        .map(Arc::as_ref);
+    found.ok_or_else(|| {
+        error!(
+            UNDEFINED_OBJECT,
+            "constraint \"{name}\" of relation \"{}\" does not exist", table.name
+        )
+    })
 }
 
 fn referenced_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
-    let missing =
-        |name| error!(UNDEFINED_COLUMN, "column \"{name}\" referenced in foreign key constraint does not exist");
-    names.iter().map(|name| table.position(name).ok_or_else(|| missing(name))).collect()
+    let missing = |name| {
+        error!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" referenced in foreign key constraint does not exist"
+        )
+    };
+    names
+        .iter()
+        .map(|name| table.position(name).ok_or_else(|| missing(name)))
+        .collect()
 }
 
 /// The columns of an index that is unique over all rows and has no expressions.
@@ -82,19 +108,32 @@ fn unique_columns(index: &Index) -> Option<Vec<usize>> {
 fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
     let mut columns = referenced_columns(parent, names)?;
     if names.is_empty() {
-        columns = parent.primary_key().and_then(|index| unique_columns(index)).ok_or_else(|| {
-            error!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{}\"", parent.name)
-        })?;
+        columns = parent
+            .primary_key()
+            .and_then(|index| unique_columns(index))
+            .ok_or_else(|| {
+                error!(
+                    UNDEFINED_OBJECT,
+                    "there is no primary key for referenced table \"{}\"", parent.name
+                )
+            })?;
     }
     let sorted = |mut positions: Vec<usize>| {
         positions.sort_unstable();
         positions
     };
-    let fits = |index: &&Arc<Index>| unique_columns(index).map(sorted) == Some(sorted(columns.clone()));
+    let fits =
+        |index: &&Arc<Index>| unique_columns(index).map(sorted) == Some(sorted(columns.clone()));
     let is_immediate = |index: &&Arc<Index>| {
-        parent.constraint_of(index.oid).is_none_or(|owner| owner.deferral == Deferral::NotDeferrable)
+        parent
+            .constraint_of(index.oid)
+            .is_none_or(|owner| owner.deferral == Deferral::NotDeferrable)
     };
-    let mut candidates = parent.primary_key().into_iter().chain(&parent.indexes).filter(fits);
+    let mut candidates = parent
+        .primary_key()
+        .into_iter()
+        .chain(&parent.indexes)
+        .filter(fits);
     match candidates.clone().find(is_immediate) {
         Some(index) => Ok((index.oid, columns)),
         None if candidates.next().is_some() => bail!(
@@ -113,8 +152,12 @@ fn parent_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)> {
 impl Runner {
     pub(super) fn add_constraint(&self, table: Oid, written: &ast::Constraint) -> Result<()> {
         let table = self.table(table)?;
-        let name_or =
-            |parts: &[String], label| written.name.clone().unwrap_or_else(|| self.choose_name(&table, parts, label));
+        let name_or = |parts: &[String], label| {
+            written
+                .name
+                .clone()
+                .unwrap_or_else(|| self.choose_name(&table, parts, label))
+        };
         let (name, kind) = match &written.kind {
             ast::ConstraintKind::Check(expr) => {
                 let condition = self.condition(expr, &table, "check constraints")?;
@@ -136,15 +179,28 @@ impl Runner {
             }
         };
         naming::check_constraint_name(&table, &name)?;
-        let oid = self.transaction.new_oid(ObjectKind::Constraint, table.oid, &name)?;
+        let oid = self
+            .transaction
+            .new_oid(ObjectKind::Constraint, table.oid, &name)?;
         let (deferral, validated) = (deferral_of(written), !written.not_valid);
-        self.store(Definition::Constraint(Constraint { oid, table: table.oid, name, kind, deferral, validated }))
+        self.store(Definition::Constraint(Constraint {
+            oid,
+            table: table.oid,
+            name,
+            kind,
+            deferral,
+            validated,
+        }))
     }
 
     /// Creates or adopts the index of a primary key or unique constraint. It has the constraint's name.
     fn index_for_key(&self, table: &Table, name: Option<&String>, key: &ast::Key) -> Result<Index> {
         if key.primary && table.primary_key().is_some() {
-            bail!(INVALID_TABLE_DEFINITION, "multiple primary keys for table \"{}\" are not allowed", table.name);
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed",
+                table.name
+            );
         }
         let index = match &key.using_index {
             Some(existing) => self.adopt_index(table, existing, name.unwrap_or(existing))?,
@@ -166,7 +222,11 @@ impl Runner {
                 self.build_index(table, &written, if key.primary { "pkey" } else { "key" })?
             }
         };
-        let columns = index.keys.iter().filter_map(IndexKey::position).map(|position| &table.columns[position]);
+        let columns = index
+            .keys
+            .iter()
+            .filter_map(IndexKey::position)
+            .map(|position| &table.columns[position]);
         for column in columns.filter(|column| key.primary && !column.not_null) {
             self.change_column(table.oid, &column.name, |column| column.not_null = true)?;
         }
@@ -179,9 +239,15 @@ impl Runner {
             bail!(UNDEFINED_OBJECT, "index \"{existing}\" does not exist");
         };
         if index.table != table.oid || table.constraint_of(index.oid).is_some() {
-            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{existing}\" belongs to another table or constraint");
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "index \"{existing}\" belongs to another table or constraint"
+            );
         } else if unique_columns(index).is_none() {
-            bail!(WRONG_OBJECT_TYPE, "\"{existing}\" is not a unique index of whole columns and all rows");
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "\"{existing}\" is not a unique index of whole columns and all rows"
+            );
         }
         if name != existing {
             self.notice(error!(
@@ -189,7 +255,10 @@ impl Runner {
                 "ALTER TABLE / ADD CONSTRAINT USING INDEX will rename index \"{existing}\" to \"{name}\""
             ));
         }
-        let index = Index { name: name.to_owned(), ..Index::clone(index) };
+        let index = Index {
+            name: name.to_owned(),
+            ..Index::clone(index)
+        };
         self.store(Definition::Index(index.clone()))?;
         Ok(index)
     }
@@ -197,22 +266,51 @@ impl Runner {
     fn foreign_key(&self, table: &Table, written: &ast::ForeignKey) -> Result<ForeignKey> {
         let parent = self.lock_table(&written.parent, TableLock::ShareRowExclusive)?;
         if parent.is_temporary() != table.is_temporary() {
-            let kind = if table.is_temporary() { "temporary" } else { "permanent" };
-            bail!(INVALID_TABLE_DEFINITION, "constraints on {kind} tables may reference only {kind} tables");
+            let kind = if table.is_temporary() {
+                "temporary"
+            } else {
+                "permanent"
+            };
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "constraints on {kind} tables may reference only {kind} tables"
+            );
         }
         let columns = referenced_columns(table, &written.columns)?;
         let (parent_index, parent_columns) = parent_key(&parent, &written.parent_columns)?;
         let on_delete_columns = referenced_columns(table, &written.delete_sets)?;
         if columns.len() != parent_columns.len() {
-            bail!(INVALID_FOREIGN_KEY, "number of referencing and referenced columns for foreign key disagree");
-        } else if on_delete_columns.iter().any(|column| !columns.contains(column)) {
-            bail!(INVALID_COLUMN_REFERENCE, "a column referenced in ON DELETE SET action must be part of foreign key");
+            bail!(
+                INVALID_FOREIGN_KEY,
+                "number of referencing and referenced columns for foreign key disagree"
+            );
+        } else if on_delete_columns
+            .iter()
+            .any(|column| !columns.contains(column))
+        {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "a column referenced in ON DELETE SET action must be part of foreign key"
+            );
         }
-        let sets = |action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault);
-        let writes_key =
-            sets(written.on_update) || sets(written.on_delete) || written.on_update == ReferentialAction::Cascade;
-        if writes_key && columns.iter().any(|&column| table.columns[column].generated.is_some()) {
-            bail!(SYNTAX_ERROR, "invalid action for foreign key constraint containing generated column");
+        let sets = |action| {
+            matches!(
+                action,
+                ReferentialAction::SetNull | ReferentialAction::SetDefault
+            )
+        };
+        let writes_key = sets(written.on_update)
+            || sets(written.on_delete)
+            || written.on_update == ReferentialAction::Cascade;
+        if writes_key
+            && columns
+                .iter()
+                .any(|&column| table.columns[column].generated.is_some())
+        {
+            bail!(
+                SYNTAX_ERROR,
+                "invalid action for foreign key constraint containing generated column"
+            );
         }
         Ok(ForeignKey {
             columns,
@@ -237,8 +335,11 @@ impl Runner {
                     "Key columns \"{}\" and \"{}\" are of incompatible types: {from} and {to}.",
                     child.name, referenced.name
                 );
-                return Err(error!(DATATYPE_MISMATCH, "foreign key constraint \"{name}\" cannot be implemented")
-                    .with_detail(detail));
+                return Err(error!(
+                    DATATYPE_MISMATCH,
+                    "foreign key constraint \"{name}\" cannot be implemented"
+                )
+                .with_detail(detail));
             }
         }
         Ok(())

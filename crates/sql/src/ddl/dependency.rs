@@ -35,12 +35,29 @@ struct Dependents {
 
 /// The objects in a schema, apart from indexes, which are their tables'.
 pub fn contents_of_schema(catalog: &Catalog, schema: Oid) -> Vec<Oid> {
-    let relations = catalog.relations().filter(|relation| !matches!(relation, Relation::Index(_)));
-    let relations = relations.filter(|relation| catalog.schema_of(relation) == schema).map(Relation::oid);
-    let types = catalog.types().filter(|ty| ty.schema() == schema).map(UserType::oid);
-    let functions = catalog.functions().filter(|function| function.schema == schema).map(|function| function.oid);
-    let extensions = catalog.extensions().filter(|extension| extension.schema == schema).map(|extension| extension.oid);
-    relations.chain(types).chain(functions).chain(extensions).collect()
+    let relations = catalog
+        .relations()
+        .filter(|relation| !matches!(relation, Relation::Index(_)));
+    let relations = relations
+        .filter(|relation| catalog.schema_of(relation) == schema)
+        .map(Relation::oid);
+    let types = catalog
+        .types()
+        .filter(|ty| ty.schema() == schema)
+        .map(UserType::oid);
+    let functions = catalog
+        .functions()
+        .filter(|function| function.schema == schema)
+        .map(|function| function.oid);
+    let extensions = catalog
+        .extensions()
+        .filter(|extension| extension.schema == schema)
+        .map(|extension| extension.oid);
+    relations
+        .chain(types)
+        .chain(functions)
+        .chain(extensions)
+        .collect()
 }
 
 /// The table or view that an object is part of.
@@ -62,17 +79,25 @@ impl Target {
 
     /// As in "column name of table routes".
     fn describe(self, catalog: &Catalog) -> String {
-        let Some(definition) = catalog.definition(self.oid()) else { return "an object".to_owned() };
-        let table = whole(&definition).and_then(|table| catalog.relation(table)).map_or("", Relation::name);
+        let Some(definition) = catalog.definition(self.oid()) else {
+            return "an object".to_owned();
+        };
+        let table = whole(&definition)
+            .and_then(|table| catalog.relation(table))
+            .map_or("", Relation::name);
         match definition {
             Definition::Column(column) if self != Self::Object(column.oid) => {
                 format!("default value for column {} of table {table}", column.name)
             }
             Definition::Column(column) => format!("column {} of table {table}", column.name),
-            Definition::Constraint(constraint) => format!("constraint {} on table {table}", constraint.name),
+            Definition::Constraint(constraint) => {
+                format!("constraint {} on table {table}", constraint.name)
+            }
             Definition::Trigger(trigger) => format!("trigger {} on table {table}", trigger.name),
             Definition::Schema(schema) => format!("schema {}", schema.name),
-            Definition::Table(view) if view.materialized.is_some() => format!("materialized view {}", view.name),
+            Definition::Table(view) if view.materialized.is_some() => {
+                format!("materialized view {}", view.name)
+            }
             Definition::Table(table) => format!("table {}", table.name),
             Definition::Index(index) => format!("index {}", index.name),
             Definition::Sequence(sequence) => format!("sequence {}", sequence.name),
@@ -81,7 +106,10 @@ impl Target {
             Definition::Composite(ty) => format!("type {}", ty.name),
             Definition::Domain(ty) => format!("type {}", ty.name),
             Definition::Function(function) => {
-                format!("function {}", routine::with_arguments(&function.name, &function.routine))
+                format!(
+                    "function {}",
+                    routine::with_arguments(&function.name, &function.routine)
+                )
             }
             Definition::Extension(extension) => format!("extension {}", extension.name),
             Definition::Setting(setting) => format!("setting {}", setting.name),
@@ -100,24 +128,44 @@ impl Dependents {
     }
 
     fn add_users_of_column(&mut self, catalog: &Catalog, table: &Table, column: &Column) {
-        let Some(position) = table.position(&column.name) else { return };
+        let Some(position) = table.position(&column.name) else {
+            return;
+        };
         let reads = |expression: &Expression| expression.bound.columns().contains(&position);
-        let indexes = table.indexes.iter().filter(|index| index::columns(index).contains(&position));
-        self.add_parts(indexes.map(|index| table.constraint_of(index.oid).map_or(index.oid, |owner| owner.oid)));
-        let constraints = table.constraints.iter().filter(|constraint| match &constraint.kind {
-            ConstraintKind::Check(condition) => reads(condition),
-            ConstraintKind::ForeignKey(key) => key.columns.contains(&position),
-            _ => false,
-        });
+        let indexes = table
+            .indexes
+            .iter()
+            .filter(|index| index::columns(index).contains(&position));
+        self.add_parts(indexes.map(|index| {
+            table
+                .constraint_of(index.oid)
+                .map_or(index.oid, |owner| owner.oid)
+        }));
+        let constraints = table
+            .constraints
+            .iter()
+            .filter(|constraint| match &constraint.kind {
+                ConstraintKind::Check(condition) => reads(condition),
+                ConstraintKind::ForeignKey(key) => key.columns.contains(&position),
+                _ => false,
+            });
         self.add_parts(constraints.map(|constraint| constraint.oid));
         self.add_parts(
-            catalog.sequences().filter(|sequence| sequence.owner == Some(column.oid)).map(|sequence| sequence.oid),
+            catalog
+                .sequences()
+                .filter(|sequence| sequence.owner == Some(column.oid))
+                .map(|sequence| sequence.oid),
         );
         self.add_others(
-            table.columns.iter().filter(|other| other.generated.as_ref().is_some_and(reads)).map(|other| other.oid),
+            table
+                .columns
+                .iter()
+                .filter(|other| other.generated.as_ref().is_some_and(reads))
+                .map(|other| other.oid),
         );
         let triggers = catalog.triggers(table.oid).iter().filter(|trigger| {
-            let names_it = |sql: &String| siding_tables::catalog::mentions_column(sql, &column.name);
+            let names_it =
+                |sql: &String| siding_tables::catalog::mentions_column(sql, &column.name);
             trigger.columns.contains(&position) || trigger.condition.as_ref().is_some_and(names_it)
         });
         self.add_others(triggers.map(|trigger| trigger.oid));
@@ -126,51 +174,89 @@ impl Dependents {
     fn add_users_of_index(&mut self, catalog: &Catalog, table: Oid, index: Oid) {
         let keys = catalog.references_to(table).iter();
         self.add_others(
-            keys.filter(|key| key.foreign_key().is_some_and(|key| key.parent_index == index)).map(|key| key.oid),
+            keys.filter(|key| {
+                key.foreign_key()
+                    .is_some_and(|key| key.parent_index == index)
+            })
+            .map(|key| key.oid),
         );
     }
 
     fn add_users_of_type(&mut self, catalog: &Catalog, oid: Oid) {
         let columns = catalog.tables().flat_map(|table| &table.columns);
-        self.add_others(columns.filter(|column| is_of_type(&column.data_type, oid)).map(|column| column.oid));
+        self.add_others(
+            columns
+                .filter(|column| is_of_type(&column.data_type, oid))
+                .map(|column| column.oid),
+        );
         let is_based = |ty: &&UserType| match ty {
             UserType::Enum(_) => false,
             UserType::Domain(domain) => is_of_type(&domain.base, oid),
-            UserType::Composite(composite) => composite.fields.iter().any(|(_, field)| is_of_type(field, oid)),
+            UserType::Composite(composite) => composite
+                .fields
+                .iter()
+                .any(|(_, field)| is_of_type(field, oid)),
         };
         self.add_others(catalog.types().filter(is_based).map(UserType::oid));
         let functions = catalog.functions().filter(|function| {
-            let parameters = function.routine.parameters.iter().map(|parameter| &parameter.data_type);
-            parameters.chain([&function.routine.returns]).any(|ty| is_of_type(ty, oid))
+            let parameters = function
+                .routine
+                .parameters
+                .iter()
+                .map(|parameter| &parameter.data_type);
+            parameters
+                .chain([&function.routine.returns])
+                .any(|ty| is_of_type(ty, oid))
         });
         self.add_others(functions.map(|function| function.oid));
     }
 
     /// Adds whatever has an expression that uses a type, function or sequence. `spelling` is in the SQL of any such.
-    fn add_users_in_expressions(&mut self, runner: &Runner, catalog: &Catalog, oid: Oid, spelling: &str) {
+    fn add_users_in_expressions(
+        &mut self,
+        runner: &Runner,
+        catalog: &Catalog,
+        oid: Oid,
+        spelling: &str,
+    ) {
         for table in catalog.tables() {
             let used = |expression: &Expression| {
                 let called = || uses(&runner.as_declared(table, expression), oid);
                 uses(&expression.bound, oid) || (expression.sql.contains(spelling) && called())
             };
             for column in &table.columns {
-                let bind = |sql: &String| runner.bind_default(&parse_expression(sql)?, &column.name, &column.data_type);
-                let default =
-                    column.default.as_ref().filter(|sql| sql.contains(spelling) && !is_of_type(&column.data_type, oid));
+                let bind = |sql: &String| {
+                    runner.bind_default(&parse_expression(sql)?, &column.name, &column.data_type)
+                };
+                let default = column
+                    .default
+                    .as_ref()
+                    .filter(|sql| sql.contains(spelling) && !is_of_type(&column.data_type, oid));
                 if default.is_some_and(|sql| bind(sql).is_ok_and(|bound| uses(&bound, oid))) {
                     self.others.push(Target::Default(column.oid));
                 }
-                self.add_others(column.generated.as_ref().is_some_and(used).then_some(column.oid));
+                self.add_others(
+                    column
+                        .generated
+                        .as_ref()
+                        .is_some_and(used)
+                        .then_some(column.oid),
+                );
             }
             for constraint in &table.constraints {
                 self.add_others(
-                    matches!(&constraint.kind, ConstraintKind::Check(check) if used(check)).then_some(constraint.oid),
+                    matches!(&constraint.kind, ConstraintKind::Check(check) if used(check))
+                        .then_some(constraint.oid),
                 );
             }
             for index in &table.indexes {
-                let in_keys =
-                    index.keys.iter().any(|key| matches!(&key.source, KeySource::Expression(key, _) if used(key)));
-                self.add_others((in_keys || index.predicate.as_ref().is_some_and(used)).then_some(index.oid));
+                let in_keys = index
+                    .keys
+                    .iter()
+                    .any(|key| matches!(&key.source, KeySource::Expression(key, _) if used(key)));
+                self.add_others(
+                    (in_keys || index.predicate.as_ref().is_some_and(used)).then_some(index.oid),
+                );
             }
         }
     }
@@ -179,9 +265,21 @@ impl Dependents {
 impl Runner {
     fn dependents(&self, catalog: &Catalog, target: Target) -> Dependents {
         let mut found = Dependents::default();
-        let Target::Object(oid) = target else { return found };
-        found.add_others(catalog.queries().filter(|(_, query)| query.depends_on.contains(&oid)).map(|(view, _)| view));
-        found.add_others(catalog.functions().filter(|it| it.routine.depends_on().contains(&oid)).map(|it| it.oid));
+        let Target::Object(oid) = target else {
+            return found;
+        };
+        found.add_others(
+            catalog
+                .queries()
+                .filter(|(_, query)| query.depends_on.contains(&oid))
+                .map(|(view, _)| view),
+        );
+        found.add_others(
+            catalog
+                .functions()
+                .filter(|it| it.routine.depends_on().contains(&oid))
+                .map(|it| it.oid),
+        );
         found.add_parts(catalog.triggers(oid).iter().map(|trigger| trigger.oid));
         if let Some(table) = catalog.table(oid) {
             found.add_parts(table.columns.iter().map(|column| column.oid));
@@ -189,27 +287,43 @@ impl Runner {
         }
         match catalog.definition(oid) {
             Some(Definition::Schema(_)) => found.add_others(contents_of_schema(catalog, oid)),
-            Some(Definition::Table(_) | Definition::View(_)) => found.add_users_of_type(catalog, row_type_oid(oid)),
+            Some(Definition::Table(_) | Definition::View(_)) => {
+                found.add_users_of_type(catalog, row_type_oid(oid))
+            }
             Some(Definition::Column(column)) => {
                 found.parts.push(Target::Default(oid));
-                catalog.table(column.table).inspect(|table| found.add_users_of_column(catalog, table, &column));
+                catalog
+                    .table(column.table)
+                    .inspect(|table| found.add_users_of_column(catalog, table, &column));
             }
             Some(Definition::Index(index)) => found.add_users_of_index(catalog, index.table, oid),
             Some(Definition::Constraint(constraint)) => {
-                constraint.index().inspect(|&index| found.add_users_of_index(catalog, constraint.table, index));
+                constraint
+                    .index()
+                    .inspect(|&index| found.add_users_of_index(catalog, constraint.table, index));
             }
-            Some(Definition::Sequence(_)) => found.add_users_in_expressions(self, catalog, oid, &oid.to_string()),
+            Some(Definition::Sequence(_)) => {
+                found.add_users_in_expressions(self, catalog, oid, &oid.to_string())
+            }
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 found.add_users_of_type(catalog, oid);
                 found.add_users_in_expressions(self, catalog, oid, "::");
             }
             Some(Definition::Extension(_)) => {
-                let own = crate::extensions::installed(catalog).filter(|(extension, _)| extension.oid == oid);
-                own.flat_map(|(_, available)| &available.ty).for_each(|ty| found.add_users_of_type(catalog, ty.oid()));
+                let own = crate::extensions::installed(catalog)
+                    .filter(|(extension, _)| extension.oid == oid);
+                own.flat_map(|(_, available)| &available.ty)
+                    .for_each(|ty| found.add_users_of_type(catalog, ty.oid()));
             }
             Some(Definition::Function(function)) => {
-                let triggers = catalog.relations().flat_map(|relation| catalog.triggers(relation.oid()));
-                found.add_others(triggers.filter(|trigger| trigger.function == oid).map(|trigger| trigger.oid));
+                let triggers = catalog
+                    .relations()
+                    .flat_map(|relation| catalog.triggers(relation.oid()));
+                found.add_others(
+                    triggers
+                        .filter(|trigger| trigger.function == oid)
+                        .map(|trigger| trigger.oid),
+                );
                 found.add_users_in_expressions(self, catalog, oid, &function.name);
             }
             _ => {}
@@ -224,13 +338,22 @@ impl Runner {
         let mut parts: Vec<Target> = objects.iter().rev().copied().map(Target::Object).collect();
         let mut others = std::collections::VecDeque::new();
         // Parts come first, so that nothing is put down to CASCADE that would have gone anyway.
-        while let Some((target, cause)) = parts.pop().map(|part| (part, None)).or_else(|| others.pop_front()) {
+        while let Some((target, cause)) = parts
+            .pop()
+            .map(|part| (part, None))
+            .or_else(|| others.pop_front())
+        {
             if seen.insert(target) {
                 doomed.push(target);
                 cascaded.extend(cause.map(|cause| (target, cause)));
                 let dependents = self.dependents(catalog, target);
                 parts.extend(dependents.parts);
-                others.extend(dependents.others.into_iter().map(|other| (other, Some(target))));
+                others.extend(
+                    dependents
+                        .others
+                        .into_iter()
+                        .map(|other| (other, Some(target))),
+                );
             }
         }
         (doomed, cascaded)
@@ -239,11 +362,14 @@ impl Runner {
     /// DROP, with or without CASCADE.
     pub(super) fn drop_with_dependents(&self, objects: Vec<Oid>, cascade: bool) -> Result<()> {
         let catalog = self.catalog();
-        objects.iter().try_for_each(|&oid| check_not_required(&catalog, oid))?;
+        objects
+            .iter()
+            .try_for_each(|&oid| check_not_required(&catalog, oid))?;
         let (doomed, cascaded) = self.doomed(&catalog, &objects);
         let lines = |line: &dyn Fn(String, String) -> String| {
-            let lines =
-                cascaded.iter().map(|(target, cause)| line(target.describe(&catalog), cause.describe(&catalog)));
+            let lines = cascaded
+                .iter()
+                .map(|(target, cause)| line(target.describe(&catalog), cause.describe(&catalog)));
             lines.collect::<Vec<_>>().join("\n")
         };
         let notices = || lines(&|target, _| format!("drop cascades to {target}"));
@@ -252,19 +378,30 @@ impl Runner {
             (1, _) if cascade => self.notice(error!(SUCCESSFUL_COMPLETION, "{}", notices())),
             (count, _) if cascade => {
                 self.notice(
-                    error!(SUCCESSFUL_COMPLETION, "drop cascades to {count} other objects").with_detail(notices()),
+                    error!(
+                        SUCCESSFUL_COMPLETION,
+                        "drop cascades to {count} other objects"
+                    )
+                    .with_detail(notices()),
                 );
             }
             (_, objects) => {
                 let message = match objects {
                     &[only] => {
-                        format!("{} because other objects depend on it", Target::Object(only).describe(&catalog))
+                        format!(
+                            "{} because other objects depend on it",
+                            Target::Object(only).describe(&catalog)
+                        )
                     }
                     _ => "desired object(s) because other objects depend on them".to_owned(),
                 };
-                return Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {message}")
-                    .with_detail(lines(&|target, cause| format!("{target} depends on {cause}")))
-                    .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+                return Err(
+                    error!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {message}")
+                        .with_detail(lines(&|target, cause| {
+                            format!("{target} depends on {cause}")
+                        }))
+                        .with_hint("Use DROP ... CASCADE to drop the dependent objects too."),
+                );
             }
         }
         self.remove(&catalog, &doomed)
@@ -298,17 +435,20 @@ impl Runner {
 /// Fails for the index of a constraint and the sequence of an identity, which go only with their owners.
 fn check_not_required(catalog: &Catalog, oid: Oid) -> Result<()> {
     let owner = match catalog.relation(oid) {
-        Some(Relation::Index(index)) => {
-            catalog.table(index.table).and_then(|table| Some(table.constraint_of(oid)?.oid))
-        }
-        Some(Relation::Sequence(sequence)) => {
-            sequence.owner.filter(|_| super::sequence::is_identity(catalog, sequence))
-        }
+        Some(Relation::Index(index)) => catalog
+            .table(index.table)
+            .and_then(|table| Some(table.constraint_of(oid)?.oid)),
+        Some(Relation::Sequence(sequence)) => sequence
+            .owner
+            .filter(|_| super::sequence::is_identity(catalog, sequence)),
         _ => None,
     };
     if let Some(owner) = owner {
         let [object, owner] = [oid, owner].map(|oid| Target::Object(oid).describe(catalog));
-        bail!(DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop {object} because {owner} requires it");
+        bail!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop {object} because {owner} requires it"
+        );
     }
     Ok(())
 }

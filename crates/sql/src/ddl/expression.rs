@@ -23,16 +23,26 @@ struct Pin<'a> {
 
 impl Pin<'_> {
     fn note(&mut self, with: &Option<ast::With>) {
-        self.common_tables.extend(with.iter().flat_map(|with| &with.tables).map(|table| table.name.clone()));
+        self.common_tables.extend(
+            with.iter()
+                .flat_map(|with| &with.tables)
+                .map(|table| table.name.clone()),
+        );
     }
 
     /// A bare name is looked for among the relations that were used, which is not enough if two schemas have it.
     fn table(&self, name: &mut Name) {
         let catalog = self.runner.catalog();
-        let homes = catalog.schemas().map(|schema| schema.oid).chain([TEMPORARY_SCHEMA]);
+        let homes = catalog
+            .schemas()
+            .map(|schema| schema.oid)
+            .chain([TEMPORARY_SCHEMA]);
         if name.schema.is_none()
             && !self.common_tables.contains(&name.name)
-            && homes.filter(|&schema| catalog.relation_named(schema, &name.name).is_some()).count() > 1
+            && homes
+                .filter(|&schema| catalog.relation_named(schema, &name.name).is_some())
+                .count()
+                > 1
             && let Ok(Some(Found::Stored(relation))) = self.runner.find_relation(name)
         {
             name.schema = self.runner.schema_name(catalog.schema_of(&relation));
@@ -42,11 +52,15 @@ impl Pin<'_> {
     fn relation(&self, expr: &mut ast::Expr) {
         match expr {
             ast::Expr::Literal(Literal::String(text), _) => {
-                if let Ok(Some(found)) = parse_name(text).and_then(|name| self.runner.find_relation(&name)) {
+                if let Ok(Some(found)) =
+                    parse_name(text).and_then(|name| self.runner.find_relation(&name))
+                {
                     *text = found.oid().to_string();
                 }
             }
-            ast::Expr::Cast { operand, target } if target.name.name == "regclass" => self.relation(operand),
+            ast::Expr::Cast { operand, target } if target.name.name == "regclass" => {
+                self.relation(operand)
+            }
             _ => {}
         }
     }
@@ -64,7 +78,11 @@ impl Visitor for Pin<'_> {
     }
 
     fn source(&mut self, source: &mut ast::FromItem) {
-        if let ast::FromItem::Table { name, .. } = source { self.table(name) } else { walk_source(self, source) }
+        if let ast::FromItem::Table { name, .. } = source {
+            self.table(name)
+        } else {
+            walk_source(self, source)
+        }
     }
 
     fn written_table(&mut self, name: &mut Name) {
@@ -93,8 +111,12 @@ impl Visitor for Pin<'_> {
 
     fn type_name(&mut self, written: &mut TypeName) {
         match &self.runner.find_type(&written.name) {
-            Ok(Some(ty)) if is_extension_type(ty) => written.name.schema = Some("pg_catalog".into()),
-            Ok(Some(ty)) if let Some(name) = ty.user_name() => written.name.schema = Some(name.schema.clone()),
+            Ok(Some(ty)) if is_extension_type(ty) => {
+                written.name.schema = Some("pg_catalog".into())
+            }
+            Ok(Some(ty)) if let Some(name) = ty.user_name() => {
+                written.name.schema = Some(name.schema.clone())
+            }
             _ => {}
         }
     }
@@ -103,16 +125,25 @@ impl Visitor for Pin<'_> {
 /// A name for a type, without its modifier.
 pub fn type_name(ty: &Type) -> TypeName {
     match (ty.element().filter(|_| ty.is_array()), ty.user_name()) {
-        (Some(element), _) => TypeName { array: true, ..type_name(&element) },
-        (_, Some(name)) => {
-            TypeName { name: Name::qualified(&name.schema, &name.name), modifiers: Vec::new(), array: false }
-        }
+        (Some(element), _) => TypeName {
+            array: true,
+            ..type_name(&element)
+        },
+        (_, Some(name)) => TypeName {
+            name: Name::qualified(&name.schema, &name.name),
+            modifiers: Vec::new(),
+            array: false,
+        },
         _ => TypeName::built_in(&ty.name()),
     }
 }
 
 pub fn fields(table: &Table) -> Vec<Field> {
-    table.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone())).collect()
+    table
+        .columns
+        .iter()
+        .map(|column| Field::new(&column.name, column.data_type.clone()))
+        .collect()
 }
 
 /// Whether a type is, or is an array of, the one with this OID.
@@ -124,7 +155,9 @@ pub fn is_of_type(ty: &Type, oid: Oid) -> bool {
 pub fn uses(expr: &Expr, oid: Oid) -> bool {
     expr.any(&mut |part| match &part.kind {
         ExprKind::Call { function, .. } if function.oid == oid => true,
-        ExprKind::Constant(constant) if part.ty.is(&Type::REGCLASS) => constant.0 == Value::from(oid),
+        ExprKind::Constant(constant) if part.ty.is(&Type::REGCLASS) => {
+            constant.0 == Value::from(oid)
+        }
         _ => is_of_type(&part.ty, oid),
     })
 }
@@ -138,9 +171,14 @@ pub fn check_immutable(expression: &Expression, message: &str) -> Result<()> {
 
 /// The name to keep for a collation. Text is always compared by its bytes.
 pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
-    let Some(Name { name, .. }) = name else { return Ok(None) };
+    let Some(Name { name, .. }) = name else {
+        return Ok(None);
+    };
     match name.as_str() {
-        _ if !ty.is_collatable() => bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"),
+        _ if !ty.is_collatable() => bail!(
+            DATATYPE_MISMATCH,
+            "collations are not supported by type {ty}"
+        ),
         "default" => Ok(None),
         _ => siding_query::check_collation(name).map(|()| Some(name.clone())),
     }
@@ -151,7 +189,10 @@ impl Runner {
     pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
         let mut tree = tree.clone();
         self.pin_literals(&mut tree, bind);
-        tree.accept(&mut Pin { runner: self, common_tables: Vec::new() });
+        tree.accept(&mut Pin {
+            runner: self,
+            common_tables: Vec::new(),
+        });
         tree
     }
 
@@ -163,25 +204,50 @@ impl Runner {
         place: &'static str,
         convert: impl Fn(Expr) -> Result<Expr>,
     ) -> Result<Expression> {
-        let bind = |expr: &ast::Expr| convert(siding_query::bind_expression(self, expr, relation, columns, place)?);
+        let bind = |expr: &ast::Expr| {
+            convert(siding_query::bind_expression(
+                self, expr, relation, columns, place,
+            )?)
+        };
         let (bound, mut expr) = (bind(expr)?, self.pinned(expr, bind));
         Unqualify(relation).expression(&mut expr);
-        Ok(Expression { sql: expr.to_string(), bound })
+        Ok(Expression {
+            sql: expr.to_string(),
+            bound,
+        })
     }
 
-    pub(super) fn condition(&self, expr: &ast::Expr, table: &Table, place: &'static str) -> Result<Expression> {
+    pub(super) fn condition(
+        &self,
+        expr: &ast::Expr,
+        table: &Table,
+        place: &'static str,
+    ) -> Result<Expression> {
         self.stored_expression(expr, (&table.name, &fields(table)), place, |bound| {
             bound.require(&Type::BOOL, "CHECK", self)
         })
     }
 
-    pub(super) fn generation(&self, expr: &ast::Expr, table: &Table, column: &Column) -> Result<Expression> {
+    pub(super) fn generation(
+        &self,
+        expr: &ast::Expr,
+        table: &Table,
+        column: &Column,
+    ) -> Result<Expression> {
         let assign = |bound: Expr| bound.assign_to(&column.name, &column.data_type, self);
-        let mut expression =
-            self.stored_expression(expr, (&table.name, &fields(table)), "column generation expressions", assign)?;
+        let mut expression = self.stored_expression(
+            expr,
+            (&table.name, &fields(table)),
+            "column generation expressions",
+            assign,
+        )?;
         self.inline(&mut expression.bound);
         check_immutable(&expression, "generation expression is not immutable")?;
-        let mut inputs = expression.bound.columns().into_iter().map(|position| &table.columns[position]);
+        let mut inputs = expression
+            .bound
+            .columns()
+            .into_iter()
+            .map(|position| &table.columns[position]);
         match inputs.find(|input| input.generated.is_some() || input.oid == column.oid) {
             Some(input) => {
                 bail!(
@@ -195,29 +261,41 @@ impl Runner {
     }
 
     pub fn bind_default(&self, expr: &ast::Expr, column: &str, ty: &Type) -> Result<Expr> {
-        let bound = siding_query::bind_expression(self, expr, "", &[], "DEFAULT expressions").map_err(|error| {
-            match error.state {
+        let bound = siding_query::bind_expression(self, expr, "", &[], "DEFAULT expressions")
+            .map_err(|error| match error.state {
                 siding_values::SqlState::UNDEFINED_COLUMN => {
                     Error::unsupported("a column reference in a DEFAULT expression")
                 }
                 _ => error,
-            }
-        })?;
+            })?;
         bound.assign_to(column, ty, self)
     }
 
     /// Checks a default, and gives the SQL to keep. A bare string is read now, so `'today'` means the day of the DDL.
-    pub(super) fn default_sql(&self, expr: Option<&ast::Expr>, column: &str, ty: &Type) -> Result<Option<String>> {
+    pub(super) fn default_sql(
+        &self,
+        expr: Option<&ast::Expr>,
+        column: &str,
+        ty: &Type,
+    ) -> Result<Option<String>> {
         let Some(expr) = expr else { return Ok(None) };
         self.bind_default(expr, column, ty)?;
         Ok(match expr {
             ast::Expr::Literal(Literal::Null, _) if ty.as_domain().is_none() => None,
             ast::Expr::Literal(Literal::String(text), _) if !ty.is_object_name() => {
                 let base = ty.base().without_typmod();
-                let text = Value::from_text(text, &base, self)?.to_text(&base, &siding_values::NoSession);
-                Some(ast::Expr::literal(Literal::String(text)).cast(type_name(&base)).to_string())
+                let text =
+                    Value::from_text(text, &base, self)?.to_text(&base, &siding_values::NoSession);
+                Some(
+                    ast::Expr::literal(Literal::String(text))
+                        .cast(type_name(&base))
+                        .to_string(),
+                )
             }
-            _ => Some(self.pinned(expr, |expr| self.bind_default(expr, column, ty)).to_string()),
+            _ => Some(
+                self.pinned(expr, |expr| self.bind_default(expr, column, ty))
+                    .to_string(),
+            ),
         })
     }
 }

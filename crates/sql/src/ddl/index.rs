@@ -18,8 +18,17 @@ pub fn columns(index: &Index) -> Vec<usize> {
         KeySource::Column(position) => vec![*position],
         KeySource::Expression(expression, _) => expression.bound.columns(),
     };
-    let of_predicate = index.predicate.iter().flat_map(|predicate| predicate.bound.columns());
-    index.keys.iter().flat_map(of_key).chain(of_predicate).chain(index.include.iter().copied()).collect()
+    let of_predicate = index
+        .predicate
+        .iter()
+        .flat_map(|predicate| predicate.bound.columns());
+    index
+        .keys
+        .iter()
+        .flat_map(of_key)
+        .chain(of_predicate)
+        .chain(index.include.iter().copied())
+        .collect()
 }
 
 /// The statement that would create this index.
@@ -39,8 +48,10 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
             nulls_first: Some(key.nulls_first),
         })
     };
-    let option =
-        |(name, value): &(String, String)| NamedOption { name: name.clone(), value: OptionValue::Text(value.clone()) };
+    let option = |(name, value): &(String, String)| NamedOption {
+        name: name.clone(),
+        value: OptionValue::Text(value.clone()),
+    };
     Ok(ast::CreateIndex {
         name: Some(index.name.clone()),
         table: ast::Name::bare(&table.name),
@@ -50,8 +61,16 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
         if_not_exists: false,
         method: index.method.clone(),
         keys: index.keys.iter().map(key).collect::<Result<_>>()?,
-        include: index.include.iter().map(|&position| table.columns[position].name.clone()).collect(),
-        filter: index.predicate.as_ref().map(|predicate| parse_expression(&predicate.sql)).transpose()?,
+        include: index
+            .include
+            .iter()
+            .map(|&position| table.columns[position].name.clone())
+            .collect(),
+        filter: index
+            .predicate
+            .as_ref()
+            .map(|predicate| parse_expression(&predicate.sql))
+            .transpose()?,
         storage: index.options.iter().map(option).collect(),
     })
 }
@@ -59,9 +78,19 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
 /// The parts of the name of an index that was given none. A part that repeats gets a number.
 fn name_parts(written: &ast::CreateIndex) -> Vec<String> {
     let mut parts = Vec::new();
-    for name in written.keys.iter().map(|key| siding_query::column_name(&key.expr)).chain(written.include.clone()) {
-        let name = if name == "?column?" { "expr".to_owned() } else { name };
-        let mut candidates = std::iter::once(name.clone()).chain((1..).map(|number| format!("{name}{number}")));
+    for name in written
+        .keys
+        .iter()
+        .map(|key| siding_query::column_name(&key.expr))
+        .chain(written.include.clone())
+    {
+        let name = if name == "?column?" {
+            "expr".to_owned()
+        } else {
+            name
+        };
+        let mut candidates =
+            std::iter::once(name.clone()).chain((1..).map(|number| format!("{name}{number}")));
         parts.extend(candidates.find(|candidate| !parts.contains(candidate)));
     }
     parts
@@ -75,18 +104,37 @@ impl Runner {
         let table = self.lock_any_table(&create.table, TableLock::Share)?;
         self.check_not_in_use(&table, "CREATE INDEX")?;
         match &create.name {
-            Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => Ok(()),
+            Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => {
+                Ok(())
+            }
             _ => self.build_index(&table, create, "idx").map(drop),
         }
     }
 
     /// Creates an index. `label` ends its name if it was given none.
-    pub(super) fn build_index(&self, table: &Table, written: &ast::CreateIndex, label: &str) -> Result<Index> {
-        let parts = if label == "pkey" { Vec::new() } else { name_parts(written) };
-        let name = written.name.clone().unwrap_or_else(|| self.choose_name(table, &parts, label));
+    pub(super) fn build_index(
+        &self,
+        table: &Table,
+        written: &ast::CreateIndex,
+        label: &str,
+    ) -> Result<Index> {
+        let parts = if label == "pkey" {
+            Vec::new()
+        } else {
+            name_parts(written)
+        };
+        let name = written
+            .name
+            .clone()
+            .unwrap_or_else(|| self.choose_name(table, &parts, label));
         self.relation_is_new(table.schema, &name, false)?;
-        let index =
-            self.bind_index(table, written, self.transaction.new_oid(ObjectKind::Index, table.oid, &name)?, name)?;
+        let index = self.bind_index(
+            table,
+            written,
+            self.transaction
+                .new_oid(ObjectKind::Index, table.oid, &name)?,
+            name,
+        )?;
         self.store(Definition::Index(index.clone()))?;
         Ok(index)
     }
@@ -101,35 +149,69 @@ impl Runner {
         match written.method.as_str() {
             "btree" => {}
             method @ ("hash" | "gin" | "gist" | "brin") if written.unique => {
-                bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support unique indexes")
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "access method \"{method}\" does not support unique indexes"
+                )
             }
             "hash" if written.keys.len() > 1 => {
-                bail!(FEATURE_NOT_SUPPORTED, "access method \"hash\" does not support multicolumn indexes")
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "access method \"hash\" does not support multicolumn indexes"
+                )
             }
-            method @ ("hash" | "gin" | "gist" | "brin") if written.keys.iter().any(|key| key.descending) => {
-                bail!(FEATURE_NOT_SUPPORTED, "access method \"{method}\" does not support ASC/DESC options")
+            method @ ("hash" | "gin" | "gist" | "brin")
+                if written.keys.iter().any(|key| key.descending) =>
+            {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "access method \"{method}\" does not support ASC/DESC options"
+                )
             }
             "hash" | "gin" | "gist" | "brin" => {}
             method @ "spgist" => {
-                return Err(Error::unsupported(format_args!("the access method \"{method}\"")));
+                return Err(Error::unsupported(format_args!(
+                    "the access method \"{method}\""
+                )));
             }
-            method => bail!(UNDEFINED_OBJECT, "access method \"{method}\" does not exist"),
+            method => bail!(
+                UNDEFINED_OBJECT,
+                "access method \"{method}\" does not exist"
+            ),
         }
         if written.keys.len() + written.include.len() > MOST_KEYS {
-            bail!(TOO_MANY_COLUMNS, "cannot use more than {MOST_KEYS} columns in an index");
+            bail!(
+                TOO_MANY_COLUMNS,
+                "cannot use more than {MOST_KEYS} columns in an index"
+            );
         }
-        let mut predicate =
-            written.filter.as_ref().map(|filter| self.condition(filter, table, "index predicates")).transpose()?;
-        predicate.iter_mut().for_each(|predicate| self.inline(&mut predicate.bound));
+        let mut predicate = written
+            .filter
+            .as_ref()
+            .map(|filter| self.condition(filter, table, "index predicates"))
+            .transpose()?;
+        predicate
+            .iter_mut()
+            .for_each(|predicate| self.inline(&mut predicate.bound));
         let message = "functions in index predicate must be marked IMMUTABLE";
-        predicate.iter().try_for_each(|predicate| check_immutable(predicate, message))?;
+        predicate
+            .iter()
+            .try_for_each(|predicate| check_immutable(predicate, message))?;
         Ok(Index {
             oid,
             table: table.oid,
             name,
             method: written.method.clone(),
-            keys: written.keys.iter().map(|key| self.bind_key(table, &written.method, key)).collect::<Result<_>>()?,
-            include: written.include.iter().map(|name| key_column(table, name)).collect::<Result<_>>()?,
+            keys: written
+                .keys
+                .iter()
+                .map(|key| self.bind_key(table, &written.method, key))
+                .collect::<Result<_>>()?,
+            include: written
+                .include
+                .iter()
+                .map(|name| key_column(table, name))
+                .collect::<Result<_>>()?,
             predicate,
             unique: written.unique,
             nulls_not_distinct: written.nulls_not_distinct,
@@ -139,14 +221,23 @@ impl Runner {
 
     fn bind_key(&self, table: &Table, method: &str, key: &ast::IndexKey) -> Result<IndexKey> {
         let (expr, written_collation) = match &key.expr {
-            ast::Expr::Collate { operand, collation } => (&**operand, key.collation.as_ref().or(Some(collation))),
+            ast::Expr::Collate { operand, collation } => {
+                (&**operand, key.collation.as_ref().or(Some(collation)))
+            }
             expr => (expr, key.collation.as_ref()),
         };
         let columns = fields(table);
-        let mut expression =
-            self.stored_expression(expr, (&table.name, &columns), "index expressions", |bound| bound.settle(self))?;
+        let mut expression = self.stored_expression(
+            expr,
+            (&table.name, &columns),
+            "index expressions",
+            |bound| bound.settle(self),
+        )?;
         self.inline(&mut expression.bound);
-        check_immutable(&expression, "functions in index expression must be marked IMMUTABLE")?;
+        check_immutable(
+            &expression,
+            "functions in index expression must be marked IMMUTABLE",
+        )?;
         let ty = expression.bound.ty.clone();
         let operator_class = key.operator_class.as_ref().map(|class| class.name.clone());
         storage::check_operator_class(method, operator_class.as_deref(), &ty)?;
@@ -156,10 +247,18 @@ impl Runner {
             _ => KeySource::Expression(expression, ty),
         };
         let (descending, nulls_first) = (key.descending, key.nulls_first.unwrap_or(key.descending));
-        Ok(IndexKey { source, descending, nulls_first, operator_class, collation })
+        Ok(IndexKey {
+            source,
+            descending,
+            nulls_first,
+            operator_class,
+            collation,
+        })
     }
 }
 
 fn key_column(table: &Table, name: &str) -> Result<usize> {
-    table.position(name).ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+    table
+        .position(name)
+        .ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
 }

@@ -24,7 +24,9 @@ struct NameParameters<'a>(&'a [Field]);
 impl Visitor for NameParameters<'_> {
     fn expression(&mut self, expr: &mut ast::Expr) {
         match expr {
-            ast::Expr::Parameter(number, _) if let Some(field) = self.0.get((*number as usize).wrapping_sub(1)) => {
+            ast::Expr::Parameter(number, _)
+                if let Some(field) = self.0.get((*number as usize).wrapping_sub(1)) =>
+            {
                 *expr = ast::Expr::column(&field.name);
             }
             _ => walk_expression(self, expr),
@@ -39,13 +41,27 @@ fn only_expression(function: &Function) -> Option<ast::Expr> {
         && routine.volatility == Volatility::Immutable
         && !routine.returns_set
         && routine.settings.is_empty()
-        && routine.parameters.iter().all(|it| it.mode == ParameterMode::In && !it.data_type.is_record());
+        && routine
+            .parameters
+            .iter()
+            .all(|it| it.mode == ParameterMode::In && !it.data_type.is_record());
     let mut statements = is_plain.then(|| siding_syntax::parse(&routine.body).ok())??;
-    let statement = statements.pop().filter(|_| statements.is_empty())?.statement.ok()?;
-    let ast::Statement::Data(ast::DataStatement::Query(query)) = statement else { return None };
-    let ast::QueryBody::Select(select) = &query.body else { return None };
+    let statement = statements
+        .pop()
+        .filter(|_| statements.is_empty())?
+        .statement
+        .ok()?;
+    let ast::Statement::Data(ast::DataStatement::Query(query)) = statement else {
+        return None;
+    };
+    let ast::QueryBody::Select(select) = &query.body else {
+        return None;
+    };
     let target = select.targets.first()?.clone();
-    let bare = ast::QueryBody::Select(Box::new(ast::Select { targets: vec![target.clone()], ..Default::default() }));
+    let bare = ast::QueryBody::Select(Box::new(ast::Select {
+        targets: vec![target.clone()],
+        ..Default::default()
+    }));
     (*query == bare.into()).then_some(target.expr)
 }
 
@@ -55,19 +71,43 @@ fn size(expr: &Expr) -> usize {
 
 /// `value`, or NULL if `argument` is.
 fn unless_null(argument: &Expr, value: Expr) -> Expr {
-    let present = Expr::new(ExprKind::Is { operand: Box::new(argument.clone()), test: Test::NotNull }, Type::BOOL);
+    let present = Expr::new(
+        ExprKind::Is {
+            operand: Box::new(argument.clone()),
+            test: Test::NotNull,
+        },
+        Type::BOOL,
+    );
     let ty = value.ty.clone();
-    Expr::new(ExprKind::Case { branches: vec![(present, value)], otherwise: Box::new(Expr::null(ty.clone())) }, ty)
+    Expr::new(
+        ExprKind::Case {
+            branches: vec![(present, value)],
+            otherwise: Box::new(Expr::null(ty.clone())),
+        },
+        ty,
+    )
 }
 
 /// Those expressions of a table that are computed during a merge.
 fn merged_expressions(table: &Table) -> impl Iterator<Item = &Expression> {
-    let keys = table.indexes.iter().flat_map(|index| &index.keys).filter_map(|key| match &key.source {
-        KeySource::Expression(expression, _) => Some(expression),
-        KeySource::Column(_) => None,
-    });
-    let predicates = table.indexes.iter().filter_map(|index| index.predicate.as_ref());
-    keys.chain(predicates).chain(table.columns.iter().filter_map(|column| column.generated.as_ref()))
+    let keys = table
+        .indexes
+        .iter()
+        .flat_map(|index| &index.keys)
+        .filter_map(|key| match &key.source {
+            KeySource::Expression(expression, _) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+    let predicates = table
+        .indexes
+        .iter()
+        .filter_map(|index| index.predicate.as_ref());
+    keys.chain(predicates).chain(
+        table
+            .columns
+            .iter()
+            .filter_map(|column| column.generated.as_ref()),
+    )
 }
 
 impl Runner {
@@ -78,17 +118,30 @@ impl Runner {
 
     /// `allowance` is what is left to the outermost call that this is part of the body of.
     fn inline_within(&self, expr: &mut Expr, mut allowance: Option<&mut usize>) {
-        expr.children_mut().into_iter().for_each(|child| self.inline_within(child, allowance.as_deref_mut()));
+        expr.children_mut()
+            .into_iter()
+            .for_each(|child| self.inline_within(child, allowance.as_deref_mut()));
         if let Some(body) = self.body_of(expr, allowance.unwrap_or(&mut { MOST_BODIES })) {
             *expr = body;
         }
     }
 
     fn body_of(&self, call: &Expr, allowance: &mut usize) -> Option<Expr> {
-        let ExprKind::Call { function, arguments } = &call.kind else { return None };
-        let stored = matches!(function.body, Body::Host).then(|| self.catalog().function(function.oid).cloned())??;
-        let is_costly = |it: &Expr| it.any(&mut |part| matches!(part.kind, ExprKind::Subquery { .. }));
-        if arguments.iter().any(|argument| argument.volatility() == Volatility::Volatile || is_costly(argument)) {
+        let ExprKind::Call {
+            function,
+            arguments,
+        } = &call.kind
+        else {
+            return None;
+        };
+        let stored = matches!(function.body, Body::Host)
+            .then(|| self.catalog().function(function.oid).cloned())??;
+        let is_costly =
+            |it: &Expr| it.any(&mut |part| matches!(part.kind, ExprKind::Subquery { .. }));
+        if arguments
+            .iter()
+            .any(|argument| argument.volatility() == Volatility::Volatile || is_costly(argument))
+        {
             return None;
         }
         *allowance = allowance.checked_sub(1)?;
@@ -96,19 +149,35 @@ impl Runner {
         let named = stored.routine.parameters.iter().zip(arguments).enumerate();
         let columns: Vec<Field> = named
             .map(|(index, (parameter, argument))| {
-                Field::new(parameter.name.clone().unwrap_or_else(|| format!("${}", index + 1)), argument.ty.clone())
+                Field::new(
+                    parameter
+                        .name
+                        .clone()
+                        .unwrap_or_else(|| format!("${}", index + 1)),
+                    argument.ty.clone(),
+                )
             })
             .collect();
         NameParameters(&columns).expression(&mut written);
-        let bound = siding_query::bind_expression(self, &written, &stored.name, &columns, "this function").ok()?;
+        let bound =
+            siding_query::bind_expression(self, &written, &stored.name, &columns, "this function")
+                .ok()?;
         let mut body = bound.assign_to(&stored.name, &call.ty, self).ok()?;
         self.inline_within(&mut body, Some(allowance));
         if body.volatility() != Volatility::Immutable {
             return None;
         }
-        body.rewrite(&mut |part| Ok(part.as_column().and_then(|index| arguments.get(index)).cloned())).ok()?;
+        body.rewrite(&mut |part| {
+            Ok(part
+                .as_column()
+                .and_then(|index| arguments.get(index))
+                .cloned())
+        })
+        .ok()?;
         if stored.routine.strict {
-            body = arguments.iter().fold(body, |body, argument| unless_null(argument, body));
+            body = arguments
+                .iter()
+                .fold(body, |body, argument| unless_null(argument, body));
         }
         (size(&body) <= MOST_PARTS).then_some(body)
     }
@@ -116,13 +185,19 @@ impl Runner {
     /// One of a table's expressions as it was written, with its calls.
     fn with_calls(&self, table: &Table, expression: &Expression) -> Option<Expr> {
         let written = siding_syntax::parse_expression(&expression.sql).ok()?;
-        siding_query::bind_expression(self, &written, &table.name, &fields(table), "this expression").ok()
+        siding_query::bind_expression(
+            self,
+            &written,
+            &table.name,
+            &fields(table),
+            "this expression",
+        )
+        .ok()
     }
 
     /// The form of one of a table's expressions to show, and to find what it depends on in.
     pub fn as_declared(&self, table: &Table, expression: &Expression) -> Expr {
-        let is_users =
-            |part: &Expr| matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
+        let is_users = |part: &Expr| matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
         self.with_calls(table, expression)
             .filter(|it| it.any(&mut |part| is_users(part)))
             .unwrap_or_else(|| expression.bound.clone())
@@ -132,16 +207,22 @@ impl Runner {
     pub(super) fn keeping_inlined_bodies(&self, change: impl FnOnce() -> Result<()>) -> Result<()> {
         let catalog = self.catalog();
         let meanings = || {
-            let all = catalog.tables().flat_map(|table| merged_expressions(table).map(move |it| (table, it)));
-            let mut all: Vec<Expr> = all.filter_map(|(table, it)| self.with_calls(table, it)).collect();
+            let all = catalog
+                .tables()
+                .flat_map(|table| merged_expressions(table).map(move |it| (table, it)));
+            let mut all: Vec<Expr> = all
+                .filter_map(|(table, it)| self.with_calls(table, it))
+                .collect();
             all.iter_mut().for_each(|expr| self.inline(expr));
             all
         };
         let before = meanings();
         change()?;
         if meanings() != before {
-            return Err(Error::unsupported("changing a function that an index or a generated column uses")
-                .with_hint("Drop that first, and create it again afterwards."));
+            return Err(Error::unsupported(
+                "changing a function that an index or a generated column uses",
+            )
+            .with_hint("Drop that first, and create it again afterwards."));
         }
         Ok(())
     }

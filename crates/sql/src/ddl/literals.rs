@@ -48,11 +48,19 @@ struct Strings<F>(usize, F);
 impl<F: FnMut(Place) -> Option<ast::Expr>> Visitor for Strings<F> {
     fn expression(&mut self, expr: &mut ast::Expr) {
         let is_cast = matches!(expr, ast::Expr::Cast { .. });
-        let expr = if let ast::Expr::Cast { operand, .. } = expr { operand } else { expr };
+        let expr = if let ast::Expr::Cast { operand, .. } = expr {
+            operand
+        } else {
+            expr
+        };
         match expr {
             ast::Expr::Literal(Literal::String(text), _) => {
                 self.0 += 1;
-                if let Some(changed) = (self.1)(Place { number: self.0, text, is_cast }) {
+                if let Some(changed) = (self.1)(Place {
+                    number: self.0,
+                    text,
+                    is_cast,
+                }) {
                     *expr = changed;
                 }
             }
@@ -73,13 +81,22 @@ fn string(text: impl Into<String>) -> ast::Expr {
 fn holds_times(ty: &Type) -> bool {
     let ty = ty.base();
     ty.category() == Category::DateTime
-        || ty.element().or_else(|| ty.subtype()).is_some_and(|part| holds_times(&part))
-        || ty.fields().is_some_and(|fields| fields.iter().any(|field| holds_times(&field.ty)))
+        || ty
+            .element()
+            .or_else(|| ty.subtype())
+            .is_some_and(|part| holds_times(&part))
+        || ty
+            .fields()
+            .is_some_and(|fields| fields.iter().any(|field| holds_times(&field.ty)))
 }
 
 impl Runner {
     /// Rewrites the strings of a tree that `bind` is known to accept.
-    pub(super) fn pin_literals<T: Tree, Bound>(&self, tree: &mut T, bind: impl Fn(&T) -> Result<Bound>) {
+    pub(super) fn pin_literals<T: Tree, Bound>(
+        &self,
+        tree: &mut T,
+        bind: impl Fn(&T) -> Result<Bound>,
+    ) {
         let (original, mut places) = (tree.clone(), BTreeMap::<String, usize>::new());
         replace_strings(tree, |place| {
             *places.entry(place.text.to_owned()).or_default() += 1;
@@ -94,9 +111,13 @@ impl Runner {
             if types.len() >= places[place.text] && types.iter().all(|ty| *ty == types[0]) {
                 return self.pinned_literal(&place, &types[0]);
             }
-            types.iter().find_map(|ty| self.pinned_literal(&place, ty))?;
+            types
+                .iter()
+                .find_map(|ty| self.pinned_literal(&place, ty))?;
             let mut marked = original.clone();
-            replace_strings(&mut marked, |other| (other.number == place.number).then(|| string(MARK)));
+            replace_strings(&mut marked, |other| {
+                (other.number == place.number).then(|| string(MARK))
+            });
             self.pinned_literal(&place, self.readings(|| bind(&marked)).get(MARK)?.first()?)
         });
     }
@@ -106,7 +127,11 @@ impl Runner {
         self.literals.replace(Some(Vec::new()));
         drop(bind());
         let mut readings = BTreeMap::<_, Vec<_>>::new();
-        self.literals.take().into_iter().flatten().for_each(|(text, ty)| readings.entry(text).or_default().push(ty));
+        self.literals
+            .take()
+            .into_iter()
+            .flatten()
+            .for_each(|(text, ty)| readings.entry(text).or_default().push(ty));
         readings
     }
 
@@ -118,7 +143,9 @@ impl Runner {
         // IntervalStyle decides how far a leading minus reaches.
         let is_signed = *ty == Type::INTERVAL && place.text.trim_start().starts_with('-');
         let ty = Some(ty.without_typmod()).filter(|ty| is_signed || holds_times(ty))?;
-        let text = Value::from_text(place.text, &ty, self).ok()?.to_text(&ty, &NoSession);
+        let text = Value::from_text(place.text, &ty, self)
+            .ok()?
+            .to_text(&ty, &NoSession);
         (text != place.text).then(|| string(text))
     }
 }

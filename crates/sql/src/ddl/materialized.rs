@@ -15,52 +15,113 @@ use crate::statement::{Inputs, PlanCache};
 impl Runner {
     /// Makes the table that `CREATE MATERIALIZED VIEW` has just created into one.
     pub(super) fn materialize(&self, table: Oid, create: &ast::CreateTableAs) -> Result<()> {
-        let (query, catalog) = (self.view_query(&create.query, &create.columns)?, self.catalog());
-        let is_temporary =
-            |&oid| catalog.relation(oid).is_some_and(|found| catalog.schema_of(found) == TEMPORARY_SCHEMA);
+        let (query, catalog) = (
+            self.view_query(&create.query, &create.columns)?,
+            self.catalog(),
+        );
+        let is_temporary = |&oid| {
+            catalog
+                .relation(oid)
+                .is_some_and(|found| catalog.schema_of(found) == TEMPORARY_SCHEMA)
+        };
         if query.depends_on.iter().chain([&table]).any(is_temporary) {
-            bail!(FEATURE_NOT_SUPPORTED, "materialized views must not use temporary tables or views");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "materialized views must not use temporary tables or views"
+            );
         }
-        let materialized = Some(Materialized { query, populated: create.with_data });
-        self.store(Definition::Table(TableDefinition { materialized, ..self.table(table)?.definition.clone() }))
+        let materialized = Some(Materialized {
+            query,
+            populated: create.with_data,
+        });
+        self.store(Definition::Table(TableDefinition {
+            materialized,
+            ..self.table(table)?.definition.clone()
+        }))
     }
 
-    pub(super) fn refresh(&self, name: &ast::Name, with_data: bool, concurrently: bool) -> Result<()> {
+    pub(super) fn refresh(
+        &self,
+        name: &ast::Name,
+        with_data: bool,
+        concurrently: bool,
+    ) -> Result<()> {
         if concurrently && !with_data {
-            bail!(SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+            bail!(
+                SYNTAX_ERROR,
+                "CONCURRENTLY and WITH NO DATA options cannot be used together"
+            );
         }
-        let mode = if concurrently { TableLock::Exclusive } else { TableLock::AccessExclusive };
-        let oid = self.locked_object(&Object::Relation(RelationKind::MaterializedView, name.clone()), mode)?;
+        let mode = if concurrently {
+            TableLock::Exclusive
+        } else {
+            TableLock::AccessExclusive
+        };
+        let oid = self.locked_object(
+            &Object::Relation(RelationKind::MaterializedView, name.clone()),
+            mode,
+        )?;
         let mut definition = self.table(oid)?.definition.clone();
-        if concurrently && definition.materialized.as_ref().is_some_and(|view| !view.populated) {
-            bail!(FEATURE_NOT_SUPPORTED, "CONCURRENTLY cannot be used when the materialized view is not populated");
+        if concurrently
+            && definition
+                .materialized
+                .as_ref()
+                .is_some_and(|view| !view.populated)
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "CONCURRENTLY cannot be used when the materialized view is not populated"
+            );
         }
         let is_key = |index: &Index| {
-            index.unique && index.predicate.is_none() && index.keys.iter().all(|key| key.position().is_some())
+            index.unique
+                && index.predicate.is_none()
+                && index.keys.iter().all(|key| key.position().is_some())
         };
         if concurrently && !self.table(oid)?.indexes.iter().any(|index| is_key(index)) {
             let error = error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "cannot refresh materialized view \"{}\" concurrently", name.name
             );
-            return Err(error.with_hint("Create a unique index with no WHERE clause on one or more of its columns."));
+            return Err(error.with_hint(
+                "Create a unique index with no WHERE clause on one or more of its columns.",
+            ));
         }
-        if let Some(view) = definition.materialized.as_mut().filter(|view| view.populated != with_data) {
+        if let Some(view) = definition
+            .materialized
+            .as_mut()
+            .filter(|view| view.populated != with_data)
+        {
             view.populated = with_data;
             self.store(Definition::Table(definition))?;
         }
         self.transaction.truncate(oid)?;
-        if with_data { self.populate(oid) } else { Ok(()) }
+        if with_data {
+            self.populate(oid)
+        } else {
+            Ok(())
+        }
     }
 
     fn populate(&self, view: Oid) -> Result<()> {
         let table = self.table(view)?;
-        let query = crate::system::view_query(self, view).ok_or_else(|| Error::corrupt("a view has no query"))?;
-        let mut results =
-            self.start(&ast::DataStatement::Query(query), Inputs::new(&PlanCache::default(), &[], &[]))?;
-        let types = results.columns().unwrap_or_default().iter().map(|column| column.ty.oid());
+        let query = crate::system::view_query(self, view)
+            .ok_or_else(|| Error::corrupt("a view has no query"))?;
+        let mut results = self.start(
+            &ast::DataStatement::Query(query),
+            Inputs::new(&PlanCache::default(), &[], &[]),
+        )?;
+        let types = results
+            .columns()
+            .unwrap_or_default()
+            .iter()
+            .map(|column| column.ty.oid());
         if !types.eq(table.columns.iter().map(|column| column.data_type.oid())) {
-            bail!(DATATYPE_MISMATCH, "the query of materialized view \"{}\" no longer gives its columns", table.name);
+            bail!(
+                DATATYPE_MISMATCH,
+                "the query of materialized view \"{}\" no longer gives its columns",
+                table.name
+            );
         }
         let mut loader = Loader::new(self, &table, &Vec::from_iter(0..table.columns.len()))?;
         while let Some(row) = results.next(self)? {

@@ -12,7 +12,9 @@ use crate::runner::Runner;
 /// The word after DROP or ALTER in a statement about this object.
 pub fn noun(object: &Object) -> &'static str {
     match object {
-        Object::Relation(RelationKind::Table, _) | Object::Column { .. } | Object::Constraint { .. } => "table",
+        Object::Relation(RelationKind::Table, _)
+        | Object::Column { .. }
+        | Object::Constraint { .. } => "table",
         Object::Relation(RelationKind::View, _) => "view",
         Object::Relation(RelationKind::MaterializedView, _) => "materialized view",
         Object::Relation(RelationKind::Index, _) => "index",
@@ -45,14 +47,18 @@ fn is_absence(error: &Error) -> bool {
     use SqlState as State;
     matches!(
         error.state,
-        State::UNDEFINED_TABLE | State::UNDEFINED_OBJECT | State::UNDEFINED_FUNCTION | State::INVALID_SCHEMA_NAME
+        State::UNDEFINED_TABLE
+            | State::UNDEFINED_OBJECT
+            | State::UNDEFINED_FUNCTION
+            | State::INVALID_SCHEMA_NAME
     )
 }
 
 impl Runner {
     fn relation_to_change(&self, name: &Name, mode: TableLock) -> Result<Relation> {
         self.check_schema_of(name)?;
-        self.lock_relation(name, mode, Wait::Block)?.ok_or_else(|| undefined_relation(name))
+        self.lock_relation(name, mode, Wait::Block)?
+            .ok_or_else(|| undefined_relation(name))
     }
 
     /// The OID of an object that exists, with the relation that it is, or is part of, locked.
@@ -74,7 +80,9 @@ impl Runner {
                 let table = self.lock_any_table(table, mode)?;
                 table.columns[column_position(&table, name)?].oid
             }
-            Object::Constraint { table, name } => constraint::named(&*self.lock_table(table, mode)?, name)?.oid,
+            Object::Constraint { table, name } => {
+                constraint::named(&*self.lock_table(table, mode)?, name)?.oid
+            }
             Object::Trigger { table, name } => {
                 let table = self.relation_to_change(table, mode)?.oid();
                 routine::trigger_named(&self.catalog(), table, name)?.oid
@@ -82,7 +90,10 @@ impl Runner {
             Object::Schema(name) => match self.catalog().schema_named(name) {
                 Some(schema) => schema.oid,
                 None if self.schema_oid(name).is_some() => {
-                    bail!(INSUFFICIENT_PRIVILEGE, "schema {name} belongs to the system")
+                    bail!(
+                        INSUFFICIENT_PRIVILEGE,
+                        "schema {name} belongs to the system"
+                    )
                 }
                 None => return Err(undefined_schema(name)),
             },
@@ -91,7 +102,10 @@ impl Runner {
             Object::Function(signature) => self.function(signature)?.oid,
             Object::Extension(name) => self.extension(name)?,
             Object::DomainConstraint { .. } | Object::Database(_) | Object::Role(_) => {
-                return Err(Error::unsupported(format_args!("this statement about a {}", noun(object))));
+                return Err(Error::unsupported(format_args!(
+                    "this statement about a {}",
+                    noun(object)
+                )));
             }
         })
     }
@@ -101,35 +115,59 @@ impl Runner {
     }
 
     /// What ALTER is about, unless it is absent and that is allowed. ALTER TABLE and INDEX take any relation.
-    pub(super) fn object_to_alter(&self, object: &Object, if_exists: bool) -> Result<Option<Definition>> {
+    pub(super) fn object_to_alter(
+        &self,
+        object: &Object,
+        if_exists: bool,
+    ) -> Result<Option<Definition>> {
         let found = match object {
-            Object::Relation(RelationKind::Table | RelationKind::Index, name) => {
-                self.relation_to_change(name, TableLock::AccessExclusive).map(|relation| relation.oid())
-            }
+            Object::Relation(RelationKind::Table | RelationKind::Index, name) => self
+                .relation_to_change(name, TableLock::AccessExclusive)
+                .map(|relation| relation.oid()),
             _ => self.locked_object(object, TableLock::AccessExclusive),
         };
         match found {
             Ok(oid) => Ok(self.catalog().definition(oid)),
             Err(error) => {
-                let skip = if_exists && is_absence(&error) && error.state != SqlState::UNDEFINED_OBJECT;
+                let skip =
+                    if_exists && is_absence(&error) && error.state != SqlState::UNDEFINED_OBJECT;
                 self.fail_or_skip(error, skip).map(|()| None)
             }
         }
     }
 
-    pub(super) fn drop_objects(&self, objects: &[Object], if_exists: bool, cascade: bool) -> Result<()> {
+    pub(super) fn drop_objects(
+        &self,
+        objects: &[Object],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
         let mut found = Vec::new();
         for object in objects {
-            match (self.locked_object(object, TableLock::AccessExclusive), object) {
+            match (
+                self.locked_object(object, TableLock::AccessExclusive),
+                object,
+            ) {
                 (Ok(oid), _) => found.push(oid),
-                (Err(error), Object::Relation(kind, name)) if error.state == SqlState::UNDEFINED_TABLE => {
-                    let state = if *kind == RelationKind::Index { SqlState::UNDEFINED_OBJECT } else { error.state };
+                (Err(error), Object::Relation(kind, name))
+                    if error.state == SqlState::UNDEFINED_TABLE =>
+                {
+                    let state = if *kind == RelationKind::Index {
+                        SqlState::UNDEFINED_OBJECT
+                    } else {
+                        error.state
+                    };
                     self.fail_or_skip(
-                        Error::new(state, format!("{} \"{}\" does not exist", noun(object), name.name)),
+                        Error::new(
+                            state,
+                            format!("{} \"{}\" does not exist", noun(object), name.name),
+                        ),
                         if_exists,
                     )?;
                 }
-                (Err(error), _) => self.fail_or_skip(error.clone(), if_exists && is_absence(&error))?,
+                (Err(error), _) => {
+                    self.fail_or_skip(error.clone(), if_exists && is_absence(&error))?
+                }
             }
         }
         let catalog = self.catalog();
@@ -149,20 +187,35 @@ impl Runner {
             {
                 return Err(Error::unsupported("a comment on a field of a type"));
             }
-            Object::Column { table, name } => match self.relation_to_change(table, TableLock::ShareUpdateExclusive)? {
-                Relation::View(view) => {
-                    let missing = || {
-                        error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", written(table))
-                    };
-                    (
-                        view.oid,
-                        view.query.columns.iter().position(|(known, _)| known == name).ok_or_else(missing)? as i16 + 1,
-                    )
+            Object::Column { table, name } => {
+                match self.relation_to_change(table, TableLock::ShareUpdateExclusive)? {
+                    Relation::View(view) => {
+                        let missing = || {
+                            error!(
+                                UNDEFINED_COLUMN,
+                                "column \"{name}\" of relation \"{}\" does not exist",
+                                written(table)
+                            )
+                        };
+                        (
+                            view.oid,
+                            view.query
+                                .columns
+                                .iter()
+                                .position(|(known, _)| known == name)
+                                .ok_or_else(missing)? as i16
+                                + 1,
+                        )
+                    }
+                    _ => (self.object(object)?, 0),
                 }
-                _ => (self.object(object)?, 0),
-            },
+            }
             _ => (self.object(object)?, 0),
         };
-        self.transaction.set_comment(oid, part, text.filter(|text| !text.is_empty()).map(str::to_owned))
+        self.transaction.set_comment(
+            oid,
+            part,
+            text.filter(|text| !text.is_empty()).map(str::to_owned),
+        )
     }
 }

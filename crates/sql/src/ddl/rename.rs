@@ -32,9 +32,13 @@ fn place(definition: &mut Definition) -> Option<(&mut Oid, &mut String)> {
 impl Runner {
     pub(super) fn rename(&self, object: &Object, new: &str, if_exists: bool) -> Result<()> {
         match object {
-            Object::DomainConstraint { domain, name } => return self.rename_domain_check(domain, name, new),
+            Object::DomainConstraint { domain, name } => {
+                return self.rename_domain_check(domain, name, new);
+            }
             Object::Role(_) => return Err(Error::unsupported("renaming a role")),
-            Object::Column { table, name } => return self.rename_column(table, name, new, if_exists),
+            Object::Column { table, name } => {
+                return self.rename_column(table, name, new, if_exists);
+            }
             _ => {}
         }
         let name = new.to_owned();
@@ -44,8 +48,12 @@ impl Runner {
                 self.check_schema_name(new)?;
                 self.store(Definition::Schema(Schema { name, ..schema }))
             }
-            Some(Definition::Index(index)) => self.rename_key(index.table, Some(index.oid), None, new),
-            Some(Definition::Constraint(found)) => self.rename_key(found.table, found.index(), Some(&found), new),
+            Some(Definition::Index(index)) => {
+                self.rename_key(index.table, Some(index.oid), None, new)
+            }
+            Some(Definition::Constraint(found)) => {
+                self.rename_key(found.table, found.index(), Some(&found), new)
+            }
             Some(Definition::Trigger(trigger)) => {
                 if super::routine::trigger_named(&self.catalog(), trigger.table, new).is_ok() {
                     bail!(DUPLICATE_OBJECT, "trigger \"{new}\" already exists");
@@ -57,48 +65,95 @@ impl Runner {
     }
 
     /// A key's constraint and its index have one name.
-    fn rename_key(&self, table: Oid, index: Option<Oid>, constraint: Option<&Constraint>, new: &str) -> Result<()> {
+    fn rename_key(
+        &self,
+        table: Oid,
+        index: Option<Oid>,
+        constraint: Option<&Constraint>,
+        new: &str,
+    ) -> Result<()> {
         let table = self.table(table)?;
         if let Some(index) = index.and_then(|index| table.index(index)) {
             self.relation_is_new(table.schema, new, false)?;
-            self.store(Definition::Index(Index { name: new.to_owned(), ..Index::clone(index) }))?;
+            self.store(Definition::Index(Index {
+                name: new.to_owned(),
+                ..Index::clone(index)
+            }))?;
         }
-        if let Some(constraint) = constraint.or(index.and_then(|index| table.constraint_of(index)).map(Arc::as_ref)) {
+        if let Some(constraint) = constraint.or(index
+            .and_then(|index| table.constraint_of(index))
+            .map(Arc::as_ref))
+        {
             naming::check_constraint_name(&table, new)?;
-            self.store(Definition::Constraint(Constraint { name: new.to_owned(), ..constraint.clone() }))?;
+            self.store(Definition::Constraint(Constraint {
+                name: new.to_owned(),
+                ..constraint.clone()
+            }))?;
         }
         Ok(())
     }
 
     pub(super) fn set_schema(&self, object: &Object, schema: &str, if_exists: bool) -> Result<()> {
-        let Some(definition) = self.object_to_alter(object, if_exists)? else { return Ok(()) };
+        let Some(definition) = self.object_to_alter(object, if_exists)? else {
+            return Ok(());
+        };
         let schema = self.creation_schema(&Name::qualified(schema, ""), false)?;
         let columns = match &definition {
-            Definition::Table(table) => self.table(table.oid)?.columns.iter().map(|column| Some(column.oid)).collect(),
+            Definition::Table(table) => self
+                .table(table.oid)?
+                .columns
+                .iter()
+                .map(|column| Some(column.oid))
+                .collect(),
             _ => Vec::new(),
         };
         self.relocate(definition, Some(schema), None)?;
         let catalog = self.catalog();
-        let mut owned = catalog.sequences().filter(|sequence| columns.contains(&sequence.owner));
-        owned
-            .try_for_each(|sequence| self.store(Definition::Sequence(Sequence { schema, ..Sequence::clone(sequence) })))
+        let mut owned = catalog
+            .sequences()
+            .filter(|sequence| columns.contains(&sequence.owner));
+        owned.try_for_each(|sequence| {
+            self.store(Definition::Sequence(Sequence {
+                schema,
+                ..Sequence::clone(sequence)
+            }))
+        })
     }
 
     /// Gives an object another schema or name.
-    fn relocate(&self, mut definition: Definition, to_schema: Option<Oid>, to_name: Option<&str>) -> Result<()> {
-        let (schema, name) = place(&mut definition).ok_or_else(|| Error::unsupported("moving this object"))?;
+    fn relocate(
+        &self,
+        mut definition: Definition,
+        to_schema: Option<Oid>,
+        to_name: Option<&str>,
+    ) -> Result<()> {
+        let (schema, name) =
+            place(&mut definition).ok_or_else(|| Error::unsupported("moving this object"))?;
         match to_schema {
             Some(target) if target == *schema => return Ok(()),
             Some(target) if [target, *schema].contains(&TEMPORARY_SCHEMA) => {
-                return Err(Error::unsupported("moving an object into or out of the temporary schema"));
+                return Err(Error::unsupported(
+                    "moving an object into or out of the temporary schema",
+                ));
             }
-            _ => (*schema, *name) = (to_schema.unwrap_or(*schema), to_name.unwrap_or(name).to_owned()),
+            _ => {
+                (*schema, *name) = (
+                    to_schema.unwrap_or(*schema),
+                    to_name.unwrap_or(name).to_owned(),
+                )
+            }
         }
         let (schema, name) = (*schema, name.clone());
-        if matches!(definition, Definition::Table(_) | Definition::View(_) | Definition::Sequence(_)) {
+        if matches!(
+            definition,
+            Definition::Table(_) | Definition::View(_) | Definition::Sequence(_)
+        ) {
             self.relation_is_new(schema, &name, false)?;
         }
-        if !matches!(definition, Definition::Function(_) | Definition::Sequence(_)) {
+        if !matches!(
+            definition,
+            Definition::Function(_) | Definition::Sequence(_)
+        ) {
             self.check_type_name(schema, &name)?;
         }
         self.store(definition)
@@ -115,7 +170,12 @@ impl Runner {
             }
             Some(Relation::View(view)) => {
                 let mut renamed = View::clone(&view);
-                let Some(column) = renamed.query.columns.iter_mut().find(|(name, _)| name == old) else {
+                let Some(column) = renamed
+                    .query
+                    .columns
+                    .iter_mut()
+                    .find(|(name, _)| name == old)
+                else {
                     bail!(UNDEFINED_COLUMN, "column \"{old}\" does not exist");
                 };
                 column.0 = new.to_owned();
@@ -123,7 +183,11 @@ impl Runner {
                 self.store(Definition::View(renamed))?;
                 self.check_whole_row_views(view.oid)
             }
-            Some(_) => bail!(WRONG_OBJECT_TYPE, "cannot rename columns of relation \"{}\"", relation.name),
+            Some(_) => bail!(
+                WRONG_OBJECT_TYPE,
+                "cannot rename columns of relation \"{}\"",
+                relation.name
+            ),
         }
     }
 }

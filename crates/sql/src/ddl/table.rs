@@ -6,8 +6,8 @@ use siding_query::{Event, Firing, Loader};
 use siding_syntax::ast::{self, DataStatement, NamedOption, OnCommit, Persistence, TableElement};
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence, TEMPORARY_SCHEMA, TableAdvice,
-    TableDefinition, Timing,
+    Column, Constraint, ConstraintKind, Definition, ObjectKind, ScopeRule, Sequence,
+    TEMPORARY_SCHEMA, TableAdvice, TableDefinition, Timing,
 };
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Field, Result, bail, error};
@@ -30,11 +30,19 @@ impl Runner {
             return Ok(None);
         }
         self.check_type_name(schema, &name.name)?;
-        let oid = self.transaction.new_oid(ObjectKind::Table, schema, &name.name)?;
+        let oid = self
+            .transaction
+            .new_oid(ObjectKind::Table, schema, &name.name)?;
         if schema == TEMPORARY_SCHEMA {
-            self.session.on_commit.borrow_mut().insert(oid, on_commit.unwrap_or(OnCommit::PreserveRows));
+            self.session
+                .on_commit
+                .borrow_mut()
+                .insert(oid, on_commit.unwrap_or(OnCommit::PreserveRows));
         } else if on_commit.is_some() {
-            bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "ON COMMIT can only be used on temporary tables"
+            );
         }
         let (name, options) = (name.name.clone(), storage::parameters("heap", storage)?);
         self.store(Definition::Table(TableDefinition {
@@ -45,14 +53,23 @@ impl Runner {
             options,
             materialized: None,
             ignores_foreign_keys: false,
-            advice: TableAdvice { unlogged: persistence == Persistence::Unlogged, ..TableAdvice::default() },
+            advice: TableAdvice {
+                unlogged: persistence == Persistence::Unlogged,
+                ..TableAdvice::default()
+            },
         }))?;
         Ok(Some(oid))
     }
 
     pub(super) fn create_table(&self, create: &ast::CreateTable) -> Result<()> {
         let lifetime = (create.persistence, create.on_commit);
-        let Some(table) = self.empty_table(&create.name, lifetime, create.if_not_exists, &create.storage)? else {
+        let Some(table) = self.empty_table(
+            &create.name,
+            lifetime,
+            create.if_not_exists,
+            &create.storage,
+        )?
+        else {
             return Ok(());
         };
         let (mut constraints, mut generated, mut models) = (Vec::new(), Vec::new(), Vec::new());
@@ -61,20 +78,34 @@ impl Runner {
                 TableElement::Column(written) => {
                     self.create_column(table, written)?;
                     constraints.extend(&written.constraints);
-                    generated.extend(written.generated.clone().map(|expr| (written.name.clone(), expr)));
+                    generated.extend(
+                        written
+                            .generated
+                            .clone()
+                            .map(|expr| (written.name.clone(), expr)),
+                    );
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
-                TableElement::Like(name, _) if let Some(fields) = self.fields_without_table(name)? => {
+                TableElement::Like(name, _)
+                    if let Some(fields) = self.fields_without_table(name)? =>
+                {
                     for field in fields {
-                        self.store(Definition::Column(self.new_column(table, &field.name, field.ty)?))?;
+                        self.store(Definition::Column(self.new_column(
+                            table,
+                            &field.name,
+                            field.ty,
+                        )?))?;
                     }
                 }
                 TableElement::Like(name, options) => {
                     let model = self.lock_any_table(name, TableLock::AccessShare)?;
                     for column in &model.columns {
                         self.copy_column(table, column, options)?;
-                        if let Some(expression) = column.generated.as_ref().filter(|_| options.generated) {
-                            generated.push((column.name.clone(), parse_expression(&expression.sql)?));
+                        if let Some(expression) =
+                            column.generated.as_ref().filter(|_| options.generated)
+                        {
+                            generated
+                                .push((column.name.clone(), parse_expression(&expression.sql)?));
                         }
                     }
                     models.push((model, options));
@@ -82,23 +113,43 @@ impl Runner {
             }
         }
         // These may name columns that come after their own.
-        generated.iter().try_for_each(|(column, expr)| self.make_generated(table, column, expr))?;
+        generated
+            .iter()
+            .try_for_each(|(column, expr)| self.make_generated(table, column, expr))?;
         // A foreign key may point to a key that LIKE brings.
-        let (foreign_keys, others): (Vec<_>, Vec<_>) = constraint::in_order_of_creation(constraints)
-            .into_iter()
-            .partition(|constraint| matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_)));
-        let add = |constraint| self.add_constraint(table, &ast::Constraint { not_valid: false, ..constraint });
+        let (foreign_keys, others): (Vec<_>, Vec<_>) =
+            constraint::in_order_of_creation(constraints)
+                .into_iter()
+                .partition(|constraint| {
+                    matches!(constraint.kind, ast::ConstraintKind::ForeignKey(_))
+                });
+        let add = |constraint| {
+            self.add_constraint(
+                table,
+                &ast::Constraint {
+                    not_valid: false,
+                    ..constraint
+                },
+            )
+        };
         others.into_iter().try_for_each(add)?;
-        models.iter().try_for_each(|(model, options)| self.copy_constraints(table, model, options))?;
+        models
+            .iter()
+            .try_for_each(|(model, options)| self.copy_constraints(table, model, options))?;
         foreign_keys.into_iter().try_for_each(add)
     }
 
     /// The columns of a view or a composite type, which have nothing else for LIKE to copy.
     fn fields_without_table(&self, name: &ast::Name) -> Result<Option<Vec<Field>>> {
-        if self.find_relation(name)?.is_some_and(|found| self.catalog().view(found.oid()).is_none()) {
+        if self
+            .find_relation(name)?
+            .is_some_and(|found| self.catalog().view(found.oid()).is_none())
+        {
             return Ok(None);
         }
-        Ok(self.find_type(name)?.and_then(|ty| ty.fields().map(<[Field]>::to_vec)))
+        Ok(self
+            .find_type(name)?
+            .and_then(|ty| ty.fields().map(<[Field]>::to_vec)))
     }
 
     fn copy_column(&self, table: Oid, model: &Column, options: &ast::LikeOptions) -> Result<()> {
@@ -110,34 +161,58 @@ impl Runner {
             && let Some(original) = catalog.sequence(identity.sequence)
         {
             let fresh = self.sequence_for(&column, &ast::SequenceOptions::default())?;
-            let sequence =
-                Sequence { oid: fresh.oid, schema: fresh.schema, name: fresh.name, ..Sequence::clone(original) };
-            column.identity = Some(siding_tables::catalog::Identity { sequence: sequence.oid, ..identity });
+            let sequence = Sequence {
+                oid: fresh.oid,
+                schema: fresh.schema,
+                name: fresh.name,
+                ..Sequence::clone(original)
+            };
+            column.identity = Some(siding_tables::catalog::Identity {
+                sequence: sequence.oid,
+                ..identity
+            });
             self.store_with_sequence(column, Some(sequence))?;
         } else {
             self.store(Definition::Column(column))?;
         }
         match catalog.comment(model.oid, 0).filter(|_| options.comments) {
-            Some(comment) => self.transaction.set_comment(oid, 0, Some(comment.to_owned())),
+            Some(comment) => self
+                .transaction
+                .set_comment(oid, 0, Some(comment.to_owned())),
             None => Ok(()),
         }
     }
 
-    fn copy_constraints(&self, table: Oid, model: &Table, options: &ast::LikeOptions) -> Result<()> {
+    fn copy_constraints(
+        &self,
+        table: Oid,
+        model: &Table,
+        options: &ast::LikeOptions,
+    ) -> Result<()> {
         for constraint in model.constraints.iter().filter(|_| options.constraints) {
             if let ConstraintKind::Check(condition) = &constraint.kind {
                 let kind = ast::ConstraintKind::Check(parse_expression(&condition.sql)?);
                 let name = Some(constraint.name.clone());
-                let check =
-                    ast::Constraint { name, kind, deferrable: false, initially_deferred: false, not_valid: false };
+                let check = ast::Constraint {
+                    name,
+                    kind,
+                    deferrable: false,
+                    initially_deferred: false,
+                    not_valid: false,
+                };
                 self.add_constraint(table, &check)?;
             }
         }
         for index in model.indexes.iter().filter(|_| options.indexes) {
             let (target, owner) = (self.table(table)?, model.constraint_of(index.oid));
-            let primary = owner.is_some_and(|owner| matches!(owner.kind, ConstraintKind::PrimaryKey { .. }));
+            let primary =
+                owner.is_some_and(|owner| matches!(owner.kind, ConstraintKind::PrimaryKey { .. }));
             if primary && target.primary_key().is_some() {
-                bail!(INVALID_TABLE_DEFINITION, "multiple primary keys for table \"{}\" are not allowed", target.name);
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"{}\" are not allowed",
+                    target.name
+                );
             }
             let label = if owner.is_none() {
                 "idx"
@@ -146,10 +221,15 @@ impl Runner {
             } else {
                 "key"
             };
-            let written = ast::CreateIndex { name: None, ..super::index::as_written(model, index)? };
+            let written = ast::CreateIndex {
+                name: None,
+                ..super::index::as_written(model, index)?
+            };
             let index = self.build_index(&target, &written, label)?;
             if let Some(owner) = owner {
-                let oid = self.transaction.new_oid(ObjectKind::Constraint, table, &index.name)?;
+                let oid = self
+                    .transaction
+                    .new_oid(ObjectKind::Constraint, table, &index.name)?;
                 let kind = constraint::key_kind(primary, index.oid);
                 self.store(Definition::Constraint(Constraint {
                     oid,
@@ -164,16 +244,34 @@ impl Runner {
     }
 
     /// Says how many rows it copied, if it ran the query.
-    pub(super) fn create_table_as(&self, create: &ast::CreateTableAs, inputs: Inputs) -> Result<Option<u64>> {
-        let mut results = self.start(&DataStatement::Query(Box::new(create.query.clone())), inputs)?;
-        let columns = column::named_outputs(results.columns().unwrap_or_default(), &create.columns)?;
+    pub(super) fn create_table_as(
+        &self,
+        create: &ast::CreateTableAs,
+        inputs: Inputs,
+    ) -> Result<Option<u64>> {
+        let mut results = self.start(
+            &DataStatement::Query(Box::new(create.query.clone())),
+            inputs,
+        )?;
+        let columns =
+            column::named_outputs(results.columns().unwrap_or_default(), &create.columns)?;
         let lifetime = (create.persistence, create.on_commit);
-        let Some(table) = self.empty_table(&create.name, lifetime, create.if_not_exists, &create.storage)? else {
+        let Some(table) = self.empty_table(
+            &create.name,
+            lifetime,
+            create.if_not_exists,
+            &create.storage,
+        )?
+        else {
             return Ok(None);
         };
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
         for (name, ty) in &columns {
-            self.store(Definition::Column(self.new_column(table, name, ty.clone())?))?;
+            self.store(Definition::Column(self.new_column(
+                table,
+                name,
+                ty.clone(),
+            )?))?;
         }
         if create.materialized_view {
             self.materialize(table, create)?;
@@ -188,20 +286,40 @@ impl Runner {
         loader.finish(self).map(Some)
     }
 
-    pub fn truncate(&self, names: &[ast::Name], restart_identity: bool, cascade: bool) -> Result<()> {
+    pub fn truncate(
+        &self,
+        names: &[ast::Name],
+        restart_identity: bool,
+        cascade: bool,
+    ) -> Result<()> {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
-        tables.iter().try_for_each(|table| self.check_not_in_use(table, "TRUNCATE"))?;
-        tables.iter().try_for_each(|table| self.fire_truncate_triggers(table, Timing::Before))?;
+        tables
+            .iter()
+            .try_for_each(|table| self.check_not_in_use(table, "TRUNCATE"))?;
+        tables
+            .iter()
+            .try_for_each(|table| self.fire_truncate_triggers(table, Timing::Before))?;
         for table in &tables {
             self.transaction.truncate(table.oid)?;
-            let owned =
-                |sequence: &&Arc<Sequence>| table.columns.iter().any(|column| sequence.owner == Some(column.oid));
-            for sequence in self.catalog().sequences().filter(owned).filter(|_| restart_identity) {
+            let owned = |sequence: &&Arc<Sequence>| {
+                table
+                    .columns
+                    .iter()
+                    .any(|column| sequence.owner == Some(column.oid))
+            };
+            for sequence in self
+                .catalog()
+                .sequences()
+                .filter(owned)
+                .filter(|_| restart_identity)
+            {
                 self.restart_sequence(sequence.oid, sequence.start)?;
             }
         }
-        tables.iter().try_for_each(|table| self.fire_truncate_triggers(table, Timing::After))
+        tables
+            .iter()
+            .try_for_each(|table| self.fire_truncate_triggers(table, Timing::After))
     }
 
     fn tables_to_truncate(&self, names: &[ast::Name], cascade: bool) -> Result<Vec<Arc<Table>>> {
@@ -218,20 +336,30 @@ impl Runner {
                 if tables.iter().any(|table| table.oid == reference.table) {
                     continue;
                 }
-                self.transaction.lock_table(reference.table, TableLock::AccessExclusive, siding_tables::Wait::Block)?;
+                self.transaction.lock_table(
+                    reference.table,
+                    TableLock::AccessExclusive,
+                    siding_tables::Wait::Block,
+                )?;
                 let child = self.table(reference.table)?;
                 if !cascade {
                     return Err(error!(
                         FEATURE_NOT_SUPPORTED,
                         "cannot truncate a table referenced in a foreign key constraint"
                     )
-                    .with_detail(format!("Table \"{}\" references \"{}\".", child.name, parent.name))
+                    .with_detail(format!(
+                        "Table \"{}\" references \"{}\".",
+                        child.name, parent.name
+                    ))
                     .with_hint(format!(
                         "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                         child.name
                     )));
                 }
-                self.notice(error!(SUCCESSFUL_COMPLETION, "truncate cascades to table \"{}\"", child.name));
+                self.notice(error!(
+                    SUCCESSFUL_COMPLETION,
+                    "truncate cascades to table \"{}\"", child.name
+                ));
                 tables.push(child);
             }
             next += 1;
@@ -242,8 +370,12 @@ impl Runner {
     fn fire_truncate_triggers(&self, table: &Table, timing: Timing) -> Result<()> {
         let catalog = self.catalog();
         for trigger in catalog.triggers(table.oid) {
-            if self.transaction.is_enabled(trigger) && trigger.events.truncate && trigger.timing == timing {
-                let row_type = &siding_query::row_type(&catalog, table.oid).unwrap_or(siding_values::Type::RECORD);
+            if self.transaction.is_enabled(trigger)
+                && trigger.events.truncate
+                && trigger.timing == timing
+            {
+                let row_type = &siding_query::row_type(&catalog, table.oid)
+                    .unwrap_or(siding_values::Type::RECORD);
                 let firing = Firing {
                     trigger,
                     event: Event::Delete,

@@ -3,7 +3,8 @@
 use siding_syntax::ast::{self, DomainAction, EnumAction, Name};
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, Composite, Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind, UserType,
+    Column, Composite, Definition, Domain, DomainCheck, Enum, EnumLabel, Expression, ObjectKind,
+    UserType,
 };
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Category, Field, Result, Type, Value, bail, error};
@@ -24,13 +25,22 @@ fn check_label(labels: &[EnumLabel], name: &str) -> Result<()> {
 
 fn label_position(labels: &[EnumLabel], name: &str) -> Result<usize> {
     let position = labels.iter().position(|label| label.name == name);
-    position.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "\"{name}\" is not an existing enum label"))
+    position.ok_or_else(|| {
+        error!(
+            INVALID_PARAMETER_VALUE,
+            "\"{name}\" is not an existing enum label"
+        )
+    })
 }
 
 fn check_position(domain: &Domain, name: &str) -> Result<usize> {
     let position = domain.checks.iter().position(|check| check.name == name);
-    position
-        .ok_or_else(|| error!(UNDEFINED_OBJECT, "constraint \"{name}\" of domain \"{}\" does not exist", domain.name))
+    position.ok_or_else(|| {
+        error!(
+            UNDEFINED_OBJECT,
+            "constraint \"{name}\" of domain \"{}\" does not exist", domain.name
+        )
+    })
 }
 
 impl Runner {
@@ -42,18 +52,34 @@ impl Runner {
     }
 
     pub(super) fn user_type(&self, name: &Name) -> Result<UserType> {
-        let ty = self.resolve_type(&ast::TypeName { name: name.clone(), modifiers: Vec::new(), array: false })?;
+        let ty = self.resolve_type(&ast::TypeName {
+            name: name.clone(),
+            modifiers: Vec::new(),
+            array: false,
+        })?;
         let found = self.catalog().user_type(ty.oid()).cloned();
-        found.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "{ty} is not a type that CREATE TYPE or CREATE DOMAIN made"))
+        found.ok_or_else(|| {
+            error!(
+                WRONG_OBJECT_TYPE,
+                "{ty} is not a type that CREATE TYPE or CREATE DOMAIN made"
+            )
+        })
     }
 
     pub(super) fn create_enum(&self, name: &Name, labels: &[String]) -> Result<()> {
         let (schema, oid) = self.place_type(name, ObjectKind::Enum)?;
-        let mut definition = Enum { oid, schema, name: name.name.clone(), labels: Vec::new() };
+        let mut definition = Enum {
+            oid,
+            schema,
+            name: name.name.clone(),
+            labels: Vec::new(),
+        };
         labels
             .iter()
             .enumerate()
-            .try_for_each(|(position, label)| self.insert_label(&mut definition, position, label))?;
+            .try_for_each(|(position, label)| {
+                self.insert_label(&mut definition, position, label)
+            })?;
         self.store(Definition::Enum(definition))
     }
 
@@ -61,15 +87,33 @@ impl Runner {
     fn insert_label(&self, definition: &mut Enum, position: usize, name: &str) -> Result<()> {
         check_label(&definition.labels, name)?;
         let (before, after) = definition.labels.split_at(position);
-        let order = match (before.last().map(|label| label.order), after.first().map(|label| label.order)) {
-            (Some(low), Some(high)) => Some(low.midpoint(high)).filter(|&middle| low < middle && middle < high),
+        let order = match (
+            before.last().map(|label| label.order),
+            after.first().map(|label| label.order),
+        ) {
+            (Some(low), Some(high)) => {
+                Some(low.midpoint(high)).filter(|&middle| low < middle && middle < high)
+            }
             (None, Some(high)) => Some(high - 1.0),
             (low, None) => Some(low.unwrap_or(0.0) + 1.0),
         };
-        let order =
-            order.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there is no room for another label at this place"))?;
-        let oid = self.transaction.new_oid(ObjectKind::EnumLabel, definition.oid, name)?;
-        definition.labels.insert(position, EnumLabel { oid, name: name.to_owned(), order });
+        let order = order.ok_or_else(|| {
+            error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "there is no room for another label at this place"
+            )
+        })?;
+        let oid = self
+            .transaction
+            .new_oid(ObjectKind::EnumLabel, definition.oid, name)?;
+        definition.labels.insert(
+            position,
+            EnumLabel {
+                oid,
+                name: name.to_owned(),
+                order,
+            },
+        );
         Ok(())
     }
 
@@ -79,27 +123,45 @@ impl Runner {
         };
         let mut definition = Enum::clone(&found);
         match action {
-            EnumAction::Add { label, neighbour, after, if_not_exists } => {
+            EnumAction::Add {
+                label,
+                neighbour,
+                after,
+                if_not_exists,
+            } => {
                 if let Err(error) = check_label(&found.labels, label) {
-                    return self.fail_or_skip(error, *if_not_exists && label_position(&found.labels, label).is_ok());
+                    return self.fail_or_skip(
+                        error,
+                        *if_not_exists && label_position(&found.labels, label).is_ok(),
+                    );
                 }
                 let position = match neighbour {
-                    Some(neighbour) => label_position(&found.labels, neighbour)? + usize::from(*after),
+                    Some(neighbour) => {
+                        label_position(&found.labels, neighbour)? + usize::from(*after)
+                    }
                     None => found.labels.len(),
                 };
                 self.insert_label(&mut definition, position, label)?;
-                self.new_labels.borrow_mut().push(definition.labels[position].oid);
+                self.new_labels
+                    .borrow_mut()
+                    .push(definition.labels[position].oid);
                 self.store(Definition::Enum(definition))
             }
             EnumAction::Rename { from, to } => {
-                definition.labels[label_position(&found.labels, from)?].name.clone_from(to);
+                definition.labels[label_position(&found.labels, from)?]
+                    .name
+                    .clone_from(to);
                 check_label(&found.labels, to)?;
                 self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))
             }
         }
     }
 
-    pub(super) fn create_composite(&self, name: &Name, written: &[(String, ast::TypeName)]) -> Result<()> {
+    pub(super) fn create_composite(
+        &self,
+        name: &Name,
+        written: &[(String, ast::TypeName)],
+    ) -> Result<()> {
         let (schema, oid) = self.place_type(name, ObjectKind::Composite)?;
         naming::check_distinct(written.iter().map(|(name, _)| name))?;
         let mut fields = Vec::new();
@@ -108,44 +170,93 @@ impl Runner {
             super::column::check_storable(name, &ty)?;
             fields.push((name.clone(), ty));
         }
-        self.store(Definition::Composite(Composite { oid, schema, name: name.name.clone(), fields }))
+        self.store(Definition::Composite(Composite {
+            oid,
+            schema,
+            name: name.name.clone(),
+            fields,
+        }))
     }
 
     pub(super) fn create_domain(&self, create: &ast::CreateDomain) -> Result<()> {
         let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain)?;
-        let (name, base) = (create.name.name.clone(), self.resolve_type(&create.type_name)?);
+        let (name, base) = (
+            create.name.name.clone(),
+            self.resolve_type(&create.type_name)?,
+        );
         if matches!(base.category(), Category::Pseudo | Category::Unknown) {
-            bail!(DATATYPE_MISMATCH, "\"{base}\" is not a valid base type for a domain");
+            bail!(
+                DATATYPE_MISMATCH,
+                "\"{base}\" is not a valid base type for a domain"
+            );
         }
         let collation = collation(create.collation.as_ref(), &base)?;
         let default = self.domain_default(create.default.as_ref(), &name, &base)?;
-        let mut domain =
-            Domain { oid, schema, name, base, collation, not_null: create.not_null, default, checks: Vec::new() };
-        create.constraints.iter().try_for_each(|constraint| self.add_check(&mut domain, constraint))?;
+        let mut domain = Domain {
+            oid,
+            schema,
+            name,
+            base,
+            collation,
+            not_null: create.not_null,
+            default,
+            checks: Vec::new(),
+        };
+        create
+            .constraints
+            .iter()
+            .try_for_each(|constraint| self.add_check(&mut domain, constraint))?;
         self.store(Definition::Domain(domain))
     }
 
-    fn domain_default(&self, expr: Option<&ast::Expr>, name: &str, base: &Type) -> Result<Option<Expression>> {
-        let bind =
-            |sql: String| Ok(Expression { bound: self.bind_default(&parse_expression(&sql)?, name, base)?, sql });
+    fn domain_default(
+        &self,
+        expr: Option<&ast::Expr>,
+        name: &str,
+        base: &Type,
+    ) -> Result<Option<Expression>> {
+        let bind = |sql: String| {
+            Ok(Expression {
+                bound: self.bind_default(&parse_expression(&sql)?, name, base)?,
+                sql,
+            })
+        };
         self.default_sql(expr, name, base)?.map(bind).transpose()
     }
 
     fn add_check(&self, domain: &mut Domain, written: &ast::Constraint) -> Result<()> {
         let ast::ConstraintKind::Check(expr) = &written.kind else {
-            bail!(SYNTAX_ERROR, "only check constraints are possible for domains");
+            bail!(
+                SYNTAX_ERROR,
+                "only check constraints are possible for domains"
+            );
         };
         let is_taken = |name: &str| check_position(domain, name).is_ok();
-        let name = written.name.clone().unwrap_or_else(|| naming::choose(&domain.name, &[], "check", is_taken));
+        let name = written
+            .name
+            .clone()
+            .unwrap_or_else(|| naming::choose(&domain.name, &[], "check", is_taken));
         if is_taken(&name) {
-            bail!(DUPLICATE_OBJECT, "constraint \"{name}\" for domain \"{}\" already exists", domain.name);
+            bail!(
+                DUPLICATE_OBJECT,
+                "constraint \"{name}\" for domain \"{}\" already exists",
+                domain.name
+            );
         }
         let value = [Field::new("value", domain.base.clone())];
-        let condition = self.stored_expression(expr, ("", &value), "check constraints", |bound| {
-            bound.require(&Type::BOOL, "CHECK", self)
-        })?;
-        let oid = self.transaction.new_oid(ObjectKind::Constraint, domain.oid, &name)?;
-        domain.checks.push(DomainCheck { oid, name, condition, validated: !written.not_valid });
+        let condition =
+            self.stored_expression(expr, ("", &value), "check constraints", |bound| {
+                bound.require(&Type::BOOL, "CHECK", self)
+            })?;
+        let oid = self
+            .transaction
+            .new_oid(ObjectKind::Constraint, domain.oid, &name)?;
+        domain.checks.push(DomainCheck {
+            oid,
+            name,
+            condition,
+            validated: !written.not_valid,
+        });
         Ok(())
     }
 
@@ -164,7 +275,8 @@ impl Runner {
             }
             DomainAction::SetNotNull(not_null) => domain.not_null = *not_null,
             DomainAction::AddConstraint(constraint) => self.add_check(&mut domain, constraint)?,
-            DomainAction::DropConstraint { name, if_exists } => match check_position(&domain, name) {
+            DomainAction::DropConstraint { name, if_exists } => match check_position(&domain, name)
+            {
                 Ok(position) => _ = domain.checks.remove(position),
                 Err(error) => return self.fail_or_skip(error, *if_exists),
             },
@@ -173,7 +285,10 @@ impl Runner {
                 domain.checks[position].validated = true;
             }
         }
-        if !matches!(action, DomainAction::SetDefault(_) | DomainAction::DropConstraint { .. }) {
+        if !matches!(
+            action,
+            DomainAction::SetDefault(_) | DomainAction::DropConstraint { .. }
+        ) {
             self.check_stored_values(&domain)?;
         }
         self.store(Definition::Domain(domain))
@@ -182,7 +297,11 @@ impl Runner {
     pub(super) fn rename_domain_check(&self, domain: &Name, from: &str, to: &str) -> Result<()> {
         let mut domain = self.domain(domain)?;
         if check_position(&domain, to).is_ok() {
-            bail!(DUPLICATE_OBJECT, "constraint \"{to}\" for domain {} already exists", domain.name);
+            bail!(
+                DUPLICATE_OBJECT,
+                "constraint \"{to}\" for domain {} already exists",
+                domain.name
+            );
         }
         let position = check_position(&domain, from)?;
         domain.checks[position].name = to.to_owned();
@@ -192,12 +311,14 @@ impl Runner {
     /// Fails if a column of this domain, or of one based on it, holds a value that the domain would now refuse.
     fn check_stored_values(&self, domain: &Domain) -> Result<()> {
         let is_based = |ty: &Type| {
-            std::iter::successors(Some(ty), |ty: &&Type| Some(&ty.as_domain()?.base)).any(|ty| ty.oid() == domain.oid)
+            std::iter::successors(Some(ty), |ty: &&Type| Some(&ty.as_domain()?.base))
+                .any(|ty| ty.oid() == domain.oid)
         };
         let catalog = self.catalog();
         for table in catalog.tables() {
-            let holds_inside =
-                |column: &&Column| contains_type(&column.data_type, domain.oid) && !is_based(&column.data_type);
+            let holds_inside = |column: &&Column| {
+                contains_type(&column.data_type, domain.oid) && !is_based(&column.data_type)
+            };
             if let Some(column) = table.columns.iter().find(holds_inside) {
                 bail!(
                     FEATURE_NOT_SUPPORTED,
@@ -207,9 +328,14 @@ impl Runner {
                     column.name
                 );
             }
-            for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| is_based(&column.data_type))
+            for (position, column) in table
+                .columns
+                .iter()
+                .enumerate()
+                .filter(|(_, column)| is_based(&column.data_type))
             {
-                self.transaction.lock_table(table.oid, TableLock::Share, Wait::Block)?;
+                self.transaction
+                    .lock_table(table.oid, TableLock::Share, Wait::Block)?;
                 let place = format!("column \"{}\" of table \"{}\"", column.name, table.name);
                 let mut row = vec![Value::Null; table.columns.len()];
                 let mut scan = self.transaction.snapshot().scan(table, &[position])?;
@@ -218,8 +344,16 @@ impl Runner {
                         bail!(NOT_NULL_VIOLATION, "{place} contains null values");
                     }
                     for check in domain.checks.iter().filter(|check| check.validated) {
-                        if check.condition.bound.eval(&row[position..=position], self)? == Value::Bool(false) {
-                            bail!(CHECK_VIOLATION, "{place} contains values that violate the new constraint");
+                        if check
+                            .condition
+                            .bound
+                            .eval(&row[position..=position], self)?
+                            == Value::Bool(false)
+                        {
+                            bail!(
+                                CHECK_VIOLATION,
+                                "{place} contains values that violate the new constraint"
+                            );
                         }
                     }
                 }

@@ -2,7 +2,9 @@
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery, row_type_oid};
+use siding_tables::catalog::{
+    Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery, row_type_oid,
+};
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, bail, error};
 
@@ -14,15 +16,23 @@ impl Runner {
     pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
         let query = self.view_query(&create.query, &create.columns)?;
         let (catalog, name) = (self.catalog(), &create.name.name);
-        let mut relations = query.depends_on.iter().filter_map(|&oid| catalog.relation(oid));
-        let reads_temporary = relations.any(|relation| catalog.schema_of(relation) == TEMPORARY_SCHEMA);
+        let mut relations = query
+            .depends_on
+            .iter()
+            .filter_map(|&oid| catalog.relation(oid));
+        let reads_temporary =
+            relations.any(|relation| catalog.schema_of(relation) == TEMPORARY_SCHEMA);
         if reads_temporary && !create.temporary {
-            self.notice(error!(SUCCESSFUL_COMPLETION, "view \"{name}\" will be a temporary view"));
+            self.notice(error!(
+                SUCCESSFUL_COMPLETION,
+                "view \"{name}\" will be a temporary view"
+            ));
         }
         let schema = self.creation_schema(&create.name, create.temporary || reads_temporary)?;
         let oid = match catalog.relation_named(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
-                self.transaction.lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
+                self.transaction
+                    .lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
                 check_replacement(&old.query, &query)?;
                 if query.columns.len() > old.query.columns.len() {
                     self.check_row_type_unused(old.oid)?;
@@ -37,20 +47,35 @@ impl Runner {
             }
         };
         let options = super::storage::parameters("view", &create.options)?;
-        self.store(Definition::View(View { oid, schema, name: name.clone(), query, options }))?;
+        self.store(Definition::View(View {
+            oid,
+            schema,
+            name: name.clone(),
+            query,
+            options,
+        }))?;
         self.check_whole_row_views(oid)
     }
 
     /// After a relation's columns have changed. The catalog cannot always rewrite a view that uses its whole rows.
     pub(super) fn check_whole_row_views(&self, relation: Oid) -> Result<()> {
         let catalog = self.catalog();
-        for view in catalog.views().filter(|view| view.query.depends_on.contains(&row_type_oid(relation))) {
+        for view in catalog
+            .views()
+            .filter(|view| view.query.depends_on.contains(&row_type_oid(relation)))
+        {
             let name = ast::Name::qualified(catalog.schema_name(view.schema), &view.name);
-            let select = ast::Select { from: vec![ast::FromItem::Table { name, alias: None }], ..Default::default() };
-            let statement = DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+            let select = ast::Select {
+                from: vec![ast::FromItem::Table { name, alias: None }],
+                ..Default::default()
+            };
+            let statement =
+                DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
             if Prepared::new(self, &statement, &Parameters::default()).is_err() {
-                let error =
-                    Error::unsupported(format_args!("this change while view \"{}\" uses whole rows", view.name));
+                let error = Error::unsupported(format_args!(
+                    "this change while view \"{}\" uses whole rows",
+                    view.name
+                ));
                 return Err(error.with_hint("Drop the view first, and create it again afterwards."));
             }
         }
@@ -65,13 +90,24 @@ impl Runner {
         }
         let mut common_tables = written.with.iter().flat_map(|with| &with.tables);
         if common_tables.any(|table| !matches!(table.statement, DataStatement::Query(_))) {
-            bail!(FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "views must not contain data-modifying statements in WITH"
+            );
         }
         let columns = named_outputs(plan.columns().unwrap_or_default(), names)?;
         naming::check_distinct(columns.iter().map(|(name, _)| name))?;
-        columns.iter().try_for_each(|(name, ty)| check_storable(name, ty))?;
-        let pinned = self.pinned(&statement, |statement| Prepared::new(self, statement, &Parameters::default()));
-        Ok(ViewQuery { sql: pinned.to_string(), columns, depends_on: plan.dependencies() })
+        columns
+            .iter()
+            .try_for_each(|(name, ty)| check_storable(name, ty))?;
+        let pinned = self.pinned(&statement, |statement| {
+            Prepared::new(self, statement, &Parameters::default())
+        });
+        Ok(ViewQuery {
+            sql: pinned.to_string(),
+            columns,
+            depends_on: plan.dependencies(),
+        })
     }
 }
 
@@ -82,7 +118,10 @@ fn check_replacement(old: &ViewQuery, new: &ViewQuery) -> Result<()> {
     }
     for ((name, ty), (new_name, new_type)) in old.columns.iter().zip(&new.columns) {
         if name != new_name {
-            bail!(INVALID_TABLE_DEFINITION, "cannot change name of view column \"{name}\" to \"{new_name}\"");
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change name of view column \"{name}\" to \"{new_name}\""
+            );
         } else if !ty.is(new_type) || ty.typmod() != new_type.typmod() {
             bail!(
                 INVALID_TABLE_DEFINITION,

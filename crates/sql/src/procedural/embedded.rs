@@ -14,18 +14,33 @@ use crate::statement::{Inputs, PlanCache, Results};
 impl Sql {
     /// The expression, if that is all that the statement selects.
     fn expression(&self) -> Option<&ast::Expr> {
-        let ast::Statement::Data(ast::DataStatement::Query(query)) = &self.statement else { return None };
-        let ast::QueryBody::Select(select) = &query.body else { return None };
-        let plain =
-            select.from.is_empty() && select.filter.is_none() && select.having.is_none() && query.limit.is_none();
-        select.targets.first().map(|target| &target.expr).filter(|_| plain && select.targets.len() == 1)
+        let ast::Statement::Data(ast::DataStatement::Query(query)) = &self.statement else {
+            return None;
+        };
+        let ast::QueryBody::Select(select) = &query.body else {
+            return None;
+        };
+        let plain = select.from.is_empty()
+            && select.filter.is_none()
+            && select.having.is_none()
+            && query.limit.is_none();
+        select
+            .targets
+            .first()
+            .map(|target| &target.expr)
+            .filter(|_| plain && select.targets.len() == 1)
     }
 }
 
 impl Frame<'_> {
     pub fn inputs<'a>(&'a self, sql: &'a Sql) -> Inputs<'a> {
         // Slots are handed out in the order of the text, so later ones cannot matter, and must not spoil the plan.
-        let visible = sql.names.iter().map(|variable| variable.index + 1).max().unwrap_or(0);
+        let visible = sql
+            .names
+            .iter()
+            .map(|variable| variable.index + 1)
+            .max()
+            .unwrap_or(0);
         Inputs {
             used: None,
             cache: &sql.plan,
@@ -72,7 +87,8 @@ impl Frame<'_> {
             let value = convert(self.runner, value, &ty, &wanted)?;
             if self.values[slot].is_null() {
                 let count = self.types[slot].fields().map_or(0, <[_]>::len);
-                self.values[slot] = Value::record(self.types[slot].clone(), vec![Value::Null; count]);
+                self.values[slot] =
+                    Value::record(self.types[slot].clone(), vec![Value::Null; count]);
             }
             if let Value::Record(record) = &mut self.values[slot] {
                 Arc::make_mut(record).values[position] = value;
@@ -81,7 +97,10 @@ impl Frame<'_> {
             match &value {
                 Value::Record(record) => self.types[slot] = record.ty.clone(),
                 Value::Null => {}
-                _ => bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable"),
+                _ => bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot assign non-composite value to a record variable"
+                ),
             }
             self.values[slot] = value;
         } else if value.is_null() && variable.not_null {
@@ -98,13 +117,23 @@ impl Frame<'_> {
 
     /// The position and type of the field that a target names.
     fn field(&self, target: &Target) -> Result<(usize, Type)> {
-        let (record, name) = (&self.program.variables[target.slot].name, target.field.as_deref().unwrap_or_default());
+        let (record, name) = (
+            &self.program.variables[target.slot].name,
+            target.field.as_deref().unwrap_or_default(),
+        );
         let fields = self.types[target.slot].fields();
-        let fields = fields
-            .ok_or_else(|| error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{record}\" is not assigned yet"))?;
+        let fields = fields.ok_or_else(|| {
+            error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "record \"{record}\" is not assigned yet"
+            )
+        })?;
         match fields.iter().position(|field| field.name == name) {
             Some(position) => Ok((position, fields[position].ty.clone())),
-            None => bail!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{name}\""),
+            None => bail!(
+                UNDEFINED_COLUMN,
+                "record \"{record}\" has no field \"{name}\""
+            ),
         }
     }
 
@@ -129,24 +158,46 @@ impl Frame<'_> {
     /// A value with the part at the end of a path replaced.
     fn replaced(&self, whole: Expr, path: &[Part], value: &Sql) -> Result<Value> {
         self.runner.check_stack()?;
-        let Some((part, deeper)) = path.split_first() else { return self.evaluate_as(value, &whole.ty) };
+        let Some((part, deeper)) = path.split_first() else {
+            return self.evaluate_as(value, &whole.ty);
+        };
         match part {
             Part::Field(name) => {
                 let new = self.replaced(whole.clone().field(name)?, deeper, value)?;
                 let old = whole.eval(&[], self.runner)?;
                 let field = |(index, field): (usize, &siding_values::Field)| match old.as_record() {
                     _ if field.name == *name => new.clone(),
-                    record => record.and_then(|record| record.values.get(index)).cloned().unwrap_or_default(),
+                    record => record
+                        .and_then(|record| record.values.get(index))
+                        .cloned()
+                        .unwrap_or_default(),
                 };
-                let values = whole.ty.fields().unwrap_or_default().iter().enumerate().map(field).collect();
-                convert(self.runner, Value::record(whole.ty.base().clone(), values), whole.ty.base(), &whole.ty)
+                let values = whole
+                    .ty
+                    .fields()
+                    .unwrap_or_default()
+                    .iter()
+                    .enumerate()
+                    .map(field)
+                    .collect();
+                convert(
+                    self.runner,
+                    Value::record(whole.ty.base().clone(), values),
+                    whole.ty.base(),
+                    &whole.ty,
+                )
             }
             Part::Subscripts(indices) => {
-                let index = |sql| self.evaluate(sql).map(|(value, ty)| Subscript::Index(Expr::constant(value, ty)));
+                let index = |sql| {
+                    self.evaluate(sql)
+                        .map(|(value, ty)| Subscript::Index(Expr::constant(value, ty)))
+                };
                 let subscripts = indices.iter().map(index).collect::<Result<Vec<_>>>()?;
                 let old = whole.clone().subscript(subscripts.clone(), self.runner)?;
                 let new = Expr::constant(self.replaced(old.clone(), deeper, value)?, old.ty);
-                whole.assign_subscript(subscripts, new, self.runner)?.eval(&[], self.runner)
+                whole
+                    .assign_subscript(subscripts, new, self.runner)?
+                    .eval(&[], self.runner)
             }
         }
     }
@@ -156,38 +207,67 @@ impl Frame<'_> {
         let record = value.as_record();
         match targets {
             [only] => self.assign(only, (value, ty)),
-            _ if !ty.is_record() => bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a row variable"),
+            _ if !ty.is_record() => bail!(
+                DATATYPE_MISMATCH,
+                "cannot assign non-composite value to a row variable"
+            ),
             _ => {
                 let column = |field: &siding_values::Field| OutputColumn {
                     name: field.name.clone(),
                     ty: field.ty.clone(),
                     origin: None,
                 };
-                let columns: Vec<_> = record.iter().flat_map(|record| record.fields()).map(column).collect();
+                let columns: Vec<_> = record
+                    .iter()
+                    .flat_map(|record| record.fields())
+                    .map(column)
+                    .collect();
                 self.assign_row(targets, record.map(|record| &record.values[..]), &columns)
             }
         }
     }
 
     /// Assigns a row to one variable that takes all of it, or else column by column. What is missing is NULL.
-    pub fn assign_row(&mut self, targets: &[Target], row: Option<&[Value]>, columns: &[OutputColumn]) -> Result<()> {
+    pub fn assign_row(
+        &mut self,
+        targets: &[Target],
+        row: Option<&[Value]>,
+        columns: &[OutputColumn],
+    ) -> Result<()> {
         let at = |index: usize| {
-            let value = row.and_then(|row| row.get(index)).cloned().unwrap_or_default();
-            (value, columns.get(index).map_or(Type::TEXT, |column| column.ty.clone()))
+            let value = row
+                .and_then(|row| row.get(index))
+                .cloned()
+                .unwrap_or_default();
+            (
+                value,
+                columns
+                    .get(index)
+                    .map_or(Type::TEXT, |column| column.ty.clone()),
+            )
         };
         let &[Target { slot, field: None }] = targets else {
-            return targets.iter().enumerate().try_for_each(|(index, target)| self.assign(target, at(index)));
+            return targets
+                .iter()
+                .enumerate()
+                .try_for_each(|(index, target)| self.assign(target, at(index)));
         };
         let ty = match self.program.variables[slot].declared_type {
             DeclaredType::Record => record_type(columns),
             _ => self.types[slot].clone(),
         };
-        let Some(fields) = ty.fields() else { return self.assign(&targets[0], at(0)) };
+        let Some(fields) = ty.fields() else {
+            return self.assign(&targets[0], at(0));
+        };
         let field = |(index, field): (usize, &siding_values::Field)| {
             let (value, from) = at(index);
             convert(self.runner, value, &from, &field.ty)
         };
-        let values = fields.iter().enumerate().map(field).collect::<Result<_>>()?;
+        let values = fields
+            .iter()
+            .enumerate()
+            .map(field)
+            .collect::<Result<_>>()?;
         self.give(slot, (Value::record(ty.clone(), values), ty), false);
         Ok(())
     }
@@ -203,19 +283,30 @@ impl Frame<'_> {
             Source::Cursor { cursor, arguments } => self.cursor_query(*cursor, arguments)?,
             Source::Dynamic { text, arguments } => {
                 let text = self.evaluate_as(text, &Type::TEXT)?;
-                let text = text
-                    .as_str()
-                    .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null"))?;
+                let text = text.as_str().ok_or_else(|| {
+                    error!(
+                        NULL_VALUE_NOT_ALLOWED,
+                        "query string argument of EXECUTE is null"
+                    )
+                })?;
                 let arguments = arguments.iter().map(|argument| self.evaluate(argument));
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
                 let mut statements = siding_syntax::parse(text)?;
-                let last = statements.pop().ok_or_else(|| Error::unsupported("EXECUTE of an empty string"))?;
+                let last = statements
+                    .pop()
+                    .ok_or_else(|| Error::unsupported("EXECUTE of an empty string"))?;
                 for parsed in statements {
                     self.runner
-                        .execute(&parsed.statement?, Inputs::new(&PlanCache::default(), &types, &values))?
+                        .execute(
+                            &parsed.statement?,
+                            Inputs::new(&PlanCache::default(), &types, &values),
+                        )?
                         .finish(self.runner)?;
                 }
-                return work(&last.statement?, Inputs::new(&PlanCache::default(), &types, &values));
+                return work(
+                    &last.statement?,
+                    Inputs::new(&PlanCache::default(), &types, &values),
+                );
             }
         };
         work(&sql.statement, self.inputs(sql))
@@ -223,11 +314,16 @@ impl Frame<'_> {
 
     pub fn start(&mut self, source: &Source) -> Result<Results> {
         let runner = self.runner;
-        self.with_statement(source, |statement, inputs| runner.execute(statement, inputs))
+        self.with_statement(source, |statement, inputs| {
+            runner.execute(statement, inputs)
+        })
     }
 
     pub fn perform(&mut self, query: &Sql) -> Result<()> {
-        self.row_count = self.runner.execute(&query.statement, self.inputs(query))?.finish(self.runner)?;
+        self.row_count = self
+            .runner
+            .execute(&query.statement, self.inputs(query))?
+            .finish(self.runner)?;
         self.set_found(self.row_count > 0);
         Ok(())
     }
@@ -243,8 +339,11 @@ impl Frame<'_> {
             if let ast::Statement::Call(call) = &sql.statement {
                 return self.take_outputs(call, sql, &mut results);
             } else if into.is_none() && results.columns().is_some() {
-                return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
-                    .with_hint("If you want to discard the results of a SELECT, use PERFORM instead."));
+                return Err(
+                    error!(SYNTAX_ERROR, "query has no destination for result data").with_hint(
+                        "If you want to discard the results of a SELECT, use PERFORM instead.",
+                    ),
+                );
             }
             let writes = matches!(&results, Results::Running { plan, .. } if plan.command() != Command::Select);
             self.row_count = self.consume(&mut results, into, writes)?;
@@ -257,16 +356,31 @@ impl Frame<'_> {
     }
 
     /// Runs a statement, into its targets if it has any, and counts its rows.
-    fn consume(&mut self, results: &mut Results, into: Option<&Into>, at_most_one: bool) -> Result<u64> {
-        let Some(into) = into else { return results.finish(self.runner) };
+    fn consume(
+        &mut self,
+        results: &mut Results,
+        into: Option<&Into>,
+        at_most_one: bool,
+    ) -> Result<u64> {
+        let Some(into) = into else {
+            return results.finish(self.runner);
+        };
         let columns = results
             .columns()
-            .ok_or_else(|| error!(SYNTAX_ERROR, "INTO used with a command that cannot return data"))?
+            .ok_or_else(|| {
+                error!(
+                    SYNTAX_ERROR,
+                    "INTO used with a command that cannot return data"
+                )
+            })?
             .to_vec();
         let row = results.next(self.runner)?.map(<[Value]>::to_vec);
         if row.is_none() && into.strict {
             bail!(NO_DATA_FOUND, "query returned no rows");
-        } else if row.is_some() && (into.strict || at_most_one) && results.next(self.runner)?.is_some() {
+        } else if row.is_some()
+            && (into.strict || at_most_one)
+            && results.next(self.runner)?.is_some()
+        {
             bail!(TOO_MANY_ROWS, "query returned more than one row");
         }
         self.assign_row(&into.targets, row.as_deref(), &columns)?;
@@ -275,21 +389,30 @@ impl Frame<'_> {
 
     /// After CALL, gives the procedure's outputs to the variables that were passed for them.
     fn take_outputs(&mut self, call: &ast::Call, sql: &Sql, results: &mut Results) -> Result<()> {
-        let Some((row, columns)) = results.next_with_columns(self.runner)? else { return Ok(()) };
+        let Some((row, columns)) = results.next_with_columns(self.runner)? else {
+            return Ok(());
+        };
         self.runner.binding_call.set(true);
         let candidates = self.runner.functions_named(&call.name);
         self.runner.binding_call.set(false);
         let candidates = candidates?;
         for (value, column) in row.iter().zip(columns) {
-            let position = candidates
+            let position = candidates.iter().find_map(|candidate| {
+                candidate
+                    .argument_names
+                    .iter()
+                    .position(|name| *name == column.name)
+            });
+            let named = call
+                .named_arguments
                 .iter()
-                .find_map(|candidate| candidate.argument_names.iter().position(|name| *name == column.name));
-            let named =
-                call.named_arguments.iter().find(|(name, _)| *name == column.name).map(|(_, argument)| argument);
-            let variable = match named.or(position.and_then(|position| call.arguments.get(position))) {
-                Some(ast::Expr::Column(path, _)) => super::program::find(&sql.names, path),
-                _ => None,
-            };
+                .find(|(name, _)| *name == column.name)
+                .map(|(_, argument)| argument);
+            let variable =
+                match named.or(position.and_then(|position| call.arguments.get(position))) {
+                    Some(ast::Expr::Column(path, _)) => super::program::find(&sql.names, path),
+                    _ => None,
+                };
             let Some((slot, fields)) = variable else {
                 bail!(
                     SYNTAX_ERROR,
@@ -297,7 +420,13 @@ impl Frame<'_> {
                     column.name
                 );
             };
-            self.assign(&Target { slot, field: fields.first().cloned() }, (value.clone(), column.ty.clone()))?;
+            self.assign(
+                &Target {
+                    slot,
+                    field: fields.first().cloned(),
+                },
+                (value.clone(), column.ty.clone()),
+            )?;
         }
         Ok(())
     }

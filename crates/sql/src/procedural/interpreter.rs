@@ -5,7 +5,9 @@ use std::rc::Rc;
 use siding_syntax::ast::FetchDirection;
 use siding_values::{Array, Context, Error, Result, SqlState, Type, Value, bail, error};
 
-use super::program::{Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target};
+use super::program::{
+    Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
+};
 use super::{Wanted, convert, make_record, row_as};
 use crate::runner::Runner;
 use crate::statement::{Budget, Results};
@@ -33,7 +35,10 @@ pub struct Frame<'a> {
 /// How a statement ended.
 enum Flow {
     Next,
-    Leave { label: Option<Rc<str>>, repeat: bool },
+    Leave {
+        label: Option<Rc<str>>,
+        repeat: bool,
+    },
     Return(Value),
 }
 
@@ -41,33 +46,53 @@ enum Flow {
 fn catches(condition: Option<SqlState>, state: SqlState) -> bool {
     match condition {
         None => ![SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&state),
-        Some(condition) => {
-            state.as_str().starts_with(condition.as_str().strip_suffix("000").unwrap_or(condition.as_str()))
-        }
+        Some(condition) => state.as_str().starts_with(
+            condition
+                .as_str()
+                .strip_suffix("000")
+                .unwrap_or(condition.as_str()),
+        ),
     }
 }
 
 /// What FOREACH goes through, and its type.
 fn elements_of(array: &Value, ty: &Type, slice: usize) -> Result<(Vec<Value>, Type)> {
-    let element = ty
-        .element()
-        .ok_or_else(|| error!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}"))?;
-    let array =
-        array.as_array().ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))?;
+    let element = ty.element().ok_or_else(|| {
+        error!(
+            DATATYPE_MISMATCH,
+            "FOREACH expression must yield an array, not type {ty}"
+        )
+    })?;
+    let array = array.as_array().ok_or_else(|| {
+        error!(
+            NULL_VALUE_NOT_ALLOWED,
+            "FOREACH expression must not be null"
+        )
+    })?;
     let count = array.dimensions().len();
     if slice == 0 {
         return Ok((array.elements().to_vec(), element));
     } else if slice > count {
-        bail!(ARRAY_SUBSCRIPT_ERROR, "slice dimension ({slice}) is out of the valid range 0..{count}");
+        bail!(
+            ARRAY_SUBSCRIPT_ERROR,
+            "slice dimension ({slice}) is out of the valid range 0..{count}"
+        );
     }
     let inner = &array.dimensions()[count - slice..];
-    let parts = array.elements().chunks(inner.iter().map(|dimension| dimension.length).product());
+    let parts = array
+        .elements()
+        .chunks(inner.iter().map(|dimension| dimension.length).product());
     let parts = parts.map(|part| Array::with_dimensions(inner, part.to_vec()).map(Value::from));
     Ok((parts.collect::<Result<_>>()?, ty.clone()))
 }
 
 impl<'a> Frame<'a> {
-    pub(super) fn new(runner: &'a Runner, program: &'a Program, name: String, wanted: Wanted<'a>) -> Self {
+    pub(super) fn new(
+        runner: &'a Runner,
+        program: &'a Program,
+        name: String,
+        wanted: Wanted<'a>,
+    ) -> Self {
         let mut frame = Self {
             runner,
             program,
@@ -98,39 +123,62 @@ impl<'a> Frame<'a> {
 
     /// The line of context for an error or a notice.
     pub fn context(&self) -> String {
-        format!("PL/pgSQL function {} line {} at {}", self.name, self.place.0, self.place.1)
+        format!(
+            "PL/pgSQL function {} line {} at {}",
+            self.name, self.place.0, self.place.1
+        )
     }
 
     /// Runs the program, and gives its result.
     pub fn run(mut self) -> Result<Value> {
-        let flow = self.block(&self.program.body).map_err(|error| error.with_context(self.context()))?;
+        let flow = self
+            .block(&self.program.body)
+            .map_err(|error| error.with_context(self.context()))?;
         match flow {
             _ if self.wanted.set => Ok(Value::array(self.rows)),
             _ if self.wanted.ty.is(&Type::VOID) => Ok(Value::text("")),
             _ if !self.outputs.is_empty() => self.output(),
             Flow::Return(value) => Ok(value),
-            _ => Err(error!(FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "control reached end of function without RETURN")
-                .with_context(format!("PL/pgSQL function {}", self.name))),
+            _ => Err(error!(
+                FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                "control reached end of function without RETURN"
+            )
+            .with_context(format!("PL/pgSQL function {}", self.name))),
         }
     }
 
     /// The output parameters as one value.
     fn output(&self) -> Result<Value> {
-        let values: Vec<Value> = self.outputs.iter().map(|&slot| self.values[slot].clone()).collect();
+        let values: Vec<Value> = self
+            .outputs
+            .iter()
+            .map(|&slot| self.values[slot].clone())
+            .collect();
         match &values[..] {
             [only] if !self.wanted.ty.is(&Type::RECORD) => Ok(only.clone()),
-            _ => make_record(self.runner, &values, self.outputs.iter().map(|&slot| &self.types[slot]), self.wanted.ty),
+            _ => make_record(
+                self.runner,
+                &values,
+                self.outputs.iter().map(|&slot| &self.types[slot]),
+                self.wanted.ty,
+            ),
         }
     }
 
     fn block(&mut self, block: &'a Block) -> Result<Flow> {
-        block.declarations.iter().try_for_each(|(slot, default)| self.declare(*slot, default.as_ref()))?;
+        block
+            .declarations
+            .iter()
+            .try_for_each(|(slot, default)| self.declare(*slot, default.as_ref()))?;
         let flow = match &block.handlers {
             Some(handlers) => self.guarded(&block.body, handlers)?,
             None => self.steps(&block.body)?,
         };
         Ok(match flow {
-            Flow::Leave { label: label @ Some(_), repeat: false } if label == block.label => Flow::Next,
+            Flow::Leave {
+                label: label @ Some(_),
+                repeat: false,
+            } if label == block.label => Flow::Next,
             flow => flow,
         })
     }
@@ -142,10 +190,15 @@ impl<'a> Frame<'a> {
             DeclaredType::Given | DeclaredType::Record => (Value::Null, Type::RECORD),
             DeclaredType::Named(written) => (Value::Null, runner.resolve_type(written)?),
             DeclaredType::LikeVariable(other) => (Value::Null, self.types[*other].clone()),
-            DeclaredType::LikeColumn(relation, column) => (Value::Null, runner.column_type(relation, column)?),
-            DeclaredType::Row(name) => {
-                (Value::Null, runner.find_type(name)?.ok_or_else(|| crate::names::undefined_relation(name))?)
+            DeclaredType::LikeColumn(relation, column) => {
+                (Value::Null, runner.column_type(relation, column)?)
             }
+            DeclaredType::Row(name) => (
+                Value::Null,
+                runner
+                    .find_type(name)?
+                    .ok_or_else(|| crate::names::undefined_relation(name))?,
+            ),
         };
         self.give(slot, declared, false);
         match default {
@@ -164,21 +217,34 @@ impl<'a> Frame<'a> {
             Ok(flow) => return Ok(flow),
             Err(error) => error,
         };
-        let covers =
-            |conditions: &Vec<Option<SqlState>>| conditions.iter().any(|condition| catches(*condition, error.state));
-        let Some((_, handler)) = handlers.cases.iter().find(|(conditions, _)| covers(conditions)) else {
+        let covers = |conditions: &Vec<Option<SqlState>>| {
+            conditions
+                .iter()
+                .any(|condition| catches(*condition, error.state))
+        };
+        let Some((_, handler)) = handlers
+            .cases
+            .iter()
+            .find(|(conditions, _)| covers(conditions))
+        else {
             return Err(error);
         };
         self.runner.roll_back_to(&mark);
-        if self
-            .runner
-            .check_interrupt()
-            .is_err_and(|raised| raised.state == SqlState::QUERY_CANCELED && raised.state == error.state)
-        {
+        if self.runner.check_interrupt().is_err_and(|raised| {
+            raised.state == SqlState::QUERY_CANCELED && raised.state == error.state
+        }) {
             self.runner.session.connection.interrupt().forget();
         }
-        self.give(handlers.state, (error.state.as_str().into(), Type::TEXT), false);
-        self.give(handlers.message, (Value::text(&error.message), Type::TEXT), false);
+        self.give(
+            handlers.state,
+            (error.state.as_str().into(), Type::TEXT),
+            false,
+        );
+        self.give(
+            handlers.message,
+            (Value::text(&error.message), Type::TEXT),
+            false,
+        );
         let outer = self.caught.replace(error.with_context(self.context()));
         let flow = self.steps(handler);
         self.caught = outer;
@@ -200,18 +266,34 @@ impl<'a> Frame<'a> {
     fn step(&mut self, action: &'a Action) -> Result<Flow> {
         match action {
             Action::Block(block) => return self.block(block),
-            Action::If { branches, otherwise, operand } => return self.branch(branches, otherwise.as_deref(), operand),
+            Action::If {
+                branches,
+                otherwise,
+                operand,
+            } => return self.branch(branches, otherwise.as_deref(), operand),
             Action::Loop { label, kind, body } => return self.repeat(kind, label, body),
-            Action::Leave { label, repeat, condition } => {
-                if condition.as_ref().map_or(Ok(true), |condition| self.holds(condition))? {
-                    return Ok(Flow::Leave { label: label.clone(), repeat: *repeat });
+            Action::Leave {
+                label,
+                repeat,
+                condition,
+            } => {
+                if condition
+                    .as_ref()
+                    .map_or(Ok(true), |condition| self.holds(condition))?
+                {
+                    return Ok(Flow::Leave {
+                        label: label.clone(),
+                        repeat: *repeat,
+                    });
                 }
             }
             Action::Return(None) => return Ok(Flow::Return(Value::Null)),
             Action::Return(Some(value)) => return self.result(value).map(Flow::Return),
-            Action::ReturnNext(value) => {
-                self.add_row(value.as_ref().map_or_else(|| self.output(), |value| self.result(value))?)?
-            }
+            Action::ReturnNext(value) => self.add_row(
+                value
+                    .as_ref()
+                    .map_or_else(|| self.output(), |value| self.result(value))?,
+            )?,
             Action::ReturnQuery(source) => self.return_query(source)?,
             Action::Assign { slot, path, value } => self.assign_part(*slot, path, value)?,
             Action::Raise(raise) => self.raise(raise)?,
@@ -220,12 +302,21 @@ impl<'a> Frame<'a> {
             Action::Perform(query) => self.perform(query)?,
             Action::Run { source, into } => self.run_statement(source, into.as_ref())?,
             Action::Diagnostics { stacked, items } => {
-                items.iter().try_for_each(|(target, item)| self.assign(target, self.diagnostic(item, *stacked)?))?;
+                items.iter().try_for_each(|(target, item)| {
+                    self.assign(target, self.diagnostic(item, *stacked)?)
+                })?;
             }
             Action::Open { cursor, source } => self.open(*cursor, source)?,
-            Action::Fetch { cursor, direction, count, targets } => {
-                self.fetch(*cursor, self.counted(*direction, count.as_deref())?, targets)?
-            }
+            Action::Fetch {
+                cursor,
+                direction,
+                count,
+                targets,
+            } => self.fetch(
+                *cursor,
+                self.counted(*direction, count.as_deref())?,
+                targets,
+            )?,
             Action::Close(cursor) => self.runner.close(Some(self.cursor_name(*cursor)?))?,
             Action::End { commit, chain } => self.runner.end_within(*commit, *chain)?,
             Action::Nothing => {}
@@ -254,14 +345,20 @@ impl<'a> Frame<'a> {
     fn result(&self, sql: &Sql) -> Result<Value> {
         let (value, ty) = self.evaluate(sql)?;
         if self.wanted.ty.is_record() && !value.is_null() && value.as_record().is_none() {
-            bail!(DATATYPE_MISMATCH, "cannot return non-composite value from function returning composite type");
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot return non-composite value from function returning composite type"
+            );
         }
         convert(self.runner, value, &ty, self.wanted.ty)
     }
 
     fn add_row(&mut self, row: Value) -> Result<()> {
         if !self.wanted.set {
-            bail!(DATATYPE_MISMATCH, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function");
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function"
+            );
         }
         self.budget.spend(std::slice::from_ref(&row))?;
         self.rows.push(row);
@@ -271,7 +368,10 @@ impl<'a> Frame<'a> {
     fn return_query(&mut self, source: &Source) -> Result<()> {
         let (mut results, before) = (self.start(source)?, self.rows.len());
         if results.columns().is_none() {
-            bail!(SYNTAX_ERROR, "the statement after RETURN QUERY does not return tuples");
+            bail!(
+                SYNTAX_ERROR,
+                "the statement after RETURN QUERY does not return tuples"
+            );
         }
         while let Some((row, columns)) = results.next_with_columns(self.runner)? {
             self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
@@ -281,14 +381,22 @@ impl<'a> Frame<'a> {
         Ok(())
     }
 
-    fn repeat(&mut self, kind: &'a Loop, label: &Option<Rc<str>>, body: &'a [Step]) -> Result<Flow> {
+    fn repeat(
+        &mut self,
+        kind: &'a Loop,
+        label: &Option<Rc<str>>,
+        body: &'a [Step],
+    ) -> Result<Flow> {
         let (mut advance, mut ran, place) = (self.iteration(kind)?, false, self.place);
         let mut flow = Flow::Next;
         while advance(self)? {
             ran = true;
             match self.steps(body)? {
                 Flow::Next => {}
-                Flow::Leave { label: target, repeat: true } if target.is_none() || target == *label => {}
+                Flow::Leave {
+                    label: target,
+                    repeat: true,
+                } if target.is_none() || target == *label => {}
                 Flow::Leave { label: target, .. } if target.is_none() || target == *label => break,
                 other => {
                     flow = other;
@@ -314,7 +422,10 @@ impl<'a> Frame<'a> {
     /// The cursor that a loop opens, so that its body can say WHERE CURRENT OF.
     fn cursor_of(&self, kind: &Loop) -> Option<Slot> {
         match kind {
-            Loop::Rows { source: Source::Cursor { cursor, .. }, .. } if !self.may_end_transaction() => Some(*cursor),
+            Loop::Rows {
+                source: Source::Cursor { cursor, .. },
+                ..
+            } if !self.may_end_transaction() => Some(*cursor),
             _ => None,
         }
     }
@@ -324,25 +435,47 @@ impl<'a> Frame<'a> {
         Ok(match kind {
             Loop::Endless => Box::new(|_| Ok(true)),
             Loop::While(condition) => Box::new(|frame| frame.holds(condition)),
-            Loop::Counted { counter, reverse, from, to, step } => {
+            Loop::Counted {
+                counter,
+                reverse,
+                from,
+                to,
+                step,
+            } => {
                 let (from, to) = (self.bound(from)?, self.bound(to)?);
                 let step = step.as_ref().map_or(Ok(1), |step| self.bound(step))?;
                 if step < 1 {
-                    bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "BY value of FOR loop must be greater than zero"
+                    );
                 }
-                let (range, step) = if *reverse { (to..=from, -step) } else { (from..=to, step) };
-                let mut numbers =
-                    (0..).map(move |round| from + round * step).take_while(move |number| range.contains(number));
+                let (range, step) = if *reverse {
+                    (to..=from, -step)
+                } else {
+                    (from..=to, step)
+                };
+                let mut numbers = (0..)
+                    .map(move |round| from + round * step)
+                    .take_while(move |number| range.contains(number));
                 Box::new(move |frame| {
-                    Ok(numbers.next().map(|number| frame.give(*counter, (number.into(), Type::INT4), false)).is_some())
+                    Ok(numbers
+                        .next()
+                        .map(|number| frame.give(*counter, (number.into(), Type::INT4), false))
+                        .is_some())
                 })
             }
             Loop::Rows { targets, source } if let Some(cursor) = self.cursor_of(kind) => {
                 self.open(cursor, source)?;
                 Box::new(move |frame| {
-                    let mut results =
-                        frame.runner.fetch(frame.cursor_name(cursor)?, FetchDirection::Forward(1), false)?;
-                    let Some((row, columns)) = results.next_with_columns(frame.runner)? else { return Ok(false) };
+                    let mut results = frame.runner.fetch(
+                        frame.cursor_name(cursor)?,
+                        FetchDirection::Forward(1),
+                        false,
+                    )?;
+                    let Some((row, columns)) = results.next_with_columns(frame.runner)? else {
+                        return Ok(false);
+                    };
                     frame.assign_row(targets, Some(row), columns).map(|()| true)
                 })
             }
@@ -350,27 +483,41 @@ impl<'a> Frame<'a> {
                 let (runner, mut results) = (self.runner, self.start(source)?);
                 let snapshot = runner.current_snapshot.borrow().clone();
                 if self.may_end_transaction() {
-                    results =
-                        Results::listed(results.columns().unwrap_or_default().to_vec(), results.rest(runner)?, "");
+                    results = Results::listed(
+                        results.columns().unwrap_or_default().to_vec(),
+                        results.rest(runner)?,
+                        "",
+                    );
                 }
                 Box::new(move |frame| {
                     match runner.resuming(snapshot.clone(), || results.next_with_columns(runner))? {
-                        Some((row, columns)) => frame.assign_row(targets, Some(row), columns).map(|()| true),
+                        Some((row, columns)) => {
+                            frame.assign_row(targets, Some(row), columns).map(|()| true)
+                        }
                         None => Ok(false),
                     }
                 })
             }
-            Loop::Elements { targets, slice, array } => {
+            Loop::Elements {
+                targets,
+                slice,
+                array,
+            } => {
                 let (array, ty) = self.evaluate(array)?;
                 let (elements, ty) = elements_of(&array, &ty, *slice)?;
                 if *slice > 0
                     && !matches!(&targets[..], [only] if only.field.is_some() || self.types[only.slot].is_array())
                 {
-                    bail!(DATATYPE_MISMATCH, "FOREACH ... SLICE loop variable must be of an array type");
+                    bail!(
+                        DATATYPE_MISMATCH,
+                        "FOREACH ... SLICE loop variable must be of an array type"
+                    );
                 }
                 let mut elements = elements.into_iter();
                 Box::new(move |frame| match elements.next() {
-                    Some(value) => frame.assign_spread(targets, (value, ty.clone())).map(|()| true),
+                    Some(value) => frame
+                        .assign_spread(targets, (value, ty.clone()))
+                        .map(|()| true),
                     None => Ok(false),
                 })
             }
@@ -378,9 +525,12 @@ impl<'a> Frame<'a> {
     }
 
     fn bound(&self, sql: &Sql) -> Result<i64> {
-        self.evaluate_as(sql, &Type::INT4)?
-            .as_int()
-            .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null"))
+        self.evaluate_as(sql, &Type::INT4)?.as_int().ok_or_else(|| {
+            error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "a bound of a FOR loop cannot be null"
+            )
+        })
     }
 }
 

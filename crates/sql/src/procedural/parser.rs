@@ -11,7 +11,9 @@ use siding_query::OnAmbiguity;
 use siding_syntax::ast;
 use siding_values::{Error, Result, SqlState, bail, error};
 
-use super::program::{Block, DeclaredType, Handlers, Names, Program, Slot, Sql, Step, Target, Variable, find};
+use super::program::{
+    Block, DeclaredType, Handlers, Names, Program, Slot, Sql, Step, Target, Variable, find,
+};
 use super::tokens::{Kind, Token, tokenise};
 
 /// Blocks, loops and conditions may nest this deep.
@@ -39,7 +41,8 @@ pub fn parse(
     };
     let label = Some(Rc::from(function));
     for names in given {
-        let slot = parser.add_variable(names.last().map_or("", String::as_str), DeclaredType::Given);
+        let slot =
+            parser.add_variable(names.last().map_or("", String::as_str), DeclaredType::Given);
         for name in names {
             parser.make_visible(&label, name, slot);
         }
@@ -47,7 +50,9 @@ pub fn parse(
     let found = parser.declare(&label, "found", DeclaredType::Given);
     while parser.take("#") {
         if !parser.take("variable_conflict") {
-            return Err(Error::unsupported("a compiler option other than #variable_conflict"));
+            return Err(Error::unsupported(
+                "a compiler option other than #variable_conflict",
+            ));
         }
         on_ambiguity = rule_named(&parser.name()?).ok_or_else(|| parser.unexpected())?;
     }
@@ -127,13 +132,23 @@ impl Parser<'_> {
     }
 
     fn expect(&mut self, expected: &str) -> Result<()> {
-        if self.take(expected) { Ok(()) } else { Err(self.unexpected()) }
+        if self.take(expected) {
+            Ok(())
+        } else {
+            Err(self.unexpected())
+        }
     }
 
     fn unexpected(&self) -> Error {
         match self.token() {
-            Token { kind: Kind::End, .. } => error!(SYNTAX_ERROR, "syntax error at end of input"),
-            token => error!(SYNTAX_ERROR, "syntax error at or near \"{}\"", &self.text[token.span.clone()]),
+            Token {
+                kind: Kind::End, ..
+            } => error!(SYNTAX_ERROR, "syntax error at end of input"),
+            token => error!(
+                SYNTAX_ERROR,
+                "syntax error at or near \"{}\"",
+                &self.text[token.span.clone()]
+            ),
         }
     }
 
@@ -155,7 +170,9 @@ impl Parser<'_> {
 
     fn string(&mut self) -> Result<String> {
         let literal = siding_syntax::parse_expression(&self.text[self.token().span.clone()]);
-        let Ok(ast::Expr::Literal(ast::Literal::String(text), _)) = literal else { return Err(self.unexpected()) };
+        let Ok(ast::Expr::Literal(ast::Literal::String(text), _)) = literal else {
+            return Err(self.unexpected());
+        };
         self.advance();
         Ok(text)
     }
@@ -181,7 +198,12 @@ impl Parser<'_> {
 
     fn sql(&self, text: String) -> Result<Sql> {
         let statement = siding_syntax::parse_statement(&text).map_err(Error::without_position)?;
-        Ok(Sql { text, statement, names: self.names.clone(), plan: Default::default() })
+        Ok(Sql {
+            text,
+            statement,
+            names: self.names.clone(),
+            plan: Default::default(),
+        })
     }
 
     fn expression(&mut self, ends: &[&str]) -> Result<Sql> {
@@ -209,17 +231,32 @@ impl Parser<'_> {
 
     fn add_variable(&mut self, name: &str, declared_type: DeclaredType) -> Slot {
         let name = name.to_owned();
-        self.variables.push(Variable { name, declared_type, constant: false, not_null: false, cursor: None });
+        self.variables.push(Variable {
+            name,
+            declared_type,
+            constant: false,
+            not_null: false,
+            cursor: None,
+        });
         self.variables.len() - 1
     }
 
     fn make_visible(&mut self, label: &Option<Rc<str>>, name: &str, slot: Slot) {
         let label = label.as_deref().map(str::to_owned);
-        self.names.push(siding_query::Variable { label, name: name.to_owned(), index: slot });
+        self.names.push(siding_query::Variable {
+            label,
+            name: name.to_owned(),
+            index: slot,
+        });
     }
 
     /// Adds a variable and makes its name visible.
-    fn declare(&mut self, label: &Option<Rc<str>>, name: &str, declared_type: DeclaredType) -> Slot {
+    fn declare(
+        &mut self,
+        label: &Option<Rc<str>>,
+        name: &str,
+        declared_type: DeclaredType,
+    ) -> Slot {
         let slot = self.add_variable(name, declared_type);
         self.make_visible(label, name, slot);
         slot
@@ -229,7 +266,9 @@ impl Parser<'_> {
         let (slot, mut fields) = self.writable()?;
         match (fields.pop(), fields.is_empty()) {
             (field, true) => Ok(Target { slot, field }),
-            _ => Err(Error::unsupported("a field of a field as the target of this statement")),
+            _ => Err(Error::unsupported(
+                "a field of a field as the target of this statement",
+            )),
         }
     }
 
@@ -237,10 +276,18 @@ impl Parser<'_> {
     fn writable(&mut self) -> Result<(Slot, Vec<String>)> {
         let path = self.dotted_name()?;
         let Some((slot, fields)) = find(&self.names, &path) else {
-            bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", path.join("."));
+            bail!(
+                SYNTAX_ERROR,
+                "\"{}\" is not a known variable",
+                path.join(".")
+            );
         };
         if self.variables[slot].constant {
-            bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", self.variables[slot].name);
+            bail!(
+                ERROR_IN_ASSIGNMENT,
+                "variable \"{}\" is declared CONSTANT",
+                self.variables[slot].name
+            );
         }
         Ok((slot, fields.to_vec()))
     }
@@ -266,7 +313,10 @@ impl Parser<'_> {
         if matches!(self.token().kind, Kind::Word(_) | Kind::QuotedName(_)) {
             let name = self.name()?;
             if label.as_deref() != Some(&name) {
-                bail!(SYNTAX_ERROR, "end label \"{name}\" differs from block's label");
+                bail!(
+                    SYNTAX_ERROR,
+                    "end label \"{name}\" differs from block's label"
+                );
             }
         }
         Ok(())
@@ -284,23 +334,44 @@ impl Parser<'_> {
         self.expect("begin")?;
         self.enclosing.push((label.clone(), false));
         let body = self.steps()?;
-        let handlers = if self.take("exception") { Some(self.handlers(&label)?) } else { None };
+        let handlers = if self.take("exception") {
+            Some(self.handlers(&label)?)
+        } else {
+            None
+        };
         self.enclosing.pop();
         self.expect("end")?;
         self.end_label(&label)?;
         self.names = outer;
-        Ok(Block { label, line, declarations, body, handlers })
+        Ok(Block {
+            label,
+            line,
+            declarations,
+            body,
+            handlers,
+        })
     }
 
-    fn declaration(&mut self, label: &Option<Rc<str>>, declarations: &mut Vec<(Slot, Option<Sql>)>) -> Result<()> {
+    fn declaration(
+        &mut self,
+        label: &Option<Rc<str>>,
+        declarations: &mut Vec<(Slot, Option<Sql>)>,
+    ) -> Result<()> {
         let name = self.name()?;
-        if declarations.iter().any(|(slot, _)| self.variables[*slot].name == name) {
+        if declarations
+            .iter()
+            .any(|(slot, _)| self.variables[*slot].name == name)
+        {
             bail!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\"");
         } else if self.take("alias") {
             self.expect("for")?;
             let path = self.dotted_name()?;
             let Some((slot, [])) = find(&self.names, &path) else {
-                bail!(UNDEFINED_OBJECT, "variable \"{}\" does not exist", path.join("."));
+                bail!(
+                    UNDEFINED_OBJECT,
+                    "variable \"{}\" does not exist",
+                    path.join(".")
+                );
             };
             self.make_visible(label, &name, slot);
         } else if self.sees_any(&["cursor", "scroll", "no"]) {
@@ -310,12 +381,17 @@ impl Parser<'_> {
             declarations.push((slot, None));
         } else {
             let constant = self.take("constant");
-            let declared_type = self.declared_type(&[";", "not", ":=", "=", "default", "collate"])?;
+            let declared_type =
+                self.declared_type(&[";", "not", ":=", "=", "default", "collate"])?;
             if self.sees("collate") {
                 return Err(Error::unsupported("COLLATE on a variable"));
             }
             let not_null = self.take("not") && self.take("null");
-            let default = if self.take_any(&[":=", "=", "default"]) { Some(self.expression(&[";"])?) } else { None };
+            let default = if self.take_any(&[":=", "=", "default"]) {
+                Some(self.expression(&[";"])?)
+            } else {
+                None
+            };
             if not_null && default.is_none() {
                 bail!(
                     NULL_VALUE_NOT_ALLOWED,
@@ -362,7 +438,11 @@ impl Parser<'_> {
         let relation = |path: &[String]| match path {
             [name] => Ok(ast::Name::bare(name)),
             [schema, name] => Ok(ast::Name::qualified(schema, name)),
-            _ => Err(error!(SYNTAX_ERROR, "invalid type name \"{}\"", path.join("."))),
+            _ => Err(error!(
+                SYNTAX_ERROR,
+                "invalid type name \"{}\"",
+                path.join(".")
+            )),
         };
         if self.take("rowtype") {
             return Ok(DeclaredType::Row(relation(&path)?));
@@ -372,7 +452,10 @@ impl Parser<'_> {
             return Ok(DeclaredType::LikeVariable(slot));
         }
         let (table, column) = path.split_at(path.len() - 1);
-        Ok(DeclaredType::LikeColumn(relation(table)?, column[0].clone()))
+        Ok(DeclaredType::LikeColumn(
+            relation(table)?,
+            column[0].clone(),
+        ))
     }
 
     fn handlers(&mut self, label: &Option<Rc<str>>) -> Result<Handlers> {
@@ -382,25 +465,37 @@ impl Parser<'_> {
         while self.take("when") {
             let mut conditions = Vec::new();
             while conditions.is_empty() || self.take("or") {
-                conditions.push(if self.take("others") { None } else { Some(self.condition()?.0) });
+                conditions.push(if self.take("others") {
+                    None
+                } else {
+                    Some(self.condition()?.0)
+                });
             }
             self.expect("then")?;
             cases.push((conditions, self.steps()?));
         }
-        Ok(Handlers { state, message, cases })
+        Ok(Handlers {
+            state,
+            message,
+            cases,
+        })
     }
 
     /// `unique_violation` or `SQLSTATE '23505'`, and that name or code.
     fn condition(&mut self) -> Result<(SqlState, String)> {
         if self.take("sqlstate") {
             let code = self.string()?;
-            let state = SqlState::from_code(&code).ok_or_else(|| error!(SYNTAX_ERROR, "invalid SQLSTATE code"))?;
+            let state = SqlState::from_code(&code)
+                .ok_or_else(|| error!(SYNTAX_ERROR, "invalid SQLSTATE code"))?;
             return Ok((state, code));
         }
         let name = self.name()?;
         match SqlState::from_name(&name) {
             Some(state) => Ok((state, name)),
-            None => bail!(UNDEFINED_OBJECT, "unrecognized exception condition \"{name}\""),
+            None => bail!(
+                UNDEFINED_OBJECT,
+                "unrecognized exception condition \"{name}\""
+            ),
         }
     }
 
@@ -408,12 +503,18 @@ impl Parser<'_> {
     fn steps(&mut self) -> Result<Vec<Step>> {
         self.depth += 1;
         if self.depth > DEPTH_LIMIT {
-            bail!(STATEMENT_TOO_COMPLEX, "PL/pgSQL statements are nested more than {DEPTH_LIMIT} deep");
+            bail!(
+                STATEMENT_TOO_COMPLEX,
+                "PL/pgSQL statements are nested more than {DEPTH_LIMIT} deep"
+            );
         }
         let mut steps = Vec::new();
         while !self.sees_any(&["end", "exception", "when", "else", "elsif", "elseif"]) {
             let line = self.token().line;
-            steps.push(Step { line, action: self.statement()? });
+            steps.push(Step {
+                line,
+                action: self.statement()?,
+            });
             self.expect(";")?;
         }
         self.depth -= 1;

@@ -51,7 +51,9 @@ pub type Names = Vec<siding_query::Variable>;
 /// The variable that a dotted name starts with, and the fields that follow it.
 pub fn find<'a>(names: &Names, path: &'a [String]) -> Option<(Slot, &'a [String])> {
     names.iter().rev().find_map(|known| match path {
-        [label, name, fields @ ..] if known.label.as_ref() == Some(label) && known.name == *name => {
+        [label, name, fields @ ..]
+            if known.label.as_ref() == Some(label) && known.name == *name =>
+        {
             Some((known.index, fields))
         }
         [name, fields @ ..] if known.name == *name => Some((known.index, fields)),
@@ -226,13 +228,32 @@ impl Action {
         match self {
             Self::Block(_) => "statement block",
             Self::Assign { .. } => "assignment",
-            Self::If { operand: None, otherwise: Some(_), .. } => "IF",
+            Self::If {
+                operand: None,
+                otherwise: Some(_),
+                ..
+            } => "IF",
             Self::If { .. } => "CASE",
-            Self::Loop { kind: Loop::Endless, .. } => "LOOP",
-            Self::Loop { kind: Loop::While(_), .. } => "WHILE",
-            Self::Loop { kind: Loop::Counted { .. }, .. } => "FOR with integer loop variable",
-            Self::Loop { kind: Loop::Rows { .. }, .. } => "FOR over SELECT rows",
-            Self::Loop { kind: Loop::Elements { .. }, .. } => "FOREACH over array",
+            Self::Loop {
+                kind: Loop::Endless,
+                ..
+            } => "LOOP",
+            Self::Loop {
+                kind: Loop::While(_),
+                ..
+            } => "WHILE",
+            Self::Loop {
+                kind: Loop::Counted { .. },
+                ..
+            } => "FOR with integer loop variable",
+            Self::Loop {
+                kind: Loop::Rows { .. },
+                ..
+            } => "FOR over SELECT rows",
+            Self::Loop {
+                kind: Loop::Elements { .. },
+                ..
+            } => "FOREACH over array",
             Self::Leave { repeat: true, .. } => "CONTINUE",
             Self::Leave { .. } => "EXIT",
             Self::Return(_) => "RETURN",
@@ -241,7 +262,10 @@ impl Action {
             Self::Raise(_) | Self::Reraise => "RAISE",
             Self::Assert { .. } => "ASSERT",
             Self::Perform(_) => "PERFORM",
-            Self::Run { source: Source::Dynamic { .. }, .. } => "EXECUTE",
+            Self::Run {
+                source: Source::Dynamic { .. },
+                ..
+            } => "EXECUTE",
             Self::Run { .. } => "SQL statement",
             Self::Diagnostics { .. } => "GET DIAGNOSTICS",
             Self::Open { .. } => "OPEN",

@@ -13,9 +13,13 @@ impl Frame<'_> {
 
     /// Puts the arguments in the places of the percent signs.
     fn format(&self, format: &str, arguments: &[Sql]) -> Result<String> {
-        let (mut message, mut arguments, mut characters) = (String::new(), arguments.iter(), format.chars().peekable());
+        let (mut message, mut arguments, mut characters) =
+            (String::new(), arguments.iter(), format.chars().peekable());
         while let Some(character) = characters.next() {
-            match (character == '%' && characters.next_if_eq(&'%').is_none()).then(|| arguments.next()).flatten() {
+            match (character == '%' && characters.next_if_eq(&'%').is_none())
+                .then(|| arguments.next())
+                .flatten()
+            {
                 Some(argument) => message += self.text(argument)?.as_deref().unwrap_or("<NULL>"),
                 None => message.push(character),
             }
@@ -29,18 +33,32 @@ impl Frame<'_> {
             Some("WARNING") => SqlState::WARNING,
             Some(_) => SqlState::SUCCESSFUL_COMPLETION,
         };
-        let (state, mut condition) = raise.condition.clone().unwrap_or((usual, usual.to_string()));
-        let mut message = raise.format.as_ref().map(|format| self.format(format, &raise.arguments)).transpose()?;
+        let (state, mut condition) = raise
+            .condition
+            .clone()
+            .unwrap_or((usual, usual.to_string()));
+        let mut message = raise
+            .format
+            .as_ref()
+            .map(|format| self.format(format, &raise.arguments))
+            .transpose()?;
         let mut report = Error::new(state, "");
         for (option, value) in &raise.options {
-            let text = self
-                .text(value)?
-                .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null"))?;
+            let text = self.text(value)?.ok_or_else(|| {
+                error!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "RAISE statement option cannot be null"
+                )
+            })?;
             let field = match option.as_str() {
                 "errcode" => {
                     let state = SqlState::from_code(&text).or_else(|| SqlState::from_name(&text));
-                    report.state =
-                        state.ok_or_else(|| error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{text}\""))?;
+                    report.state = state.ok_or_else(|| {
+                        error!(
+                            UNDEFINED_OBJECT,
+                            "unrecognized exception condition \"{text}\""
+                        )
+                    })?;
                     condition = text;
                     continue;
                 }
@@ -52,32 +70,54 @@ impl Frame<'_> {
                 "datatype" => &mut report.data_type,
                 "table" => &mut report.table,
                 "schema" => &mut report.schema,
-                _ => bail!(SYNTAX_ERROR, "unrecognized RAISE statement option \"{option}\""),
+                _ => bail!(
+                    SYNTAX_ERROR,
+                    "unrecognized RAISE statement option \"{option}\""
+                ),
             };
             if field.replace(text).is_some() {
-                bail!(SYNTAX_ERROR, "RAISE option already specified: {}", option.to_uppercase());
+                bail!(
+                    SYNTAX_ERROR,
+                    "RAISE option already specified: {}",
+                    option.to_uppercase()
+                );
             }
         }
         report.message = message.unwrap_or(condition);
-        let Some(severity) = raise.severity else { return Err(report) };
-        self.runner.report(severity, report.with_context(self.context()));
+        let Some(severity) = raise.severity else {
+            return Err(report);
+        };
+        self.runner
+            .report(severity, report.with_context(self.context()));
         Ok(())
     }
 
     pub fn assert(&self, condition: &Sql, message: Option<&Sql>) -> Result<()> {
-        if self.runner.values().get("plpgsql.check_asserts") == Some("off") || self.holds(condition)? {
+        if self.runner.values().get("plpgsql.check_asserts") == Some("off")
+            || self.holds(condition)?
+        {
             return Ok(());
         }
-        let message = message.map(|message| self.text(message)).transpose()?.flatten();
-        bail!(ASSERT_FAILURE, "{}", message.as_deref().unwrap_or("assertion failed"))
+        let message = message
+            .map(|message| self.text(message))
+            .transpose()?
+            .flatten();
+        bail!(
+            ASSERT_FAILURE,
+            "{}",
+            message.as_deref().unwrap_or("assertion failed")
+        )
     }
 
     /// The error that is being handled, for a statement that needs one.
     pub fn caught(&self, statement: &str) -> Result<&Error> {
         let state = SqlState::from_code("0Z002").unwrap_or(SqlState::PLPGSQL_ERROR);
-        self.caught
-            .as_ref()
-            .ok_or_else(|| Error::new(state, format!("{statement} cannot be used outside an exception handler")))
+        self.caught.as_ref().ok_or_else(|| {
+            Error::new(
+                state,
+                format!("{statement} cannot be used outside an exception handler"),
+            )
+        })
     }
 
     pub fn diagnostic(&self, item: &str, stacked: bool) -> Result<(Value, Type)> {

@@ -19,23 +19,42 @@ pub struct Script {
 }
 
 fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
-    let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter)).enumerate();
+    let inputs = routine
+        .parameters
+        .iter()
+        .filter(|parameter| is_passed(routine, parameter))
+        .enumerate();
     let variable = |(index, input): (usize, &Parameter)| {
-        Some(Variable { label: Some(name.to_owned()), name: input.name.clone()?, index })
+        Some(Variable {
+            label: Some(name.to_owned()),
+            name: input.name.clone()?,
+            index,
+        })
     };
     inputs.filter_map(variable).collect()
 }
 
 fn used(routine: &Routine) -> Option<Vec<Oid>> {
-    routine.bound_body.as_ref().map(|body| body.depends_on.clone())
+    routine
+        .bound_body
+        .as_ref()
+        .map(|body| body.depends_on.clone())
 }
 
 impl Runner {
     /// What the statements of a function in SQL are bound with, unless it is polymorphic.
     pub fn body_parameters(&self, name: &str, routine: &Routine) -> Parameters {
-        let inputs = routine.parameters.iter().filter(|parameter| is_passed(routine, parameter));
+        let inputs = routine
+            .parameters
+            .iter()
+            .filter(|parameter| is_passed(routine, parameter));
         let types = inputs.map(|input| self.current(&input.data_type)).collect();
-        Parameters { types, variables: variables(name, routine), used: used(routine), ..Parameters::default() }
+        Parameters {
+            types,
+            variables: variables(name, routine),
+            used: used(routine),
+            ..Parameters::default()
+        }
     }
 }
 
@@ -43,10 +62,15 @@ impl Script {
     pub fn parse(function: &Function) -> Result<Self> {
         let routine = &function.routine;
         if routine.returns.is(&Type::TRIGGER) {
-            return Err(error!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger"));
+            return Err(error!(
+                INVALID_FUNCTION_DEFINITION,
+                "SQL functions cannot return type trigger"
+            ));
         }
         let parsed = siding_syntax::parse(&routine.body)?.into_iter();
-        let statements = parsed.map(|parsed| Ok((parsed.statement?, PlanCache::default()))).collect::<Result<_>>()?;
+        let statements = parsed
+            .map(|parsed| Ok((parsed.statement?, PlanCache::default())))
+            .collect::<Result<_>>()?;
         Ok(Self {
             name: function.name.clone(),
             statements,
@@ -55,25 +79,44 @@ impl Script {
         })
     }
 
-    fn inputs<'a>(&'a self, cache: &'a PlanCache, types: &'a [Type], values: &'a [Value]) -> Inputs<'a> {
-        Inputs { variables: &self.variables, used: self.used.as_deref(), ..Inputs::new(cache, types, values) }
+    fn inputs<'a>(
+        &'a self,
+        cache: &'a PlanCache,
+        types: &'a [Type],
+        values: &'a [Value],
+    ) -> Inputs<'a> {
+        Inputs {
+            variables: &self.variables,
+            used: self.used.as_deref(),
+            ..Inputs::new(cache, types, values)
+        }
     }
 
     /// Binds the statements, unless that depends on the types of a call or on DDL among them.
     pub fn check(&self, runner: &Runner, signature: &siding_values::Function) -> Result<()> {
         let mut columns = None;
         for (statement, cache) in &self.statements {
-            let ast::Statement::Data(statement) = statement else { return Ok(()) };
+            let ast::Statement::Data(statement) = statement else {
+                return Ok(());
+            };
             if signature.arguments.iter().any(Type::is_polymorphic) {
                 return Ok(());
             }
-            columns =
-                runner.plan(statement, self.inputs(cache, &signature.arguments, &[]))?.columns().map(<[_]>::to_vec);
+            columns = runner
+                .plan(statement, self.inputs(cache, &signature.arguments, &[]))?
+                .columns()
+                .map(<[_]>::to_vec);
         }
         check_result(columns.as_deref(), &signature.result)
     }
 
-    pub fn run(&self, runner: &Runner, types: &[Type], values: &[Value], wanted: Wanted) -> Result<Value> {
+    pub fn run(
+        &self,
+        runner: &Runner,
+        types: &[Type],
+        values: &[Value],
+        wanted: Wanted,
+    ) -> Result<Value> {
         let mut rows = Vec::new();
         for (index, (statement, cache)) in self.statements.iter().enumerate() {
             let gives_result = index + 1 == self.statements.len() && !wanted.ty.is(&Type::VOID);
@@ -94,10 +137,18 @@ impl Script {
                 Ok(())
             };
             run().map_err(|error| {
-                error.with_context(format!("SQL function \"{}\" statement {}", self.name, index + 1))
+                error.with_context(format!(
+                    "SQL function \"{}\" statement {}",
+                    self.name,
+                    index + 1
+                ))
             })?;
         }
-        Ok(if wanted.set { Value::array(rows) } else { rows.pop().unwrap_or_default() })
+        Ok(if wanted.set {
+            Value::array(rows)
+        } else {
+            rows.pop().unwrap_or_default()
+        })
     }
 }
 
@@ -108,7 +159,11 @@ fn check_result(columns: Option<&[OutputColumn]>, result: &Type) -> Result<()> {
         (None, _) => false,
         (Some([only]), _) if fits(only, result) => true,
         (Some(columns), Some(fields)) => {
-            columns.len() == fields.len() && columns.iter().zip(fields).all(|(column, field)| fits(column, &field.ty))
+            columns.len() == fields.len()
+                && columns
+                    .iter()
+                    .zip(fields)
+                    .all(|(column, field)| fits(column, &field.ty))
         }
         (Some(_), None) => result.is(&Type::RECORD),
     };
@@ -116,11 +171,15 @@ fn check_result(columns: Option<&[OutputColumn]>, result: &Type) -> Result<()> {
         Ok(())
     } else {
         let detail = match columns {
-            None => "Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING.".to_owned(),
+            None => "Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."
+                .to_owned(),
             Some([only]) => format!("Actual return type is {}.", only.ty),
             Some(columns) => format!("Final statement returns {} columns.", columns.len()),
         };
-        let error = error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}");
+        let error = error!(
+            INVALID_FUNCTION_DEFINITION,
+            "return type mismatch in function declared to return {result}"
+        );
         Err(error.with_detail(detail))
     }
 }

@@ -29,8 +29,10 @@ pub enum Kind {
 }
 
 /// Longer symbols come before their prefixes.
-const SYMBOLS: [&str; 20] =
-    [":=", "..", "<<", ">>", "::", "<=", ">=", "!=", "=>", "(", ")", "[", "]", ",", ";", ".", "=", "%", "#", ":"];
+const SYMBOLS: [&str; 20] = [
+    ":=", "..", "<<", ">>", "::", "<=", ">=", "!=", "=>", "(", ")", "[", "]", ",", ";", ".", "=",
+    "%", "#", ":",
+];
 
 /// The tokens of a text, the last of which is [`Kind::End`].
 pub fn tokenise(text: &str) -> Result<Vec<Token>> {
@@ -44,28 +46,49 @@ pub fn tokenise(text: &str) -> Result<Vec<Token>> {
         tokens.extend(kind.map(|kind| Token { kind, span, line }));
         line += newlines;
     }
-    tokens.push(Token { kind: Kind::End, span: start..start, line });
+    tokens.push(Token {
+        kind: Kind::End,
+        span: start..start,
+        line,
+    });
     Ok(tokens)
 }
 
 /// The token that a text starts with (none for space and comments), and its length.
 fn first_token(text: &str) -> Result<(Option<Kind>, usize)> {
-    let run = |belongs: fn(char) -> bool| text.find(|character| !belongs(character)).unwrap_or(text.len());
+    let run = |belongs: fn(char) -> bool| {
+        text.find(|character| !belongs(character))
+            .unwrap_or(text.len())
+    };
     Ok(match text.as_bytes() {
         [b' ' | b'\t' | b'\r' | b'\n' | 0x0c, ..] => (None, 1),
         [b'-', b'-', ..] => (None, run(|character| character != '\n')),
         [b'/', b'*', ..] => (None, comment_length(text.as_bytes())?),
         [b'\'', ..] => (Some(Kind::String), quoted_length(text.as_bytes(), false)?),
-        [b'e' | b'E', b'\'', ..] => (Some(Kind::String), 1 + quoted_length(&text.as_bytes()[1..], true)?),
+        [b'e' | b'E', b'\'', ..] => (
+            Some(Kind::String),
+            1 + quoted_length(&text.as_bytes()[1..], true)?,
+        ),
         [b'"', ..] => {
             let length = quoted_length(text.as_bytes(), false)?;
-            (Some(Kind::QuotedName(text[1..length - 1].replace("\"\"", "\""))), length)
+            (
+                Some(Kind::QuotedName(text[1..length - 1].replace("\"\"", "\""))),
+                length,
+            )
         }
-        [b'0'..=b'9', ..] => (Some(Kind::Number), run(|character| character.is_ascii_digit())),
-        [b'$', next, ..] if !next.is_ascii_digit() => (Some(Kind::String), dollar_quoted_length(text)?),
+        [b'0'..=b'9', ..] => (
+            Some(Kind::Number),
+            run(|character| character.is_ascii_digit()),
+        ),
+        [b'$', next, ..] if !next.is_ascii_digit() => {
+            (Some(Kind::String), dollar_quoted_length(text)?)
+        }
         _ if text.starts_with(is_word_character) => {
             let length = run(is_word_character);
-            (Some(Kind::Word(text[..length].to_ascii_lowercase())), length)
+            (
+                Some(Kind::Word(text[..length].to_ascii_lowercase())),
+                length,
+            )
         }
         _ => match SYMBOLS.iter().find(|symbol| text.starts_with(**symbol)) {
             Some(symbol) => (Some(Kind::Symbol(symbol)), symbol.len()),
@@ -98,7 +121,11 @@ fn quoted_length(text: &[u8], backslash_escapes: bool) -> Result<usize> {
         if byte == quote && !doubled {
             return Ok(at + 1);
         }
-        at += if doubled || (backslash_escapes && byte == b'\\') { 2 } else { 1 };
+        at += if doubled || (backslash_escapes && byte == b'\\') {
+            2
+        } else {
+            1
+        };
     }
     bail!(SYNTAX_ERROR, "unterminated quoted string")
 }

@@ -83,7 +83,9 @@ impl TriggerState {
 
     pub fn transition_table(&self, name: &ast::Name) -> Option<Relation> {
         let tables = self.transition_tables.borrow();
-        let (relation, _) = tables.iter().find(|(relation, _)| name.schema.is_none() && relation.name == name.name)?;
+        let (relation, _) = tables
+            .iter()
+            .find(|(relation, _)| name.schema.is_none() && relation.name == name.name)?;
         Some(Relation::Virtual(Arc::clone(relation)))
     }
 
@@ -105,19 +107,38 @@ impl TriggerState {
 }
 
 fn transition_tables(firing: Firing) -> Vec<TransitionTable> {
-    let named = [(&firing.trigger.old_table, firing.old_table), (&firing.trigger.new_table, firing.new_table)];
+    let named = [
+        (&firing.trigger.old_table, firing.old_table),
+        (&firing.trigger.new_table, firing.new_table),
+    ];
     let table = |(oid, (name, rows)): (Oid, (&Option<String>, &[Vec<Value>]))| {
         let (name, columns) = (name.clone()?, firing.row_type.fields()?.to_vec());
-        Some((Arc::new(VirtualRelation { oid, schema: "pg_temp".to_owned(), name, columns }), Arc::new(rows.to_vec())))
+        Some((
+            Arc::new(VirtualRelation {
+                oid,
+                schema: "pg_temp".to_owned(),
+                name,
+                columns,
+            }),
+            Arc::new(rows.to_vec()),
+        ))
     };
-    TRANSITION_TABLES.into_iter().zip(named).filter_map(table).collect()
+    TRANSITION_TABLES
+        .into_iter()
+        .zip(named)
+        .filter_map(table)
+        .collect()
 }
 
 fn row_variables() -> Vec<Variable> {
     VARIABLES[..2]
         .iter()
         .enumerate()
-        .map(|(index, name)| Variable { label: None, name: (*name).to_owned(), index })
+        .map(|(index, name)| Variable {
+            label: None,
+            name: (*name).to_owned(),
+            index,
+        })
         .collect()
 }
 
@@ -134,22 +155,42 @@ impl Runner {
 
     /// The same with this `TG_OP`.
     pub fn fire_as(&self, firing: Firing, operation: &'static str) -> Result<Option<Vec<Value>>> {
-        let Firing { trigger, row_type, .. } = firing;
-        let rows =
-            [firing.new, firing.old].map(|row| row.map(|row| Value::record(row_type.clone(), row.to_vec())).into());
+        let Firing {
+            trigger, row_type, ..
+        } = firing;
+        let rows = [firing.new, firing.old].map(|row| {
+            row.map(|row| Value::record(row_type.clone(), row.to_vec()))
+                .into()
+        });
         if !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
         } else if self.is_deferred(trigger) {
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
-            let postponed = Rc::new(Postponed { trigger, row_type, rows, operation, has_fired: Cell::new(false) });
-            return self.defer_holding(Effect::Postponed(Rc::clone(&postponed)), &postponed.rows).map(|()| None);
+            let postponed = Rc::new(Postponed {
+                trigger,
+                row_type,
+                rows,
+                operation,
+                has_fired: Cell::new(false),
+            });
+            return self
+                .defer_holding(Effect::Postponed(Rc::clone(&postponed)), &postponed.rows)
+                .map(|()| None);
         }
-        let result = self.run_trigger(trigger, row_type, rows, operation, transition_tables(firing))?;
+        let result = self.run_trigger(
+            trigger,
+            row_type,
+            rows,
+            operation,
+            transition_tables(firing),
+        )?;
         Ok(result.as_record().map(|record| record.values.clone()))
     }
 
     fn is_deferred(&self, trigger: &Trigger) -> bool {
-        trigger.deferral.is_some_and(|deferral| self.transaction.is_deferred(trigger.oid, deferral))
+        trigger
+            .deferral
+            .is_some_and(|deferral| self.transaction.is_deferred(trigger.oid, deferral))
     }
 
     /// Fires the postponed triggers: all of them, or those that are no longer deferred. They may postpone more.
@@ -160,8 +201,17 @@ impl Runner {
             if due.is_empty() {
                 return Ok(());
             }
-            for postponed in due.into_iter().filter(|postponed| !postponed.has_fired.replace(true)) {
-                let Postponed { trigger, row_type, rows, operation, .. } = &*postponed;
+            for postponed in due
+                .into_iter()
+                .filter(|postponed| !postponed.has_fired.replace(true))
+            {
+                let Postponed {
+                    trigger,
+                    row_type,
+                    rows,
+                    operation,
+                    ..
+                } = &*postponed;
                 self.defer(Effect::Fired(Rc::clone(&postponed)));
                 if self.catalog().definition(trigger.oid).is_some() {
                     self.run_trigger(trigger, row_type, rows.clone(), operation, Vec::new())?;
@@ -181,15 +231,30 @@ impl Runner {
         let function = self.stored_function(trigger.function)?;
         self.nested(Some(&function.routine), || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
-                return Err(Error::unsupported("a trigger function that is not in PL/pgSQL"));
+                return Err(Error::unsupported(
+                    "a trigger function that is not in PL/pgSQL",
+                ));
             };
-            let mut frame =
-                Frame::new(self, program, format!("{}()", function.name), Wanted { ty: row_type, set: false });
+            let mut frame = Frame::new(
+                self,
+                program,
+                format!("{}()", function.name),
+                Wanted {
+                    ty: row_type,
+                    set: false,
+                },
+            );
             let rows = rows.into_iter().map(|row| (row, row_type.clone()));
-            for (slot, variable) in rows.chain(description(trigger, row_type, operation)).enumerate() {
+            for (slot, variable) in rows
+                .chain(description(trigger, row_type, operation))
+                .enumerate()
+            {
                 frame.give(slot, variable, false);
             }
-            let TriggerState { tables: firing_on, transition_tables } = &self.triggers;
+            let TriggerState {
+                tables: firing_on,
+                transition_tables,
+            } = &self.triggers;
             transition_tables.replace(tables);
             firing_on.borrow_mut().push(trigger.table);
             let result = frame.run();
@@ -198,31 +263,65 @@ impl Runner {
         })
     }
 
-    fn condition_holds(&self, trigger: &Arc<Trigger>, row_type: &Type, rows: &[Value; 2]) -> Result<bool> {
-        let Some(sql) = &trigger.condition else { return Ok(true) };
+    fn condition_holds(
+        &self,
+        trigger: &Arc<Trigger>,
+        row_type: &Type,
+        rows: &[Value; 2],
+    ) -> Result<bool> {
+        let Some(sql) = &trigger.condition else {
+            return Ok(true);
+        };
         let conditions = &self.session.routines.conditions.0;
-        let known =
-            conditions.borrow().get(&trigger.oid).filter(|(known, _)| known.condition == trigger.condition).cloned();
+        let known = conditions
+            .borrow()
+            .get(&trigger.oid)
+            .filter(|(known, _)| known.condition == trigger.condition)
+            .cloned();
         let condition = match known {
             Some((_, condition)) => condition,
-            None => Rc::new(Condition { expr: siding_syntax::parse_expression(sql)?, plan: PlanCache::default() }),
+            None => Rc::new(Condition {
+                expr: siding_syntax::parse_expression(sql)?,
+                plan: PlanCache::default(),
+            }),
         };
-        conditions.borrow_mut().insert(trigger.oid, (Arc::clone(trigger), Rc::clone(&condition)));
+        conditions
+            .borrow_mut()
+            .insert(trigger.oid, (Arc::clone(trigger), Rc::clone(&condition)));
         let (types, variables) = ([row_type.clone(), row_type.clone()], row_variables());
-        let inputs = Inputs { variables: &variables, ..Inputs::new(&condition.plan, &types, rows) };
-        Ok(self.evaluate(&condition.expr, Some(&Type::BOOL), inputs)?.0.is_true())
+        let inputs = Inputs {
+            variables: &variables,
+            ..Inputs::new(&condition.plan, &types, rows)
+        };
+        Ok(self
+            .evaluate(&condition.expr, Some(&Type::BOOL), inputs)?
+            .0
+            .is_true())
     }
 
     /// Checks a WHEN condition, and says which of `new` and `old` it uses.
-    pub fn rows_in_condition(&self, condition: &ast::Expr, row_type: &Type) -> Result<Vec<&'static str>> {
+    pub fn rows_in_condition(
+        &self,
+        condition: &ast::Expr,
+        row_type: &Type,
+    ) -> Result<Vec<&'static str>> {
         let bind = |variables: Vec<Variable>| {
-            let parameters =
-                siding_query::Parameters { types: vec![row_type.clone(); 2], variables, ..Default::default() };
+            let parameters = siding_query::Parameters {
+                types: vec![row_type.clone(); 2],
+                variables,
+                ..Default::default()
+            };
             siding_query::Prepared::expression(self, condition, &parameters, Some(&Type::BOOL))
         };
         bind(row_variables())?;
         let is_needed = |name: &&str| {
-            bind(row_variables().into_iter().filter(|variable| variable.name != *name).collect()).is_err()
+            bind(
+                row_variables()
+                    .into_iter()
+                    .filter(|variable| variable.name != *name)
+                    .collect(),
+            )
+            .is_err()
         };
         Ok(VARIABLES[..2].iter().copied().filter(is_needed).collect())
     }
@@ -230,7 +329,9 @@ impl Runner {
 
 /// The values of the variables whose names start with `tg_`.
 fn description(trigger: &Trigger, row_type: &Type, operation: &str) -> [(Value, Type); 10] {
-    let (schema, table) = row_type.user_name().map_or(("", ""), |name| (&name.schema, &name.name));
+    let (schema, table) = row_type
+        .user_name()
+        .map_or(("", ""), |name| (&name.schema, &name.name));
     let timing = match trigger.timing {
         Timing::Before => "BEFORE",
         Timing::After => "AFTER",
@@ -240,13 +341,24 @@ fn description(trigger: &Trigger, row_type: &Type, operation: &str) -> [(Value, 
     [
         (Value::text(&trigger.name), Type::NAME),
         (timing.into(), Type::TEXT),
-        (if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(), Type::TEXT),
+        (
+            if trigger.for_each_row {
+                "ROW"
+            } else {
+                "STATEMENT"
+            }
+            .into(),
+            Type::TEXT,
+        ),
         (operation.into(), Type::TEXT),
         (trigger.table.into(), Type::OID),
         (table.into(), Type::NAME),
         (table.into(), Type::NAME),
         (schema.into(), Type::NAME),
         (trigger.arguments.len().into(), Type::INT4),
-        ((!trigger.arguments.is_empty()).then_some(arguments).into(), Type::TEXT_ARRAY),
+        (
+            (!trigger.arguments.is_empty()).then_some(arguments).into(),
+            Type::TEXT_ARRAY,
+        ),
     ]
 }

@@ -41,7 +41,10 @@ impl Runner {
 
     /// As [`Self::defer`], for an effect that holds these values and of which there can be any number.
     pub fn defer_holding(&self, effect: Effect, values: &[Value]) -> Result<()> {
-        self.effects_memory.borrow_mut().get_or_insert_with(|| Budget::new(self)).spend(values)?;
+        self.effects_memory
+            .borrow_mut()
+            .get_or_insert_with(|| Budget::new(self))
+            .spend(values)?;
         self.defer(effect);
         Ok(())
     }
@@ -58,7 +61,9 @@ impl Runner {
     /// The constraint triggers that were postponed and have not fired, in order.
     pub fn postponed(&self) -> Vec<Rc<Postponed>> {
         let waiting = |effect: &Effect| match effect {
-            Effect::Postponed(postponed) if !postponed.has_fired.get() => Some(Rc::clone(postponed)),
+            Effect::Postponed(postponed) if !postponed.has_fired.get() => {
+                Some(Rc::clone(postponed))
+            }
             _ => None,
         };
         self.effects.borrow().iter().filter_map(waiting).collect()
@@ -66,9 +71,17 @@ impl Runner {
 
     /// RESTART, which unlike `setval` is undone by a rollback.
     pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
-        if self.catalog().sequence(sequence).is_some_and(|sequence| sequence.schema == TEMPORARY_SCHEMA) {
+        if self
+            .catalog()
+            .sequence(sequence)
+            .is_some_and(|sequence| sequence.schema == TEMPORARY_SCHEMA)
+        {
             let (last_value, is_called) = self.transaction.sequence_position(sequence)?;
-            self.defer(Effect::Restarted { sequence, last_value, is_called });
+            self.defer(Effect::Restarted {
+                sequence,
+                last_value,
+                is_called,
+            });
         }
         self.transaction.restart_sequence(sequence, value)
     }
@@ -77,11 +90,17 @@ impl Runner {
         for effect in self.effects.borrow_mut().drain(first..).rev() {
             if let Effect::Fired(postponed) = effect {
                 postponed.has_fired.set(false);
-            } else if let Effect::Restarted { sequence, last_value, is_called } = effect
+            } else if let Effect::Restarted {
+                sequence,
+                last_value,
+                is_called,
+            } = effect
                 && self.catalog().sequence(sequence).is_some()
                 && let Err(error) = self.transaction.set_value(sequence, last_value, is_called)
             {
-                self.warn(error.with_hint("The sequence stays restarted. Use setval to put it back."));
+                self.warn(
+                    error.with_hint("The sequence stays restarted. Use setval to put it back."),
+                );
             }
         }
     }

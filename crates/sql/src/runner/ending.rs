@@ -32,7 +32,10 @@ impl Runner {
 
     /// RELEASE. All that was done since the mark stays, except that READ ONLY ends with the savepoint that it was set in.
     pub fn release(&self, mark: &Mark) {
-        self.modes.set(Modes { read_only: mark.modes.read_only, ..self.modes() });
+        self.modes.set(Modes {
+            read_only: mark.modes.read_only,
+            ..self.modes()
+        });
     }
 
     pub fn roll_back_to(&self, mark: &Mark) {
@@ -45,14 +48,20 @@ impl Runner {
     }
 
     fn close_portals_since(&self, first: u64) {
-        self.session.portals.borrow_mut().retain(|_, portal| portal.number < first);
+        self.session
+            .portals
+            .borrow_mut()
+            .retain(|_, portal| portal.number < first);
     }
 
     /// Returns once the transaction is durable.
     pub fn commit(self) -> Result<()> {
         // The last statement's time-out, or a cancel request that came too late for it, is not the commit's.
         self.session.connection.interrupt().forget();
-        self.session.connection.interrupt().set_limits(None, self.values().lock_timeout);
+        self.session
+            .connection
+            .interrupt()
+            .set_limits(None, self.values().lock_timeout);
         self.commit_in_place()
     }
 
@@ -64,13 +73,20 @@ impl Runner {
     /// COMMIT or ROLLBACK in PL/pgSQL. The runner goes on as the next transaction.
     pub fn end_within(&self, commit: bool, chain: bool) -> Result<()> {
         if !self.may_end_within() {
-            bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+            bail!(
+                INVALID_TRANSACTION_TERMINATION,
+                "invalid transaction termination"
+            );
         } else if commit {
             self.commit_in_place()?;
         }
         self.undo();
         let values = Rc::clone(&self.session.values.borrow());
-        self.modes.set(if chain { self.modes() } else { values.default_modes });
+        self.modes.set(if chain {
+            self.modes()
+        } else {
+            values.default_modes
+        });
         self.transaction.begin_again(self.modes().isolation());
         self.lasting_values.replace(Rc::clone(&values));
         self.put_in_force(values);
@@ -96,9 +112,13 @@ impl Runner {
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
-        self.engine().logins.commit(&self.transaction, self.role_changes())?;
+        self.engine()
+            .logins
+            .commit(&self.transaction, self.role_changes())?;
         self.first_portal.set(u64::MAX);
-        self.session.values.replace(Rc::clone(&self.lasting_values.borrow()));
+        self.session
+            .values
+            .replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
         Ok(())
     }
@@ -109,8 +129,17 @@ impl Runner {
         let keeps_rows = |table| tables.get(&table) != Some(&OnCommit::DeleteRows);
         tables.iter().try_for_each(|(&table, action)| match action {
             OnCommit::PreserveRows => Ok(()),
-            OnCommit::DeleteRows if self.catalog().references_to(table).iter().any(|key| keeps_rows(key.table)) => {
-                bail!(FEATURE_NOT_SUPPORTED, "unsupported ON COMMIT and foreign key combination")
+            OnCommit::DeleteRows
+                if self
+                    .catalog()
+                    .references_to(table)
+                    .iter()
+                    .any(|key| keeps_rows(key.table)) =>
+            {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "unsupported ON COMMIT and foreign key combination"
+                )
             }
             OnCommit::DeleteRows => self.transaction.truncate(table),
             OnCommit::Drop => self.drop_quietly(vec![table]),

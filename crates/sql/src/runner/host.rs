@@ -13,7 +13,9 @@ use crate::unattended::Confinement;
 
 impl Context for Runner {
     fn settings(&self) -> &Settings {
-        self.formats.last().expect("a transaction begins with settings")
+        self.formats
+            .last()
+            .expect("a transaction begins with settings")
     }
 
     fn transaction_time(&self) -> i64 {
@@ -25,18 +27,28 @@ impl Context for Runner {
     }
 
     fn check_interrupt(&self) -> Result<()> {
-        self.confinement.as_ref().map_or(self.session.connection.interrupt(), |it| &it.interrupt).check()
+        self.confinement
+            .as_ref()
+            .map_or(self.session.connection.interrupt(), |it| &it.interrupt)
+            .check()
     }
 
     fn note_literal(&self, text: &str, ty: &Type) {
-        self.literals.borrow_mut().iter_mut().for_each(|literals| literals.push((text.to_owned(), ty.clone())));
+        self.literals
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|literals| literals.push((text.to_owned(), ty.clone())));
     }
 
     fn check_label(&self, label: &EnumLabel, ty: &Type) -> Result<()> {
         if self.new_labels.borrow().contains(&label.oid) {
-            let error =
-                error!(UNSAFE_NEW_ENUM_VALUE_USAGE, "unsafe use of new value \"{}\" of enum type {ty}", label.text);
-            return Err(error.with_hint("New enum values must be committed before they can be used."));
+            let error = error!(
+                UNSAFE_NEW_ENUM_VALUE_USAGE,
+                "unsafe use of new value \"{}\" of enum type {ty}", label.text
+            );
+            return Err(
+                error.with_hint("New enum values must be committed before they can be used.")
+            );
         }
         Ok(())
     }
@@ -65,7 +77,9 @@ impl Host for Runner {
 
     fn relation(&self, name: &ast::Name) -> Result<Relation> {
         self.confinement.iter().try_for_each(Confinement::refuse)?;
-        self.triggers.transition_table(name).map_or_else(|| self.readable_relation(name), Ok)
+        self.triggers
+            .transition_table(name)
+            .map_or_else(|| self.readable_relation(name), Ok)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
@@ -75,10 +89,16 @@ impl Host for Runner {
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
         let found = self.functions_named(name)?;
         if let Some(confinement) = &self.confinement {
-            found.iter().try_for_each(|function| confinement.admit(function))?;
+            found
+                .iter()
+                .try_for_each(|function| confinement.admit(function))?;
         }
         let of_extension = || crate::extensions::missing_function(&self.catalog(), &name.name);
-        found.is_empty().then(|| crate::missing::function(name).or_else(of_extension)).flatten().map_or(Ok(found), Err)
+        found
+            .is_empty()
+            .then(|| crate::missing::function(name).or_else(of_extension))
+            .flatten()
+            .map_or(Ok(found), Err)
     }
 
     fn inline_functions(&self, expr: &mut siding_values::Expr) {

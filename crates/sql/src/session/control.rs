@@ -12,11 +12,17 @@ use crate::{Client, TransactionStatus};
 /// Whether a statement may run after an error in a block.
 pub(super) fn leaves_failed_block(statement: &Statement) -> bool {
     use TransactionControl::{Commit, Rollback, RollbackTo};
-    matches!(statement, Statement::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_)))
+    matches!(
+        statement,
+        Statement::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_))
+    )
 }
 
 fn outside_block(command: &str) -> Error {
-    error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
+    error!(
+        NO_ACTIVE_SQL_TRANSACTION,
+        "{command} can only be used in transaction blocks"
+    )
 }
 
 impl Session {
@@ -35,7 +41,9 @@ impl Session {
 
     /// Commits the transaction, unless it is a block.
     pub(super) fn commit_implicit(&mut self) -> Result<()> {
-        self.runner.take_if(|_| self.status == TransactionStatus::Idle).map_or(Ok(()), Runner::commit)
+        self.runner
+            .take_if(|_| self.status == TransactionStatus::Idle)
+            .map_or(Ok(()), Runner::commit)
     }
 
     /// Runs a statement if it is one that only the session itself can run, and gives its tag.
@@ -51,7 +59,9 @@ impl Session {
                     self.begin(*modes)?;
                     if *start { "START TRANSACTION" } else { "BEGIN" }
                 }
-                TransactionControl::Commit { chain } => self.end(self.status != TransactionStatus::Failed, *chain)?,
+                TransactionControl::Commit { chain } => {
+                    self.end(self.status != TransactionStatus::Failed, *chain)?
+                }
                 TransactionControl::Rollback { chain } => self.end(false, *chain)?,
                 TransactionControl::Savepoint(name) => self.add_savepoint(name)?,
                 TransactionControl::Release(name) => self.release(name)?,
@@ -66,12 +76,18 @@ impl Session {
 
     /// The transaction of a statement that has started.
     pub(super) fn runner(&self) -> Result<&Runner> {
-        self.runner.as_ref().ok_or_else(|| self.failed_block().unwrap_or(Error::internal("there is no transaction")))
+        self.runner.as_ref().ok_or_else(|| {
+            self.failed_block()
+                .unwrap_or(Error::internal("there is no transaction"))
+        })
     }
 
     fn begin(&mut self, modes: TransactionModes) -> Result<()> {
         if self.status == TransactionStatus::InBlock {
-            self.runner()?.warn(error!(ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+            self.runner()?.warn(error!(
+                ACTIVE_SQL_TRANSACTION,
+                "there is already a transaction in progress"
+            ));
         }
         self.status = TransactionStatus::InBlock;
         self.runner()?.in_block.set(true);
@@ -84,7 +100,10 @@ impl Session {
             if chain {
                 return Err(outside_block(&format!("{tag} AND CHAIN")));
             }
-            self.runner()?.warn(error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+            self.runner()?.warn(error!(
+                NO_ACTIVE_SQL_TRANSACTION,
+                "there is no transaction in progress"
+            ));
         }
         let modes = self
             .runner
@@ -94,7 +113,10 @@ impl Session {
             .unwrap_or(self.values().default_modes);
         self.status = TransactionStatus::Idle;
         self.savepoints.clear();
-        self.runner.take().filter(|_| commit).map_or(Ok(()), Runner::commit)?;
+        self.runner
+            .take()
+            .filter(|_| commit)
+            .map_or(Ok(()), Runner::commit)?;
         if chain {
             self.chained_modes = Some(modes);
             self.runner = Some(Runner::begin(&self.state, timestamp_now()));
@@ -111,7 +133,8 @@ impl Session {
         if self.status == TransactionStatus::Idle {
             return Err(outside_block("SAVEPOINT"));
         }
-        self.savepoints.push((name.to_owned(), self.runner()?.mark()));
+        self.savepoints
+            .push((name.to_owned(), self.runner()?.mark()));
         Ok("SAVEPOINT")
     }
 
@@ -120,7 +143,12 @@ impl Session {
             return Err(outside_block(command));
         }
         let index = self.savepoints.iter().rposition(|(known, _)| known == name);
-        index.ok_or_else(|| error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist"))
+        index.ok_or_else(|| {
+            error!(
+                INVALID_SAVEPOINT_SPECIFICATION,
+                "savepoint \"{name}\" does not exist"
+            )
+        })
     }
 
     fn release(&mut self, name: &str) -> Result<&'static str> {

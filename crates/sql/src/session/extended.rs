@@ -23,26 +23,41 @@ impl Session {
             }
             let mut statements = siding_syntax::parse(sql)?;
             if statements.len() > 1 {
-                bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+                bail!(
+                    SYNTAX_ERROR,
+                    "cannot insert multiple commands into a prepared statement"
+                );
             }
-            let tree = statements.pop().map(|parsed| parsed.statement).transpose()?;
+            let tree = statements
+                .pop()
+                .map(|parsed| parsed.statement)
+                .transpose()?;
             session.start_statement(tree.as_ref(), timestamp_now())?;
             let is_kept = name.is_empty() && matches!(tree, Some(ast::Statement::Data(_)));
             let prepare = |runner: &Runner| {
                 let find = |&oid| match oid {
                     0 => Ok(Type::UNKNOWN),
-                    oid => runner
-                        .type_by_oid(oid)
-                        .ok_or_else(|| error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")),
+                    oid => runner.type_by_oid(oid).ok_or_else(|| {
+                        error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")
+                    }),
                 };
                 let types = parameter_types.iter().map(find).collect::<Result<_>>()?;
-                runner.prepare(sql.into(), tree, types).map_err(|error| locate(error, sql))
+                runner
+                    .prepare(sql.into(), tree, types)
+                    .map_err(|error| locate(error, sql))
             };
             let Some(runner) = session.runner.as_ref().filter(|_| is_kept) else {
-                return session.with_any_runner(|runner| runner.keep_statement(name, prepare(runner)?));
+                return session
+                    .with_any_runner(|runner| runner.keep_statement(name, prepare(runner)?));
             };
-            let statement = session.templates.keep_parse(runner, parameter_types, || prepare(runner))?;
-            session.state.statements.borrow_mut().insert(String::new(), statement);
+            let statement = session
+                .templates
+                .keep_parse(runner, parameter_types, || prepare(runner))?;
+            session
+                .state
+                .statements
+                .borrow_mut()
+                .insert(String::new(), statement);
             Ok(())
         })
     }
@@ -54,8 +69,13 @@ impl Session {
         }
         self.start_statement(None, timestamp_now())?;
         let runner = self.runner.as_ref().expect("a statement has started");
-        let Some(statement) = self.templates.find_parse(runner, sql, parameter_types) else { return Ok(false) };
-        self.state.statements.borrow_mut().insert(String::new(), statement);
+        let Some(statement) = self.templates.find_parse(runner, sql, parameter_types) else {
+            return Ok(false);
+        };
+        self.state
+            .statements
+            .borrow_mut()
+            .insert(String::new(), statement);
         Ok(true)
     }
 
@@ -127,7 +147,12 @@ impl Session {
         })
     }
 
-    fn describe(&self, columns: Option<&[OutputColumn]>, formats: &[Format], client: &mut dyn Client) -> Result<()> {
+    fn describe(
+        &self,
+        columns: Option<&[OutputColumn]>,
+        formats: &[Format],
+        client: &mut dyn Client,
+    ) -> Result<()> {
         match (columns, self.failed_block()) {
             (None, _) => client.send(Reply::NoData),
             (Some(_), Some(error)) => Err(error),
@@ -139,19 +164,29 @@ impl Session {
     pub fn execute(&mut self, portal: &str, max_rows: u64, client: &mut dyn Client) -> Result<()> {
         self.answer(client, |session, client| {
             // A failed transaction has closed its portals, and that it failed is what the client should hear.
-            let portal =
-                session.state.portal(portal, "portal").map_err(|error| session.failed_block().unwrap_or(error))?;
+            let portal = session
+                .state
+                .portal(portal, "portal")
+                .map_err(|error| session.failed_block().unwrap_or(error))?;
             let tree = match &portal.bound {
-                Some((statement, _)) if statement.tree.is_none() => return client.send(Reply::EmptyQuery),
+                Some((statement, _)) if statement.tree.is_none() => {
+                    return client.send(Reply::EmptyQuery);
+                }
                 Some((statement, _)) => statement.tree.as_ref(),
                 None => None,
             };
             session.start_statement(tree, timestamp_now())?;
-            if let Some(tag) = tree.map(|tree| session.control_or_copy(tree, client)).transpose()?.flatten() {
+            if let Some(tag) = tree
+                .map(|tree| session.control_or_copy(tree, client))
+                .transpose()?
+                .flatten()
+            {
                 return session.complete(&tag, client);
             }
             session.failed_block().map_or(Ok(()), Err)?;
-            session.send_rows(&portal, max_rows, client).map_err(|error| locate(error, &portal.text))
+            session
+                .send_rows(&portal, max_rows, client)
+                .map_err(|error| locate(error, &portal.text))
         })
     }
 
@@ -160,7 +195,14 @@ impl Session {
         let mut cursor = portal.cursor(runner)?;
         let mut sent = 0;
         while let Some((row, columns)) = cursor.next(runner)? {
-            output::send_row(runner, row, columns, &portal.formats, &mut self.row_buffer, client)?;
+            output::send_row(
+                runner,
+                row,
+                columns,
+                &portal.formats,
+                &mut self.row_buffer,
+                client,
+            )?;
             sent += 1;
             if sent == max_rows {
                 return client.send(Reply::PortalSuspended);
@@ -187,15 +229,34 @@ impl Session {
 
 fn check_formats(formats: &[Format], wanted: usize, kind: &str) -> Result<()> {
     if formats.len() > 1 && formats.len() != wanted {
-        bail!(PROTOCOL_VIOLATION, "bind message has {} {kind} formats but needs {wanted}", formats.len());
+        bail!(
+            PROTOCOL_VIOLATION,
+            "bind message has {} {kind} formats but needs {wanted}",
+            formats.len()
+        );
     }
     Ok(())
 }
 
-fn decode(runner: &Runner, types: &[Type], formats: &[Format], parameters: &[Option<Bytes>]) -> Result<Vec<Value>> {
+fn decode(
+    runner: &Runner,
+    types: &[Type],
+    formats: &[Format],
+    parameters: &[Option<Bytes>],
+) -> Result<Vec<Value>> {
     let decode = |(index, (bytes, ty)): (usize, (&Option<Bytes>, &Type))| {
-        crate::copy::read_value(runner, bytes.as_deref(), ty, output::format_at(formats, index))
-            .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))
+        crate::copy::read_value(
+            runner,
+            bytes.as_deref(),
+            ty,
+            output::format_at(formats, index),
+        )
+        .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))
     };
-    parameters.iter().zip(types).enumerate().map(decode).collect()
+    parameters
+        .iter()
+        .zip(types)
+        .enumerate()
+        .map(decode)
+        .collect()
 }

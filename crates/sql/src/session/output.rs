@@ -9,17 +9,36 @@ use crate::{Client, Field, Format, Reply};
 
 /// The format of one value, from a list that is empty, has one for all, or has one for each.
 pub(super) fn format_at(formats: &[Format], index: usize) -> Format {
-    formats.get(index).or(formats.first()).copied().unwrap_or(Format::Text)
+    formats
+        .get(index)
+        .or(formats.first())
+        .copied()
+        .unwrap_or(Format::Text)
 }
 
-pub(super) fn describe(columns: &[OutputColumn], formats: &[Format], client: &mut dyn Client) -> Result<()> {
+pub(super) fn describe(
+    columns: &[OutputColumn],
+    formats: &[Format],
+    client: &mut dyn Client,
+) -> Result<()> {
     let field = |(index, column): (usize, &OutputColumn)| {
-        let (ty, (table_oid, column_number)) = (column.ty.base(), column.origin.unwrap_or_default());
+        let (ty, (table_oid, column_number)) =
+            (column.ty.base(), column.origin.unwrap_or_default());
         let (type_oid, type_size, type_modifier) = (ty.oid(), ty.length(), ty.typmod());
         let (name, format) = (column.name.clone(), format_at(formats, index));
-        Field { name, table_oid, column_number, type_oid, type_size, type_modifier, format }
+        Field {
+            name,
+            table_oid,
+            column_number,
+            type_oid,
+            type_size,
+            type_modifier,
+            format,
+        }
     };
-    client.send(Reply::RowDescription(&columns.iter().enumerate().map(field).collect::<Vec<_>>()))
+    client.send(Reply::RowDescription(
+        &columns.iter().enumerate().map(field).collect::<Vec<_>>(),
+    ))
 }
 
 pub(super) fn send_row(
@@ -31,7 +50,13 @@ pub(super) fn send_row(
     client: &mut dyn Client,
 ) -> Result<()> {
     buffer.clear();
-    encode_row(runner, row, columns.iter().map(|column| &column.ty), formats, buffer)?;
+    encode_row(
+        runner,
+        row,
+        columns.iter().map(|column| &column.ty),
+        formats,
+        buffer,
+    )?;
     send_notices(&runner.session, client)?;
     client.send(Reply::DataRow(buffer))
 }
@@ -63,5 +88,9 @@ pub(crate) fn encode_row<'a>(
 }
 
 pub(super) fn send_notices(state: &SessionState, client: &mut dyn Client) -> Result<()> {
-    state.notices.take().iter().try_for_each(|notice| client.send(Reply::Notice(notice)))
+    state
+        .notices
+        .take()
+        .iter()
+        .try_for_each(|notice| client.send(Reply::Notice(notice)))
 }

@@ -44,7 +44,10 @@ struct Meaning {
 
 impl Meaning {
     fn now(runner: &Runner) -> Self {
-        Self { catalog_version: runner.catalog().version(), settings: runner.values() }
+        Self {
+            catalog_version: runner.catalog().version(),
+            settings: runner.values(),
+        }
     }
 
     fn is(&self, other: &Self) -> bool {
@@ -60,7 +63,10 @@ pub(super) fn shape_of(text: &str) -> Option<Shape<'_>> {
 /// Whether binding reads the clock or the roles, for a literal such as `'today'`.
 fn is_fleeting(shape: &Shape, roles: &[Role]) -> bool {
     let is_relative = |role: &Role| matches!(role, Role::Kept(text) if may_be_relative_time(text));
-    shape.skeleton.windows("regrole".len()).any(|part| part.eq_ignore_ascii_case(b"regrole"))
+    shape
+        .skeleton
+        .windows("regrole".len())
+        .any(|part| part.eq_ignore_ascii_case(b"regrole"))
         || roles.iter().any(is_relative)
 }
 
@@ -73,18 +79,32 @@ impl Template {
     fn new(runner: &Runner, shape: &Shape, statement: &DataStatement) -> Option<Self> {
         let (meaning, mut general) = (Meaning::now(runner), statement.clone());
         let mut roles = shape.parameterise(&mut general);
-        let types = shape.arguments(&roles).map(|(text, is_string)| match is_string {
-            true => Some(Type::UNKNOWN),
-            false => Expr::number(&text).ok().map(|number| number.ty),
-        });
-        let parameters = Parameters { types: types.collect::<Option<_>>()?, ..Parameters::default() };
+        let types = shape
+            .arguments(&roles)
+            .map(|(text, is_string)| match is_string {
+                true => Some(Type::UNKNOWN),
+                false => Expr::number(&text).ok().map(|number| number.ty),
+            });
+        let parameters = Parameters {
+            types: types.collect::<Option<_>>()?,
+            ..Parameters::default()
+        };
         let mut plan = Prepared::new(runner, &general, &parameters).ok()?;
         // An interval is read according to its column's fields, and a row according to the other side's.
-        let needs_literal = |ty: &Type| ty.base().is(&Type::INTERVAL) || ty.is_unknown() || ty.is_record();
+        let needs_literal =
+            |ty: &Type| ty.base().is(&Type::INTERVAL) || ty.is_unknown() || ty.is_record();
         if plan.meets_partial_index() || plan.parameter_types().iter().any(needs_literal) {
-            (roles, plan) = (shape.all_kept(), Prepared::new(runner, statement, &Parameters::default()).ok()?);
+            (roles, plan) = (
+                shape.all_kept(),
+                Prepared::new(runner, statement, &Parameters::default()).ok()?,
+            );
         }
-        Some(Self { skeleton: shape.skeleton.clone(), roles, meaning, plan: Rc::new(plan) })
+        Some(Self {
+            skeleton: shape.skeleton.clone(),
+            roles,
+            meaning,
+            plan: Rc::new(plan),
+        })
     }
 
     fn fits(&self, shape: &Shape) -> bool {
@@ -94,16 +114,25 @@ impl Template {
 
     /// `None` if a string is not of its type, or a number has another.
     fn arguments(&self, runner: &Runner, shape: &Shape) -> Option<Vec<Value>> {
-        let arguments = shape.arguments(&self.roles).zip(self.plan.parameter_types());
+        let arguments = shape
+            .arguments(&self.roles)
+            .zip(self.plan.parameter_types());
         let read = arguments.map(|((text, is_string), ty)| match is_string {
             true => crate::copy::read_value(runner, Some(text.as_bytes()), ty, Format::Text).ok(),
-            false => Expr::number(&text).ok().filter(|number| number.ty.is(ty))?.as_constant().cloned(),
+            false => Expr::number(&text)
+                .ok()
+                .filter(|number| number.ty.is(ty))?
+                .as_constant()
+                .cloned(),
         });
         read.collect()
     }
 
     fn start(&self, runner: &Runner, arguments: &[Value]) -> Result<Option<Results>> {
-        self.plan.lock(runner)?.then(|| runner.start_plan(Rc::clone(&self.plan), arguments)).transpose()
+        self.plan
+            .lock(runner)?
+            .then(|| runner.start_plan(Rc::clone(&self.plan), arguments))
+            .transpose()
     }
 }
 
@@ -116,8 +145,13 @@ impl Templates {
     /// Starts a statement by a template that was kept, if one fits.
     pub fn start_known(&mut self, runner: &Runner, shape: &Shape) -> Result<Option<Results>> {
         let meaning = Meaning::now(runner);
-        let mut fitting = self.queries.iter().enumerate().filter(|(_, it)| it.meaning.is(&meaning) && it.fits(shape));
-        let Some((place, arguments)) = fitting.find_map(|(place, it)| Some((place, it.arguments(runner, shape)?)))
+        let mut fitting = self
+            .queries
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.meaning.is(&meaning) && it.fits(shape));
+        let Some((place, arguments)) =
+            fitting.find_map(|(place, it)| Some((place, it.arguments(runner, shape)?)))
         else {
             return Ok(None);
         };
@@ -126,12 +160,22 @@ impl Templates {
     }
 
     /// Starts a statement by a new template, if it can have one.
-    pub fn start_new(&mut self, runner: &Runner, shape: &Shape, statement: &DataStatement) -> Result<Option<Results>> {
-        let Some(template) = Template::new(runner, shape, statement) else { return Ok(None) };
-        let Some(arguments) = template.arguments(runner, shape) else { return Ok(None) };
+    pub fn start_new(
+        &mut self,
+        runner: &Runner,
+        shape: &Shape,
+        statement: &DataStatement,
+    ) -> Result<Option<Results>> {
+        let Some(template) = Template::new(runner, shape, statement) else {
+            return Ok(None);
+        };
+        let Some(arguments) = template.arguments(runner, shape) else {
+            return Ok(None);
+        };
         let results = template.start(runner, &arguments);
         if !is_fleeting(shape, &template.roles) {
-            self.queries.retain(|other| other.meaning.catalog_version == template.meaning.catalog_version);
+            self.queries
+                .retain(|other| other.meaning.catalog_version == template.meaning.catalog_version);
             keep(&mut self.queries, template);
         }
         results
@@ -139,14 +183,23 @@ impl Templates {
 
     /// Whether a Parse is of a query or a write, as far as is known.
     pub fn knows_parse(&self, text: &str) -> bool {
-        self.parses.iter().any(|(.., statement)| *statement.text == *text)
+        self.parses
+            .iter()
+            .any(|(.., statement)| *statement.text == *text)
     }
 
     /// What the same Parse gave earlier, if it would give that again.
-    pub fn find_parse(&mut self, runner: &Runner, text: &str, types: &[u32]) -> Option<Rc<Statement>> {
+    pub fn find_parse(
+        &mut self,
+        runner: &Runner,
+        text: &str,
+        types: &[u32],
+    ) -> Option<Rc<Statement>> {
         let now = Meaning::now(runner);
         let mut parses = self.parses.iter();
-        let place = parses.position(|(meaning, known, it)| meaning.is(&now) && known == types && *it.text == *text)?;
+        let place = parses.position(|(meaning, known, it)| {
+            meaning.is(&now) && known == types && *it.text == *text
+        })?;
         self.parses[..=place].rotate_right(1);
         Some(Rc::clone(&self.parses[0].2))
     }
@@ -160,8 +213,12 @@ impl Templates {
     ) -> Result<Rc<Statement>> {
         let (meaning, statement) = (Meaning::now(runner), Rc::new(prepare()?));
         if shape_of(&statement.text).is_some_and(|shape| !is_fleeting(&shape, &shape.all_kept())) {
-            self.parses.retain(|(other, ..)| other.catalog_version == meaning.catalog_version);
-            keep(&mut self.parses, (meaning, types.to_vec(), Rc::clone(&statement)));
+            self.parses
+                .retain(|(other, ..)| other.catalog_version == meaning.catalog_version);
+            keep(
+                &mut self.parses,
+                (meaning, types.to_vec(), Rc::clone(&statement)),
+            );
         }
         Ok(statement)
     }

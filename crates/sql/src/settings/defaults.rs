@@ -17,7 +17,9 @@ const RIGHTS: [&str; 3] = ["role", "session_authorization", "session_replication
 impl Values {
     /// Puts the database's defaults in force, and then the role's.
     pub fn apply_defaults(&mut self, catalog: &Catalog, role: &Role) {
-        let of_database = catalog.settings().map(|setting| (&setting.name, &setting.value));
+        let of_database = catalog
+            .settings()
+            .map(|setting| (&setting.name, &setting.value));
         for (name, value) in of_database.chain(&role.settings) {
             if !RIGHTS.contains(&name.to_ascii_lowercase().as_str())
                 && let Err(error) = self.set(name, value)
@@ -39,9 +41,13 @@ impl Runner {
         if let Some(other) = database.filter(|name| *name != self.engine().database_name) {
             bail!(INVALID_CATALOG_NAME, "database \"{other}\" does not exist");
         }
-        let name =
-            setting.map(|(name, _)| table::find(name).map_or(name.to_ascii_lowercase(), |it| it.name.to_owned()));
-        let value = setting.map(|(name, value)| self.setting_text(name, value)).transpose()?.flatten();
+        let name = setting.map(|(name, _)| {
+            table::find(name).map_or(name.to_ascii_lowercase(), |it| it.name.to_owned())
+        });
+        let value = setting
+            .map(|(name, value)| self.setting_text(name, value))
+            .transpose()?
+            .flatten();
         let new = name.clone().zip(value);
         if let Some((name, value)) = &new {
             if RIGHTS.contains(&name.as_str()) {
@@ -66,10 +72,17 @@ impl Runner {
     ) -> Result<()> {
         self.check_superuser("alter the database")?;
         let catalog = self.catalog();
-        let mut replaced = catalog.settings().filter(|setting| is_replaced(&setting.name)).map(|setting| setting.oid);
+        let mut replaced = catalog
+            .settings()
+            .filter(|setting| is_replaced(&setting.name))
+            .map(|setting| setting.oid);
         if let Some((name, value)) = new {
-            let oid = replaced.next().map_or_else(|| self.transaction.new_oid(ObjectKind::Setting, 0, &name), Ok)?;
-            self.transaction.define(Definition::Setting(Setting { oid, name, value }), self)?;
+            let oid = replaced.next().map_or_else(
+                || self.transaction.new_oid(ObjectKind::Setting, 0, &name),
+                Ok,
+            )?;
+            self.transaction
+                .define(Definition::Setting(Setting { oid, name, value }), self)?;
         }
         replaced.try_for_each(|oid| self.transaction.drop_object(oid))
     }

@@ -24,13 +24,27 @@ pub enum Kind {
     Fixed,
 }
 
-const TIME: Kind = Kind::Quantity(&[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)]);
-const MEMORY: Kind = Kind::Quantity(&[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)]);
+const TIME: Kind = Kind::Quantity(&[
+    ("d", 86_400_000),
+    ("h", 3_600_000),
+    ("min", 60_000),
+    ("s", 1000),
+    ("ms", 1),
+]);
+const MEMORY: Kind =
+    Kind::Quantity(&[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)]);
 const COUNT: Kind = Kind::Integer(0, i32::MAX as i64);
-const ISOLATION: Kind = Kind::Choice(&["read uncommitted", "read committed", "repeatable read", "serializable"]);
+const ISOLATION: Kind = Kind::Choice(&[
+    "read uncommitted",
+    "read committed",
+    "repeatable read",
+    "serializable",
+]);
 
 /// The severities of notices, least first.
-pub const LEVELS: [&str; 9] = ["debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error"];
+pub const LEVELS: [&str; 9] = [
+    "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error",
+];
 
 /// The settings whose changes clients are told of.
 pub const REPORTED: [&str; 13] = [
@@ -208,7 +222,9 @@ pub const DEFINITIONS: &[Definition] = {
 
 /// Finds a setting, whatever the case of its name.
 pub fn find(name: &str) -> Option<&'static Definition> {
-    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+    DEFINITIONS
+        .iter()
+        .find(|definition| definition.name.eq_ignore_ascii_case(name))
 }
 
 /// Reads a Boolean as settings and options spell it.
@@ -232,33 +248,63 @@ impl Definition {
         let means = |choice: &str| choice.eq_ignore_ascii_case(value) || Some(choice) == as_word;
         let normal = match self.kind {
             Kind::Boolean => as_word.map(str::to_owned),
-            Kind::Integer(least, most) => {
-                value.parse::<i64>().ok().filter(|number| (least..=most).contains(number)).map(|n| n.to_string())
-            }
+            Kind::Integer(least, most) => value
+                .parse::<i64>()
+                .ok()
+                .filter(|number| (least..=most).contains(number))
+                .map(|n| n.to_string()),
             Kind::Quantity(units) => self.quantity(value).map(|amount| {
-                let unit = units.iter().find(|(_, size)| amount % size == 0).filter(|_| amount != 0);
-                unit.map_or("0".to_owned(), |(unit, size)| format!("{}{unit}", amount / size))
+                let unit = units
+                    .iter()
+                    .find(|(_, size)| amount % size == 0)
+                    .filter(|_| amount != 0);
+                unit.map_or("0".to_owned(), |(unit, size)| {
+                    format!("{}{unit}", amount / size)
+                })
             }),
             Kind::Real => value.parse::<f64>().ok().map(|number| number.to_string()),
-            Kind::Choice(choices) => choices.iter().find(|choice| means(choice)).map(|choice| (*choice).to_owned()),
+            Kind::Choice(choices) => choices
+                .iter()
+                .find(|choice| means(choice))
+                .map(|choice| (*choice).to_owned()),
             Kind::Text => Some(value.to_owned()),
             Kind::DefaultOnly if means(self.default) => Some(self.default.to_owned()),
-            Kind::DefaultOnly => return Err(Error::unsupported(format_args!("{} = \"{value}\"", self.name))),
-            Kind::Fixed => bail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{}\" cannot be changed", self.name),
+            Kind::DefaultOnly => {
+                return Err(Error::unsupported(format_args!(
+                    "{} = \"{value}\"",
+                    self.name
+                )));
+            }
+            Kind::Fixed => bail!(
+                CANT_CHANGE_RUNTIME_PARAM,
+                "parameter \"{}\" cannot be changed",
+                self.name
+            ),
         };
         normal.ok_or_else(|| self.invalid(value))
     }
 
     pub fn invalid(&self, value: &str) -> Error {
-        error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{}\": \"{value}\"", self.name)
+        error!(
+            INVALID_PARAMETER_VALUE,
+            "invalid value for parameter \"{}\": \"{value}\"", self.name
+        )
     }
 
     /// A value such as `1.5s`, in the smallest unit.
     pub fn quantity(&self, value: &str) -> Option<i64> {
-        let Kind::Quantity(units) = self.kind else { return None };
+        let Kind::Quantity(units) = self.kind else {
+            return None;
+        };
         let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
-        let size = if unit.is_empty() { 1 } else { units.iter().find(|(name, _)| *name == unit.trim())?.1 };
+        let size = if unit.is_empty() {
+            1
+        } else {
+            units.iter().find(|(name, _)| *name == unit.trim())?.1
+        };
         let amount = (number.trim().parse::<f64>().ok()? * size as f64).round() as i64;
-        (0..=i64::from(i32::MAX)).contains(&amount).then_some(amount)
+        (0..=i64::from(i32::MAX))
+            .contains(&amount)
+            .then_some(amount)
     }
 }

@@ -30,25 +30,48 @@ static DECLARED: LazyLock<BTreeMap<&str, Declared>> = LazyLock::new(|| {
         ("pg_catalog", include_str!("pg_catalog.txt")),
         ("information_schema", include_str!("information_schema.txt")),
     ];
-    let paragraphs = files.into_iter().flat_map(|(schema, file)| file.split("\n\n").map(move |text| (schema, text)));
+    let paragraphs = files
+        .into_iter()
+        .flat_map(|(schema, file)| file.split("\n\n").map(move |text| (schema, text)));
     paragraphs
         .filter(|(_, text)| !text.starts_with('#'))
-        .map(|(schema, text)| parse(schema, text).unwrap_or_else(|| panic!("malformed declaration: {text}")))
+        .map(|(schema, text)| {
+            parse(schema, text).unwrap_or_else(|| panic!("malformed declaration: {text}"))
+        })
         .collect()
 });
 
 fn parse<'a>(schema: &str, paragraph: &'a str) -> Option<(&'a str, Declared)> {
     let (heading, columns) = paragraph.split_once('\n')?;
-    let [kind, name, oid] = heading.split(' ').collect::<Vec<_>>()[..] else { return None };
+    let [kind, name, oid] = heading.split(' ').collect::<Vec<_>>()[..] else {
+        return None;
+    };
     let is_view = kind == "view";
-    let (columns, defaults) = columns.split(',').map(|column| parse_column(column, is_view)).collect::<Option<_>>()?;
-    let relation = VirtualRelation { oid: oid.parse().ok()?, schema: schema.into(), name: name.into(), columns };
-    Some((name, Declared { relation: Arc::new(relation), is_view, defaults }))
+    let (columns, defaults) = columns
+        .split(',')
+        .map(|column| parse_column(column, is_view))
+        .collect::<Option<_>>()?;
+    let relation = VirtualRelation {
+        oid: oid.parse().ok()?,
+        schema: schema.into(),
+        name: name.into(),
+        columns,
+    };
+    Some((
+        name,
+        Declared {
+            relation: Arc::new(relation),
+            is_view,
+            defaults,
+        },
+    ))
 }
 
 fn parse_column(text: &str, in_view: bool) -> Option<(Field, Value)> {
     let (name, rest) = text.trim().split_once(' ')?;
-    let (ty, default) = rest.split_once('=').map_or((rest, None), |(ty, default)| (ty, Some(default)));
+    let (ty, default) = rest
+        .split_once('=')
+        .map_or((rest, None), |(ty, default)| (ty, Some(default)));
     let ty = match ty.strip_suffix("[]") {
         Some(element) => Type::from_name(element)?.array().ok()?,
         None => Type::from_name(ty)?,
@@ -70,7 +93,9 @@ pub fn all() -> impl Iterator<Item = &'static Declared> {
 }
 
 pub fn named(schema: &str, name: &str) -> Option<&'static Declared> {
-    DECLARED.get(name).filter(|declared| declared.relation.schema == schema)
+    DECLARED
+        .get(name)
+        .filter(|declared| declared.relation.schema == schema)
 }
 
 pub fn with_oid(oid: Oid) -> Option<&'static Declared> {
@@ -85,7 +110,10 @@ pub struct Rows {
 
 impl Rows {
     pub fn new(declared: &'static Declared) -> Self {
-        Self { declared, values: Vec::new() }
+        Self {
+            declared,
+            values: Vec::new(),
+        }
     }
 
     /// Adds a row in which no column is set.
@@ -95,8 +123,16 @@ impl Rows {
 
     /// Sets a column of the last row, if the relation has it, and says whether it does.
     pub fn offer(&mut self, column: &str, value: impl Into<Value>) -> bool {
-        let position = self.declared.relation.columns.iter().position(|field| field.name == column);
-        position.zip(self.values.last_mut()).map(|(position, row)| row[position] = value.into()).is_some()
+        let position = self
+            .declared
+            .relation
+            .columns
+            .iter()
+            .position(|field| field.name == column);
+        position
+            .zip(self.values.last_mut())
+            .map(|(position, row)| row[position] = value.into())
+            .is_some()
     }
 
     pub fn into_values(self) -> Vec<Vec<Value>> {
@@ -124,10 +160,18 @@ pub(super) use {row, set};
 /// An array, or NULL if it would be empty, as the catalogs have it.
 pub fn array_or_null<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Value {
     let elements: Vec<Value> = elements.into_iter().map(Into::into).collect();
-    if elements.is_empty() { Value::Null } else { Value::array(elements) }
+    if elements.is_empty() {
+        Value::Null
+    } else {
+        Value::array(elements)
+    }
 }
 
 /// Options as the catalogs hold them: an array of `name=value`.
 pub fn options(options: &[(String, String)]) -> Value {
-    array_or_null(options.iter().map(|(name, value)| format!("{name}={value}")))
+    array_or_null(
+        options
+            .iter()
+            .map(|(name, value)| format!("{name}={value}")),
+    )
 }

@@ -2,8 +2,9 @@
 
 use siding_syntax::Brackets;
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, ForeignKey, Index, IndexKey,
-    KeySource, Parameter, ParameterMode, ReferentialAction, Routine, Timing, Trigger, UserType,
+    Constraint, ConstraintKind, Deferral, Definition, Domain, DomainCheck, Events, ForeignKey,
+    Index, IndexKey, KeySource, Parameter, ParameterMode, ReferentialAction, Routine, Timing,
+    Trigger, UserType,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{ExprKind, Volatility, quote_identifier, quote_literal};
@@ -32,7 +33,10 @@ impl Text {
 
     fn add_deferral(&mut self, deferral: Deferral) -> &mut Self {
         self.add_if(deferral != Deferral::NotDeferrable, " DEFERRABLE")
-            .add_if(deferral == Deferral::InitiallyDeferred, " INITIALLY DEFERRED")
+            .add_if(
+                deferral == Deferral::InitiallyDeferred,
+                " INITIALLY DEFERRED",
+            )
     }
 }
 
@@ -41,7 +45,11 @@ fn commas(parts: impl IntoIterator<Item = String>) -> String {
 }
 
 fn column_names<'a>(table: &Table, positions: impl IntoIterator<Item = &'a usize>) -> String {
-    commas(positions.into_iter().map(|position| quote_identifier(&table.columns[*position].name)))
+    commas(
+        positions
+            .into_iter()
+            .map(|position| quote_identifier(&table.columns[*position].name)),
+    )
 }
 
 /// The words for a foreign key's action.
@@ -70,7 +78,8 @@ pub fn event_names(events: Events) -> impl Iterator<Item = &'static str> {
         (events.update, "UPDATE"),
         (events.truncate, "TRUNCATE"),
     ];
-    all.into_iter().filter_map(|(fires, name)| fires.then_some(name))
+    all.into_iter()
+        .filter_map(|(fires, name)| fires.then_some(name))
 }
 
 impl Reader<'_> {
@@ -78,30 +87,55 @@ impl Reader<'_> {
     fn table_name(&self, oid: Oid, brackets: Brackets) -> Option<String> {
         let name = match brackets {
             Brackets::Needed => self.relation_name(oid)?,
-            Brackets::All => self.relation(oid).map(|relation| self.qualified(relation.schema, relation.name))?,
+            Brackets::All => self
+                .relation(oid)
+                .map(|relation| self.qualified(relation.schema, relation.name))?,
         };
         Some(name.to_string())
     }
 
     pub(super) fn index_definition(&self, index: &Index, brackets: Brackets) -> Option<String> {
         let table = self.catalog.table(index.table)?;
-        let keys = index.keys.iter().map(|key| self.index_key(table, key, brackets) + &key_options(key));
-        let options = index.options.iter().map(|(name, value)| format!("{name}={}", option_value(value)));
+        let keys = index
+            .keys
+            .iter()
+            .map(|key| self.index_key(table, key, brackets) + &key_options(key));
+        let options = index
+            .options
+            .iter()
+            .map(|(name, value)| format!("{name}={}", option_value(value)));
         let mut text = Text::default();
-        text.add(if index.unique { "CREATE UNIQUE INDEX " } else { "CREATE INDEX " })
-            .add(format!("{} ON {}", quote_identifier(&index.name), self.table_name(table.oid, brackets)?))
-            .add(format!(" USING {} ({})", index.method, commas(keys)))
-            .add_list(" INCLUDE ", &column_names(table, &index.include))
-            .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
-            .add_list(" WITH ", &commas(options));
+        text.add(if index.unique {
+            "CREATE UNIQUE INDEX "
+        } else {
+            "CREATE INDEX "
+        })
+        .add(format!(
+            "{} ON {}",
+            quote_identifier(&index.name),
+            self.table_name(table.oid, brackets)?
+        ))
+        .add(format!(" USING {} ({})", index.method, commas(keys)))
+        .add_list(" INCLUDE ", &column_names(table, &index.include))
+        .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
+        .add_list(" WITH ", &commas(options));
         if let Some(predicate) = &index.predicate {
-            text.add(" WHERE ").add(self.deparse(&self.runner.as_declared(table, predicate), table, brackets));
+            text.add(" WHERE ").add(self.deparse(
+                &self.runner.as_declared(table, predicate),
+                table,
+                brackets,
+            ));
         }
         Some(text.0)
     }
 
     /// One column of an index, counted from 0, without its order. Empty if there is no such column.
-    pub(super) fn index_column(&self, index: &Index, number: usize, brackets: Brackets) -> Option<String> {
+    pub(super) fn index_column(
+        &self,
+        index: &Index,
+        number: usize,
+        brackets: Brackets,
+    ) -> Option<String> {
         let table = self.catalog.table(index.table)?;
         Some(match index.keys.get(number) {
             Some(key) => self.index_key(table, key, brackets),
@@ -119,7 +153,10 @@ impl Reader<'_> {
                     ExprKind::Call { function, .. } => !function.is_operator(),
                     kind => matches!(
                         kind,
-                        ExprKind::Coalesce(_) | ExprKind::NullIf { .. } | ExprKind::Greatest(_) | ExprKind::Least(_)
+                        ExprKind::Coalesce(_)
+                            | ExprKind::NullIf { .. }
+                            | ExprKind::Greatest(_)
+                            | ExprKind::Least(_)
                     ),
                 };
                 if is_call { sql } else { format!("({sql})") }
@@ -128,11 +165,19 @@ impl Reader<'_> {
     }
 
     pub(super) fn domains(&self) -> impl Iterator<Item = &Domain> {
-        self.catalog.types().filter_map(|ty| if let UserType::Domain(domain) = ty { Some(&**domain) } else { None })
+        self.catalog.types().filter_map(|ty| {
+            if let UserType::Domain(domain) = ty {
+                Some(&**domain)
+            } else {
+                None
+            }
+        })
     }
 
     pub(super) fn domain_check(&self, oid: Oid) -> Option<&DomainCheck> {
-        self.domains().flat_map(|domain| &domain.checks).find(|check| check.oid == oid)
+        self.domains()
+            .flat_map(|domain| &domain.checks)
+            .find(|check| check.oid == oid)
     }
 
     /// The definition of a constraint on a table or on a domain.
@@ -142,7 +187,10 @@ impl Reader<'_> {
         }
         let check = self.domain_check(oid)?;
         let condition = self.deparse_for_domain(&check.condition.bound, brackets);
-        Some(format!("CHECK ({condition}){}", if check.validated { "" } else { " NOT VALID" }))
+        Some(format!(
+            "CHECK ({condition}){}",
+            if check.validated { "" } else { " NOT VALID" }
+        ))
     }
 
     fn table_constraint(&self, constraint: &Constraint, brackets: Brackets) -> Option<String> {
@@ -152,19 +200,24 @@ impl Reader<'_> {
             ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => {
                 let index = table.index(*index)?;
                 let keys: Vec<_> = index.keys.iter().filter_map(IndexKey::position).collect();
-                text.add(if matches!(constraint.kind, ConstraintKind::Unique { .. }) {
-                    "UNIQUE"
-                } else {
-                    "PRIMARY KEY"
-                })
+                text.add(
+                    if matches!(constraint.kind, ConstraintKind::Unique { .. }) {
+                        "UNIQUE"
+                    } else {
+                        "PRIMARY KEY"
+                    },
+                )
                 .add_if(index.nulls_not_distinct, " NULLS NOT DISTINCT")
                 .add_list(" ", &column_names(table, &keys))
                 .add_list(" INCLUDE ", &column_names(table, &index.include))
             }
             ConstraintKind::ForeignKey(key) => text.add(self.foreign_key(table, key)?),
-            ConstraintKind::Check(check) => text.add_list("CHECK ", &self.deparse(&check.bound, table, brackets)),
+            ConstraintKind::Check(check) => {
+                text.add_list("CHECK ", &self.deparse(&check.bound, table, brackets))
+            }
         };
-        text.add_deferral(constraint.deferral).add_if(!constraint.validated, " NOT VALID");
+        text.add_deferral(constraint.deferral)
+            .add_if(!constraint.validated, " NOT VALID");
         Some(text.0)
     }
 
@@ -172,101 +225,178 @@ impl Reader<'_> {
         let mut text = Text::default();
         text.add_list("FOREIGN KEY ", &column_names(table, &key.columns))
             .add(format!(" REFERENCES {}", self.relation_name(key.parent)?))
-            .add_list("", &column_names(self.catalog.table(key.parent)?, &key.parent_columns))
+            .add_list(
+                "",
+                &column_names(self.catalog.table(key.parent)?, &key.parent_columns),
+            )
             .add_if(key.match_full, " MATCH FULL")
-            .add_if(key.on_update != ReferentialAction::NoAction, format!(" ON UPDATE {}", action_name(key.on_update)))
-            .add_if(key.on_delete != ReferentialAction::NoAction, format!(" ON DELETE {}", action_name(key.on_delete)))
+            .add_if(
+                key.on_update != ReferentialAction::NoAction,
+                format!(" ON UPDATE {}", action_name(key.on_update)),
+            )
+            .add_if(
+                key.on_delete != ReferentialAction::NoAction,
+                format!(" ON DELETE {}", action_name(key.on_delete)),
+            )
             .add_list(" ", &column_names(table, &key.on_delete_columns));
         Some(text.0)
     }
 
-    pub(super) fn trigger_definition(&self, trigger: &Trigger, brackets: Brackets) -> Option<String> {
-        let columns = self.catalog.table(trigger.table).map(|table| column_names(table, &trigger.columns));
+    pub(super) fn trigger_definition(
+        &self,
+        trigger: &Trigger,
+        brackets: Brackets,
+    ) -> Option<String> {
+        let columns = self
+            .catalog
+            .table(trigger.table)
+            .map(|table| column_names(table, &trigger.columns));
         let events = event_names(trigger.events).map(|event| match &columns {
-            Some(columns) if event == "UPDATE" && !columns.is_empty() => format!("UPDATE OF {columns}"),
+            Some(columns) if event == "UPDATE" && !columns.is_empty() => {
+                format!("UPDATE OF {columns}")
+            }
             _ => event.to_owned(),
         });
         let mut text = Text::default();
-        text.add(if trigger.deferral.is_some() { "CREATE CONSTRAINT TRIGGER " } else { "CREATE TRIGGER " })
-            .add(format!("{} {} ", quote_identifier(&trigger.name), timing_name(trigger.timing)))
-            .add(events.collect::<Vec<_>>().join(" OR "))
-            .add(format!(" ON {}", self.table_name(trigger.table, brackets)?))
-            .add(match trigger.deferral {
-                None => "",
-                Some(Deferral::NotDeferrable) => " NOT DEFERRABLE INITIALLY IMMEDIATE",
-                Some(Deferral::InitiallyImmediate) => " DEFERRABLE INITIALLY IMMEDIATE",
-                Some(Deferral::InitiallyDeferred) => " DEFERRABLE INITIALLY DEFERRED",
-            })
-            .add_if(trigger.old_table.is_some() || trigger.new_table.is_some(), " REFERENCING");
+        text.add(if trigger.deferral.is_some() {
+            "CREATE CONSTRAINT TRIGGER "
+        } else {
+            "CREATE TRIGGER "
+        })
+        .add(format!(
+            "{} {} ",
+            quote_identifier(&trigger.name),
+            timing_name(trigger.timing)
+        ))
+        .add(events.collect::<Vec<_>>().join(" OR "))
+        .add(format!(" ON {}", self.table_name(trigger.table, brackets)?))
+        .add(match trigger.deferral {
+            None => "",
+            Some(Deferral::NotDeferrable) => " NOT DEFERRABLE INITIALLY IMMEDIATE",
+            Some(Deferral::InitiallyImmediate) => " DEFERRABLE INITIALLY IMMEDIATE",
+            Some(Deferral::InitiallyDeferred) => " DEFERRABLE INITIALLY DEFERRED",
+        })
+        .add_if(
+            trigger.old_table.is_some() || trigger.new_table.is_some(),
+            " REFERENCING",
+        );
         for (which, name) in [("OLD", &trigger.old_table), ("NEW", &trigger.new_table)] {
-            text.add(
-                name.as_ref().map_or_else(String::new, |name| format!(" {which} TABLE AS {}", quote_identifier(name))),
-            );
+            text.add(name.as_ref().map_or_else(String::new, |name| {
+                format!(" {which} TABLE AS {}", quote_identifier(name))
+            }));
         }
-        text.add(if trigger.for_each_row { " FOR EACH ROW" } else { " FOR EACH STATEMENT" })
-            .add_list(" WHEN ", &self.trigger_condition(trigger, brackets).unwrap_or_default())
-            .add(format!(" {}", self.trigger_action(trigger)?));
+        text.add(if trigger.for_each_row {
+            " FOR EACH ROW"
+        } else {
+            " FOR EACH STATEMENT"
+        })
+        .add_list(
+            " WHEN ",
+            &self
+                .trigger_condition(trigger, brackets)
+                .unwrap_or_default(),
+        )
+        .add(format!(" {}", self.trigger_action(trigger)?));
         Some(text.0)
     }
 
-    pub(super) fn trigger_condition(&self, trigger: &Trigger, brackets: Brackets) -> Option<String> {
+    pub(super) fn trigger_condition(
+        &self,
+        trigger: &Trigger,
+        brackets: Brackets,
+    ) -> Option<String> {
         let row_type = siding_query::row_type(&self.catalog, trigger.table)?;
         Some(self.deparse_condition(trigger.condition.as_ref()?, &row_type, brackets))
     }
 
     pub(super) fn trigger_action(&self, trigger: &Trigger) -> Option<String> {
-        let arguments = commas(trigger.arguments.iter().map(|argument| format!("'{}'", argument.replace('\'', "''"))));
-        Some(format!("EXECUTE FUNCTION {}({arguments})", self.routine_name(&self.routine(trigger.function)?)))
+        let arguments = commas(
+            trigger
+                .arguments
+                .iter()
+                .map(|argument| format!("'{}'", argument.replace('\'', "''"))),
+        );
+        Some(format!(
+            "EXECUTE FUNCTION {}({arguments})",
+            self.routine_name(&self.routine(trigger.function)?)
+        ))
     }
 
     /// A function's parameters as they are written between its brackets.
     pub(super) fn function_arguments(&self, routine: &Routine, with_defaults: bool) -> String {
-        commas(routine.parameters.iter().filter(|parameter| parameter.mode != ParameterMode::Table).map(|parameter| {
-            let mode = match parameter.mode {
-                ParameterMode::In if routine.is_procedure => "IN ",
-                ParameterMode::In | ParameterMode::Table => "",
-                ParameterMode::Out => "OUT ",
-                ParameterMode::InOut => "INOUT ",
-                ParameterMode::Variadic => "VARIADIC ",
-            };
-            let default = self.parameter_default(parameter).filter(|_| with_defaults);
-            let default = default.map_or_else(String::new, |default| format!(" DEFAULT {default}"));
-            format!("{mode}{}{default}", self.parameter(parameter))
-        }))
+        commas(
+            routine
+                .parameters
+                .iter()
+                .filter(|parameter| parameter.mode != ParameterMode::Table)
+                .map(|parameter| {
+                    let mode = match parameter.mode {
+                        ParameterMode::In if routine.is_procedure => "IN ",
+                        ParameterMode::In | ParameterMode::Table => "",
+                        ParameterMode::Out => "OUT ",
+                        ParameterMode::InOut => "INOUT ",
+                        ParameterMode::Variadic => "VARIADIC ",
+                    };
+                    let default = self.parameter_default(parameter).filter(|_| with_defaults);
+                    let default =
+                        default.map_or_else(String::new, |default| format!(" DEFAULT {default}"));
+                    format!("{mode}{}{default}", self.parameter(parameter))
+                }),
+        )
     }
 
     pub(super) fn parameter_default(&self, parameter: &Parameter) -> Option<String> {
-        Some(self.deparse_default(parameter.default.as_ref()?, &parameter.data_type, Brackets::All))
+        Some(self.deparse_default(
+            parameter.default.as_ref()?,
+            &parameter.data_type,
+            Brackets::All,
+        ))
     }
 
     fn parameter(&self, parameter: &Parameter) -> String {
-        let name = parameter.name.as_ref().map_or_else(String::new, |name| quote_identifier(name) + " ");
+        let name = parameter
+            .name
+            .as_ref()
+            .map_or_else(String::new, |name| quote_identifier(name) + " ");
         name + &self.plain_type_name(&parameter.data_type)
     }
 
     /// What follows RETURNS. A procedure has no such clause.
     pub(super) fn function_result(&self, routine: &Routine) -> Option<String> {
-        let columns = routine.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
+        let columns = routine
+            .parameters
+            .iter()
+            .filter(|parameter| parameter.mode == ParameterMode::Table);
         match commas(columns.map(|column| self.parameter(column))) {
             _ if routine.is_procedure => None,
             columns if !columns.is_empty() => Some(format!("TABLE({columns})")),
-            _ if routine.returns_set => Some(format!("SETOF {}", self.plain_type_name(&routine.returns))),
+            _ if routine.returns_set => {
+                Some(format!("SETOF {}", self.plain_type_name(&routine.returns)))
+            }
             _ => Some(self.plain_type_name(&routine.returns)),
         }
     }
 
     pub(super) fn function_definition(&self, function: &ListedRoutine) -> String {
         let routine = &*function.routine;
-        let word = if routine.is_procedure { "procedure" } else { "function" };
+        let word = if routine.is_procedure {
+            "procedure"
+        } else {
+            "function"
+        };
         let name = self.qualified(function.schema, function.name);
         let unusual = |word: &str, number: Option<f32>, usual| {
-            number.filter(|number| *number != usual).map_or_else(String::new, |number| format!(" {word} {number}"))
+            number
+                .filter(|number| *number != usual)
+                .map_or_else(String::new, |number| format!(" {word} {number}"))
         };
         let (mut properties, advice) = (Text::default(), &routine.advice);
         properties
             .add_if(routine.volatility == Volatility::Immutable, " IMMUTABLE")
             .add_if(routine.volatility == Volatility::Stable, " STABLE")
-            .add(advice.parallel.as_ref().map_or_else(String::new, |word| format!(" PARALLEL {}", word.to_uppercase())))
+            .add(advice.parallel.as_ref().map_or_else(String::new, |word| {
+                format!(" PARALLEL {}", word.to_uppercase())
+            }))
             .add_if(routine.strict, " STRICT")
             .add_if(routine.security_definer, " SECURITY DEFINER")
             .add_if(advice.leakproof, " LEAKPROOF")
@@ -278,19 +408,36 @@ impl Reader<'_> {
             word.to_uppercase(),
             self.function_arguments(routine, true)
         ))
-        .add(self.function_result(routine).map_or_else(String::new, |result| format!(" RETURNS {result}\n")))
+        .add(
+            self.function_result(routine)
+                .map_or_else(String::new, |result| format!(" RETURNS {result}\n")),
+        )
         .add(format!(" LANGUAGE {}\n", routine.language))
         .add_if(!properties.0.is_empty(), properties.0 + "\n");
         for (name, value) in &routine.settings {
-            let items = if name == "search_path" { value.split(',').collect() } else { vec![value.as_str()] };
-            let items = items.into_iter().map(|item| quote_literal(item.trim().trim_matches('"')));
-            text.add(format!(" SET {} TO {}\n", quote_identifier(name), commas(items)));
+            let items = if name == "search_path" {
+                value.split(',').collect()
+            } else {
+                vec![value.as_str()]
+            };
+            let items = items
+                .into_iter()
+                .map(|item| quote_literal(item.trim().trim_matches('"')));
+            text.add(format!(
+                " SET {} TO {}\n",
+                quote_identifier(name),
+                commas(items)
+            ));
         }
         let mut tag = format!("${word}");
         while routine.body.contains(&tag) {
             tag.push('x');
         }
-        text.add(self.bound_body(routine).unwrap_or_else(|| format!("AS {tag}${}{tag}$", routine.body))).add("\n");
+        text.add(
+            self.bound_body(routine)
+                .unwrap_or_else(|| format!("AS {tag}${}{tag}$", routine.body)),
+        )
+        .add("\n");
         text.0
     }
 }
@@ -298,13 +445,30 @@ impl Reader<'_> {
 /// What follows a key of an index. Only what differs from the default is said.
 fn key_options(key: &IndexKey) -> String {
     let mut text = Text::default();
-    text.add(key.collation.as_ref().map_or_else(String::new, |name| format!(" COLLATE {}", quote_identifier(name))))
-        .add(key.operator_class.as_ref().map_or_else(String::new, |name| format!(" {}", quote_identifier(name))))
-        .add_if(key.descending, " DESC")
-        .add_if(key.nulls_first != key.descending, if key.nulls_first { " NULLS FIRST" } else { " NULLS LAST" });
+    text.add(key.collation.as_ref().map_or_else(String::new, |name| {
+        format!(" COLLATE {}", quote_identifier(name))
+    }))
+    .add(
+        key.operator_class
+            .as_ref()
+            .map_or_else(String::new, |name| format!(" {}", quote_identifier(name))),
+    )
+    .add_if(key.descending, " DESC")
+    .add_if(
+        key.nulls_first != key.descending,
+        if key.nulls_first {
+            " NULLS FIRST"
+        } else {
+            " NULLS LAST"
+        },
+    );
     text.0
 }
 
 fn option_value(value: &str) -> String {
-    if quote_identifier(value) == value { value.to_owned() } else { quote_literal(value) }
+    if quote_identifier(value) == value {
+        value.to_owned()
+    } else {
+        quote_literal(value)
+    }
 }

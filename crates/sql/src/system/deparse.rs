@@ -7,7 +7,9 @@ use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
 use siding_tables::catalog::Column;
-use siding_values::{Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid};
+use siding_values::{
+    Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid,
+};
 
 use super::Reader;
 
@@ -20,35 +22,67 @@ struct Deparser<'a> {
 impl Reader<'_> {
     /// An expression over a table's columns.
     pub(super) fn deparse(&self, expr: &Expr, table: &Table, brackets: Brackets) -> String {
-        Deparser { reader: self, columns: &columns_of(table) }.outermost(expr).to_sql(brackets)
+        Deparser {
+            reader: self,
+            columns: &columns_of(table),
+        }
+        .outermost(expr)
+        .to_sql(brackets)
     }
 
     /// The key of an index, which nothing casts but what the user wrote.
     pub(super) fn deparse_key(&self, expr: &Expr, table: &Table, brackets: Brackets) -> String {
-        Deparser { reader: self, columns: &columns_of(table) }.expression(expr).to_sql(brackets)
+        Deparser {
+            reader: self,
+            columns: &columns_of(table),
+        }
+        .expression(expr)
+        .to_sql(brackets)
     }
 
     /// A domain's check or default.
     pub(super) fn deparse_for_domain(&self, expr: &Expr, brackets: Brackets) -> String {
         // VALUE is no keyword, so it is printed as a name that no one can write, and then put right.
         let columns = [ast::Expr::column("\0")];
-        Deparser { reader: self, columns: &columns }.outermost(expr).to_sql(brackets).replace("\"\0\"", "VALUE")
+        Deparser {
+            reader: self,
+            columns: &columns,
+        }
+        .outermost(expr)
+        .to_sql(brackets)
+        .replace("\"\0\"", "VALUE")
     }
 
     /// Binds a default, which is stored as SQL alone, for a column or parameter of this type.
     pub(super) fn bind_default(&self, sql: &str, ty: &Type) -> Option<Expr> {
-        let bound =
-            siding_query::bind_expression(self.runner, &parse_expression(sql).ok()?, "", &[], "DEFAULT").ok()?;
+        let bound = siding_query::bind_expression(
+            self.runner,
+            &parse_expression(sql).ok()?,
+            "",
+            &[],
+            "DEFAULT",
+        )
+        .ok()?;
         if bound.ty.is_unknown() && !ty.is_polymorphic() {
-            return bound.assign_to("", &ty.base().without_typmod(), self.runner).ok();
+            return bound
+                .assign_to("", &ty.base().without_typmod(), self.runner)
+                .ok();
         }
         Some(bound)
     }
 
     /// A default as PostgreSQL shows it, or as it was written if what it names is gone.
     pub(super) fn deparse_default(&self, sql: &str, ty: &Type, brackets: Brackets) -> String {
-        let deparse = |bound| Deparser { reader: self, columns: &[] }.expression(&bound).to_sql(brackets);
-        self.bind_default(sql, ty).map_or_else(|| sql.to_owned(), deparse)
+        let deparse = |bound| {
+            Deparser {
+                reader: self,
+                columns: &[],
+            }
+            .expression(&bound)
+            .to_sql(brackets)
+        };
+        self.bind_default(sql, ty)
+            .map_or_else(|| sql.to_owned(), deparse)
     }
 
     /// A column's default, or the expression that generates it.
@@ -58,25 +92,45 @@ impl Reader<'_> {
                 let table = self.catalog.table(column.table)?;
                 Some(self.deparse(&self.runner.as_declared(table, generated), table, brackets))
             }
-            None => Some(self.deparse_default(column.default.as_ref()?, &column.data_type, brackets)),
+            None => {
+                Some(self.deparse_default(column.default.as_ref()?, &column.data_type, brackets))
+            }
         }
     }
 
     /// The WHEN condition of a trigger on a relation whose rows have this type.
-    pub(super) fn deparse_condition(&self, sql: &str, row_type: &Type, brackets: Brackets) -> String {
+    pub(super) fn deparse_condition(
+        &self,
+        sql: &str,
+        row_type: &Type,
+        brackets: Brackets,
+    ) -> String {
         let fields = ["old", "new"].map(|name| Field::new(name, row_type.clone()));
-        let Ok(mut written) = parse_expression(sql) else { return sql.to_owned() };
-        siding_syntax::visit::Visitor::expression(&mut FieldsOfRows, &mut written);
-        let Ok(bound) = siding_query::bind_expression(self.runner, &written, "", &fields, "WHEN") else {
+        let Ok(mut written) = parse_expression(sql) else {
             return sql.to_owned();
         };
-        let columns = ["old", "new"].map(|name| ast::Expr::Star(vec![name.into()], Position::default()));
-        Deparser { reader: self, columns: &columns }.outermost(&bound).to_sql(brackets)
+        siding_syntax::visit::Visitor::expression(&mut FieldsOfRows, &mut written);
+        let Ok(bound) = siding_query::bind_expression(self.runner, &written, "", &fields, "WHEN")
+        else {
+            return sql.to_owned();
+        };
+        let columns =
+            ["old", "new"].map(|name| ast::Expr::Star(vec![name.into()], Position::default()));
+        Deparser {
+            reader: self,
+            columns: &columns,
+        }
+        .outermost(&bound)
+        .to_sql(brackets)
     }
 }
 
 fn columns_of(table: &Table) -> Vec<ast::Expr> {
-    table.columns.iter().map(|column| ast::Expr::column(&column.name)).collect()
+    table
+        .columns
+        .iter()
+        .map(|column| ast::Expr::column(&column.name))
+        .collect()
 }
 
 /// Rewrites `new.a` as `(new).a` and `new.*` as `new`, so that a trigger's rows can be bound as two columns.
@@ -86,7 +140,10 @@ impl siding_syntax::visit::Visitor for FieldsOfRows {
     fn expression(&mut self, expr: &mut ast::Expr) {
         match expr {
             ast::Expr::Column(parts, _) if let [row, field] = &parts[..] => {
-                *expr = ast::Expr::Field { operand: Box::new(ast::Expr::column(row)), field: field.clone() };
+                *expr = ast::Expr::Field {
+                    operand: Box::new(ast::Expr::column(row)),
+                    field: field.clone(),
+                };
             }
             ast::Expr::Star(parts, _) if let [row] = &parts[..] => *expr = ast::Expr::column(row),
             _ => siding_syntax::visit::walk_expression(self, expr),
@@ -98,7 +155,11 @@ impl Deparser<'_> {
     /// The cast that makes an expression fit its place goes without saying.
     fn outermost(&self, expr: &Expr) -> ast::Expr {
         match &expr.kind {
-            ExprKind::Cast { operand, explicit: false } | ExprKind::Relabel(operand) => self.outermost(operand),
+            ExprKind::Cast {
+                operand,
+                explicit: false,
+            }
+            | ExprKind::Relabel(operand) => self.outermost(operand),
             _ => self.expression(expr),
         }
     }
@@ -116,13 +177,23 @@ impl Deparser<'_> {
         match &expr.kind {
             ExprKind::Constant(constant) => self.constant(&constant.0, &expr.ty),
             ExprKind::Column(index) if *index < self.columns.len() => self.columns[*index].clone(),
-            ExprKind::Call { function, arguments } => self.call(function, arguments),
-            ExprKind::Compare { comparison, left, right } => self.operator(comparison.symbol(), left, right),
+            ExprKind::Call {
+                function,
+                arguments,
+            } => self.call(function, arguments),
+            ExprKind::Compare {
+                comparison,
+                left,
+                right,
+            } => self.operator(comparison.symbol(), left, right),
             ExprKind::Cast { operand, .. }
                 if operand.ty.is(&expr.ty)
                     && let ast::Expr::Current(keyword, None) = self.expression(operand) =>
             {
-                ast::Expr::Current(keyword, Some(expr.ty.typmod()).filter(|precision| *precision >= 0))
+                ast::Expr::Current(
+                    keyword,
+                    Some(expr.ty.typmod()).filter(|precision| *precision >= 0),
+                )
             }
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
                 self.cast(self.expression(operand), &expr.ty)
@@ -140,28 +211,60 @@ impl Deparser<'_> {
                     Test::True | Test::NotTrue => IsTest::True,
                     Test::False | Test::NotFalse => IsTest::False,
                 };
-                ast::Expr::Is { operand: self.boxed(operand), test, negated }
+                ast::Expr::Is {
+                    operand: self.boxed(operand),
+                    test,
+                    negated,
+                }
             }
-            ExprKind::Distinct { left, right } => {
-                ast::Expr::Distinct { left: self.boxed(left), right: self.boxed(right), negated: false, position }
-            }
+            ExprKind::Distinct { left, right } => ast::Expr::Distinct {
+                left: self.boxed(left),
+                right: self.boxed(right),
+                negated: false,
+                position,
+            },
             ExprKind::InList { operand, list } => self.in_list(operand, list, false),
-            ExprKind::Quantified { all, operand, array, test } => self.quantified(*all, operand, array, test),
-            ExprKind::Case { branches, otherwise } => {
-                self.case(None, branches.iter().map(|(condition, result)| (condition, result)), otherwise)
-            }
-            ExprKind::Switch { operand, branches, otherwise } => {
-                self.case(Some(operand), branches.iter().map(|(value, _, result)| (value, result)), otherwise)
-            }
+            ExprKind::Quantified {
+                all,
+                operand,
+                array,
+                test,
+            } => self.quantified(*all, operand, array, test),
+            ExprKind::Case {
+                branches,
+                otherwise,
+            } => self.case(
+                None,
+                branches
+                    .iter()
+                    .map(|(condition, result)| (condition, result)),
+                otherwise,
+            ),
+            ExprKind::Switch {
+                operand,
+                branches,
+                otherwise,
+            } => self.case(
+                Some(operand),
+                branches.iter().map(|(value, _, result)| (value, result)),
+                otherwise,
+            ),
             ExprKind::Coalesce(operands) => ast::Expr::Coalesce(self.list(operands)),
-            ExprKind::NullIf { left, right } => ast::Expr::NullIf(self.boxed(left), self.boxed(right)),
+            ExprKind::NullIf { left, right } => {
+                ast::Expr::NullIf(self.boxed(left), self.boxed(right))
+            }
             ExprKind::Greatest(operands) => ast::Expr::Greatest(self.list(operands)),
             ExprKind::Least(operands) => ast::Expr::Least(self.list(operands)),
-            ExprKind::Array(items) if items.is_empty() => self.cast(ast::Expr::Array(vec![], position), &expr.ty),
+            ExprKind::Array(items) if items.is_empty() => {
+                self.cast(ast::Expr::Array(vec![], position), &expr.ty)
+            }
             ExprKind::Array(items) => ast::Expr::Array(self.list(items), position),
             ExprKind::Row(items) => ast::Expr::Row(self.list(items)),
             ExprKind::Field { record, index } => self.field(record, *index),
-            ExprKind::Subscript { container, subscripts } => self.subscript(container, subscripts),
+            ExprKind::Subscript {
+                container,
+                subscripts,
+            } => self.subscript(container, subscripts),
             // The other kinds exist only within a running query, and the binder refuses them in a schema.
             _ => ast::Expr::column("?"),
         }
@@ -177,24 +280,35 @@ impl Deparser<'_> {
         let literal = match (text, ty.oid()) {
             (None, _) => Literal::Null,
             (Some(_), oid::BOOL) => return ast::Expr::literal(Literal::Boolean(value.is_true())),
-            (Some(text), oid::INT4) if !text.starts_with('-') => return ast::Expr::literal(Literal::Number(text)),
-            (Some(text), oid::NUMERIC) if text.contains('.') && !text.starts_with('-') && ty.typmod() < 0 => {
+            (Some(text), oid::INT4) if !text.starts_with('-') => {
+                return ast::Expr::literal(Literal::Number(text));
+            }
+            (Some(text), oid::NUMERIC)
+                if text.contains('.') && !text.starts_with('-') && ty.typmod() < 0 =>
+            {
                 return ast::Expr::literal(Literal::Number(text));
             }
             (Some(text), _) => Literal::String(text),
         };
-        if ty.is_unknown() { ast::Expr::literal(literal) } else { self.cast(ast::Expr::literal(literal), ty) }
+        if ty.is_unknown() {
+            ast::Expr::literal(literal)
+        } else {
+            self.cast(ast::Expr::literal(literal), ty)
+        }
     }
 
     fn operator(&self, symbol: &str, left: &Expr, right: &Expr) -> ast::Expr {
         let is_shift = matches!(symbol, "<<" | ">>");
-        let operand = |own, other| self.expression(if is_shift { own } else { unwidened(own, other) });
+        let operand =
+            |own, other| self.expression(if is_shift { own } else { unwidened(own, other) });
         ast::Expr::binary(operand(left, right), symbol, operand(right, left))
     }
 
     fn call(&self, function: &Function, arguments: &[Expr]) -> ast::Expr {
         match arguments {
-            [left, right] if function.is_operator() => return self.operator(&function.name, left, right),
+            [left, right] if function.is_operator() => {
+                return self.operator(&function.name, left, right);
+            }
             [operand] if function.is_operator() => {
                 return ast::Expr::Operator {
                     operator: Name::bare(&function.name),
@@ -209,7 +323,11 @@ impl Deparser<'_> {
             }
             _ => {}
         }
-        let own = self.reader.catalog.function(function.oid).and_then(|_| self.reader.routine(function.oid));
+        let own = self
+            .reader
+            .catalog
+            .function(function.oid)
+            .and_then(|_| self.reader.routine(function.oid));
         let name = match &own {
             Some(routine) => self.reader.routine_name(routine),
             None if function.schema == "pg_catalog" => self.reader.built_in_name(&function.name),
@@ -217,25 +335,43 @@ impl Deparser<'_> {
         };
         // The binder fills in defaults, and packs variadic arguments into an array.
         let required = arguments.len().saturating_sub(function.defaults.len());
-        let is_default =
-            |index: usize| index >= required && function.defaults.get(index - required) == arguments.get(index);
-        let given = (0..arguments.len()).rfind(|index| !is_default(*index)).map_or(0, |last| last + 1);
+        let is_default = |index: usize| {
+            index >= required && function.defaults.get(index - required) == arguments.get(index)
+        };
+        let given = (0..arguments.len())
+            .rfind(|index| !is_default(*index))
+            .map_or(0, |last| last + 1);
         let is_variadic = function.variadic || own.is_some_and(|own| own.is_variadic());
-        let variadic = is_variadic && given == arguments.len() && function.arguments.last().is_some_and(Type::is_array);
+        let variadic = is_variadic
+            && given == arguments.len()
+            && function.arguments.last().is_some_and(Type::is_array);
         // Whether a call was written as one is not kept, so these are printed as they are usually written.
-        let special_syntax = matches!(function.name.as_str(), "extract" | "timezone" | "btrim" | "position");
+        let special_syntax = matches!(
+            function.name.as_str(),
+            "extract" | "timezone" | "btrim" | "position"
+        );
         let mut arguments = self.list(&arguments[..given]);
         if function.name == "extract"
             && let Some(ast::Expr::Cast { operand, .. }) = arguments.first()
         {
             arguments[0] = (**operand).clone();
         }
-        ast::Expr::Call(Box::new(ast::Call { name, arguments, variadic, special_syntax, ..ast::Call::default() }))
+        ast::Expr::Call(Box::new(ast::Call {
+            name,
+            arguments,
+            variadic,
+            special_syntax,
+            ..ast::Call::default()
+        }))
     }
 
     /// PostgreSQL turns a list into an array, of `varchar` if that is what the operand is.
     fn in_list(&self, operand: &Expr, list: &[Expr], negated: bool) -> ast::Expr {
-        let (symbol, quantifier) = if negated { ("<>", Quantifier::All) } else { ("=", Quantifier::Any) };
+        let (symbol, quantifier) = if negated {
+            ("<>", Quantifier::All)
+        } else {
+            ("=", Quantifier::Any)
+        };
         if let [only] = list {
             return self.operator(symbol, operand, only);
         }
@@ -243,12 +379,22 @@ impl Deparser<'_> {
         let array = |items| ast::Expr::Array(items, Position::default());
         let (left, array) = match texts {
             Some(texts) if operand.peel().ty.is(&Type::VARCHAR) => {
-                let items = texts.into_iter().map(|text| self.constant(text, &Type::VARCHAR)).collect();
-                (self.cast(self.expression(operand.peel()), &Type::TEXT), self.cast(array(items), &Type::TEXT_ARRAY))
+                let items = texts
+                    .into_iter()
+                    .map(|text| self.constant(text, &Type::VARCHAR))
+                    .collect();
+                (
+                    self.cast(self.expression(operand.peel()), &Type::TEXT),
+                    self.cast(array(items), &Type::TEXT_ARRAY),
+                )
             }
-            _ => {
-                (self.expression(list.first().map_or(operand, |item| unwidened(operand, item))), array(self.list(list)))
-            }
+            _ => (
+                self.expression(
+                    list.first()
+                        .map_or(operand, |item| unwidened(operand, item)),
+                ),
+                array(self.list(list)),
+            ),
         };
         ast::Expr::QuantifiedArray {
             left: Box::new(left),
@@ -264,9 +410,18 @@ impl Deparser<'_> {
             ExprKind::Call { function, .. } => &function.name,
             _ => Comparison::Equal.symbol(),
         };
-        let quantifier = if all { Quantifier::All } else { Quantifier::Any };
+        let quantifier = if all {
+            Quantifier::All
+        } else {
+            Quantifier::Any
+        };
         let (left, array) = (self.boxed(operand), self.boxed(array));
-        ast::Expr::QuantifiedArray { left, operator: Name::bare(symbol), quantifier, array }
+        ast::Expr::QuantifiedArray {
+            left,
+            operator: Name::bare(symbol),
+            quantifier,
+            array,
+        }
     }
 
     fn case<'e>(
@@ -277,19 +432,28 @@ impl Deparser<'_> {
     ) -> ast::Expr {
         ast::Expr::Case {
             operand: operand.map(|operand| self.boxed(operand)),
-            branches: branches.map(|(test, result)| (self.expression(test), self.expression(result))).collect(),
+            branches: branches
+                .map(|(test, result)| (self.expression(test), self.expression(result)))
+                .collect(),
             otherwise: Some(self.boxed(otherwise)),
         }
     }
 
     fn field(&self, record: &Expr, index: usize) -> ast::Expr {
-        let field = record.ty.fields().and_then(|fields| fields.get(index)).map(|field| field.name.clone());
+        let field = record
+            .ty
+            .fields()
+            .and_then(|fields| fields.get(index))
+            .map(|field| field.name.clone());
         match (self.expression(record), field.unwrap_or_default()) {
             (ast::Expr::Star(mut parts, position), field) => {
                 parts.push(field);
                 ast::Expr::Column(parts, position)
             }
-            (record, field) => ast::Expr::Field { operand: Box::new(record), field },
+            (record, field) => ast::Expr::Field {
+                operand: Box::new(record),
+                field,
+            },
         }
     }
 
@@ -297,9 +461,15 @@ impl Deparser<'_> {
         let bound = |bound: &Option<Expr>| bound.as_ref().map(|bound| self.outermost(bound));
         let subscripts = subscripts.iter().map(|subscript| match subscript {
             Subscript::Index(index) => ast::Subscript::Index(self.outermost(index)),
-            Subscript::Slice(lower, upper) => ast::Subscript::Slice { lower: bound(lower), upper: bound(upper) },
+            Subscript::Slice(lower, upper) => ast::Subscript::Slice {
+                lower: bound(lower),
+                upper: bound(upper),
+            },
         });
-        ast::Expr::Subscript { operand: self.boxed(container), subscripts: subscripts.collect() }
+        ast::Expr::Subscript {
+            operand: self.boxed(container),
+            subscripts: subscripts.collect(),
+        }
     }
 }
 
@@ -318,7 +488,17 @@ fn unwidened<'e>(expr: &'e Expr, other: &Expr) -> &'e Expr {
 /// The keyword that a function stands for, if it is one of those that SQL writes without brackets.
 fn current(function: &str) -> Option<ast::Expr> {
     use ast::Current::*;
-    let keywords = [Date, Time, Timestamp, LocalTime, LocalTimestamp, CurrentUser, SessionUser];
-    let keyword = keywords.into_iter().find(|keyword| keyword.keyword() == function)?;
+    let keywords = [
+        Date,
+        Time,
+        Timestamp,
+        LocalTime,
+        LocalTimestamp,
+        CurrentUser,
+        SessionUser,
+    ];
+    let keyword = keywords
+        .into_iter()
+        .find(|keyword| keyword.keyword() == function)?;
     Some(ast::Expr::Current(keyword, None))
 }

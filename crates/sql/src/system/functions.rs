@@ -47,30 +47,59 @@ fn reader<'a>(call: &Call<'a>) -> Result<Reader<'a>> {
 
 /// Declares a function whose result depends on the catalog, once for each of its signatures.
 fn stable(library: &mut Library, signatures: &[&str], body: fn(&Call) -> Result<Value>) {
-    signatures.iter().for_each(|signature| _ = Declaration::stable(library.scalar(signature, body)));
+    signatures
+        .iter()
+        .for_each(|signature| _ = Declaration::stable(library.scalar(signature, body)));
 }
 
 /// The style that a function's last argument asks for, if it has one for that.
 fn brackets(call: &Call) -> Brackets {
-    if call.values.last().is_some_and(Value::is_true) { Brackets::Needed } else { Brackets::All }
+    if call.values.last().is_some_and(Value::is_true) {
+        Brackets::Needed
+    } else {
+        Brackets::All
+    }
 }
 
 fn names(library: &mut Library) {
-    library.scalar("format_type(oid, int4) -> text", format_type).stable().accepts_null();
-    let lookups = ["regclass", "regcollation", "regnamespace", "regproc", "regprocedure", "regrole", "regtype"];
+    library
+        .scalar("format_type(oid, int4) -> text", format_type)
+        .stable()
+        .accepts_null();
+    let lookups = [
+        "regclass",
+        "regcollation",
+        "regnamespace",
+        "regproc",
+        "regprocedure",
+        "regrole",
+        "regtype",
+    ];
     for ty in lookups {
-        library.scalar(&format!("to_{ty}(text) -> {ty}"), to_object).stable();
+        library
+            .scalar(&format!("to_{ty}(text) -> {ty}"), to_object)
+            .stable();
     }
     stable(library, &["pg_table_is_visible(oid) -> bool"], |call| {
-        Ok(reader(call)?.relation_name(call.oid(0)).map(|name| name.schema.is_none()).into())
+        Ok(reader(call)?
+            .relation_name(call.oid(0))
+            .map(|name| name.schema.is_none())
+            .into())
     });
     stable(library, &["pg_type_is_visible(oid) -> bool"], |call| {
         let reader = reader(call)?;
-        Ok(reader.runner.type_by_oid(call.oid(0)).map(|ty| reader.is_type_visible(&ty)).into())
+        Ok(reader
+            .runner
+            .type_by_oid(call.oid(0))
+            .map(|ty| reader.is_type_visible(&ty))
+            .into())
     });
     stable(library, &["pg_function_is_visible(oid) -> bool"], |call| {
         let reader = reader(call)?;
-        Ok(reader.routine(call.oid(0)).map(|routine| reader.is_routine_visible(&routine)).into())
+        Ok(reader
+            .routine(call.oid(0))
+            .map(|routine| reader.is_routine_visible(&routine))
+            .into())
     });
     // There are none of these but the ones in pg_catalog, which is always searched.
     for kind in "collation conversion opclass operator opfamily statistics_obj ts_config ts_dict ts_parser ts_template"
@@ -79,35 +108,74 @@ fn names(library: &mut Library) {
         library.scalar(&format!("pg_{kind}_is_visible(oid) -> bool"), |_| Ok(true.into())).stable();
     }
     stable(library, &["pg_get_userbyid(oid) -> name"], |call| {
-        Ok(reader(call)?.role_name(call.oid(0)).unwrap_or_else(|| format!("unknown (OID={})", call.oid(0))).into())
+        Ok(reader(call)?
+            .role_name(call.oid(0))
+            .unwrap_or_else(|| format!("unknown (OID={})", call.oid(0)))
+            .into())
     });
     stable(library, &["pg_my_temp_schema() -> oid"], |call| {
-        Ok(reader(call)?.schemas().find(|(_, name)| *name == "pg_temp").map_or(0, |(oid, _)| oid).into())
+        Ok(reader(call)?
+            .schemas()
+            .find(|(_, name)| *name == "pg_temp")
+            .map_or(0, |(oid, _)| oid)
+            .into())
     });
     // No session sees another's temporary objects.
-    stable(library, &["pg_is_other_temp_schema(oid) -> bool"], |_| Ok(false.into()));
+    stable(library, &["pg_is_other_temp_schema(oid) -> bool"], |_| {
+        Ok(false.into())
+    });
     stable(library, &["pg_encoding_to_char(int4) -> name"], |call| {
-        Ok(ENCODINGS.iter().find(|(number, _)| *number == call.int(0)).map_or("", |(_, name)| name).into())
+        Ok(ENCODINGS
+            .iter()
+            .find(|(number, _)| *number == call.int(0))
+            .map_or("", |(_, name)| name)
+            .into())
     });
     stable(library, &["pg_char_to_encoding(name) -> int4"], |call| {
-        let found = ENCODINGS.iter().find(|(_, name)| name.eq_ignore_ascii_case(&call.text(0).replace('-', "")));
+        let found = ENCODINGS
+            .iter()
+            .find(|(_, name)| name.eq_ignore_ascii_case(&call.text(0).replace('-', "")));
         Ok(found.map_or(-1, |(number, _)| *number).into())
     });
     stable(library, &["oidvectortypes(oidvector) -> text"], |call| {
         let reader = reader(call)?;
-        let types = call.array(0).elements().iter().map(|oid| reader.runner.type_by_oid(oid.as_int()? as Oid));
+        let types = call
+            .array(0)
+            .elements()
+            .iter()
+            .map(|oid| reader.runner.type_by_oid(oid.as_int()? as Oid));
         let names = types.map(|ty| ty.map_or("???".to_owned(), |ty| reader.plain_type_name(&ty)));
         Ok(names.collect::<Vec<_>>().join(", ").into())
     });
-    library.set("pg_options_to_table(text[]) -> (option_name text, option_value text)", |call| {
-        call.rows(call.array(0).elements().iter().filter_map(Value::as_str).map(|option| {
-            let (name, value) = option.split_once('=').map_or((option, None), |(name, value)| (name, Some(value)));
-            call.record(vec![name.into(), value.into()])
-        }))
-    });
-    library.set("information_schema._pg_expandarray(anyarray) -> (x anyelement, n int4)", |call| {
-        call.rows(call.array(0).elements().iter().zip(1..).map(|(x, n)| call.record(vec![x.clone(), Value::Int(n)])))
-    });
+    library.set(
+        "pg_options_to_table(text[]) -> (option_name text, option_value text)",
+        |call| {
+            call.rows(
+                call.array(0)
+                    .elements()
+                    .iter()
+                    .filter_map(Value::as_str)
+                    .map(|option| {
+                        let (name, value) = option
+                            .split_once('=')
+                            .map_or((option, None), |(name, value)| (name, Some(value)));
+                        call.record(vec![name.into(), value.into()])
+                    }),
+            )
+        },
+    );
+    library.set(
+        "information_schema._pg_expandarray(anyarray) -> (x anyelement, n int4)",
+        |call| {
+            call.rows(
+                call.array(0)
+                    .elements()
+                    .iter()
+                    .zip(1..)
+                    .map(|(x, n)| call.record(vec![x.clone(), Value::Int(n)])),
+            )
+        },
+    );
 }
 
 /// PostgreSQL's numbers for the encodings that a client may ask for.
@@ -115,7 +183,9 @@ const ENCODINGS: [(i64, &str); 2] = [(0, "SQL_ASCII"), (6, "UTF8")];
 
 fn format_type(call: &Call) -> Result<Value> {
     let reader = reader(call)?;
-    let Some(oid) = call.has(0).then(|| call.oid(0)) else { return Ok(Value::Null) };
+    let Some(oid) = call.has(0).then(|| call.oid(0)) else {
+        return Ok(Value::Null);
+    };
     Ok(match reader.runner.type_by_oid(oid) {
         None if oid == 0 => "-".into(),
         None => "???".into(),
@@ -150,72 +220,157 @@ fn relation_argument(reader: &Reader, argument: &Value) -> Result<Oid> {
 fn definitions(library: &mut Library) {
     stable(
         library,
-        &["pg_get_expr(pg_node_tree, oid) -> text", "pg_get_expr(pg_node_tree, oid, bool) -> text"],
+        &[
+            "pg_get_expr(pg_node_tree, oid) -> text",
+            "pg_get_expr(pg_node_tree, oid, bool) -> text",
+        ],
         |call| Ok(stored_expression(&reader(call)?, call.text(0), brackets(call)).into()),
     );
-    stable(library, &["pg_get_indexdef(oid) -> text", "pg_get_indexdef(oid, int4, bool) -> text"], |call| {
-        let reader = reader(call)?;
-        let Some(index) = reader.catalog.index(call.oid(0)) else { return Ok(Value::Null) };
-        Ok(match if call.has(1) { call.int(1) } else { 0 } {
-            0 => reader.index_definition(index, brackets(call)),
-            number => reader.index_column(index, (number - 1) as usize, brackets(call)),
-        }
-        .into())
+    stable(
+        library,
+        &[
+            "pg_get_indexdef(oid) -> text",
+            "pg_get_indexdef(oid, int4, bool) -> text",
+        ],
+        |call| {
+            let reader = reader(call)?;
+            let Some(index) = reader.catalog.index(call.oid(0)) else {
+                return Ok(Value::Null);
+            };
+            Ok(match if call.has(1) { call.int(1) } else { 0 } {
+                0 => reader.index_definition(index, brackets(call)),
+                number => reader.index_column(index, (number - 1) as usize, brackets(call)),
+            }
+            .into())
+        },
+    );
+    stable(
+        library,
+        &[
+            "pg_get_constraintdef(oid) -> text",
+            "pg_get_constraintdef(oid, bool) -> text",
+        ],
+        |call| {
+            Ok(reader(call)?
+                .constraint_definition(call.oid(0), brackets(call))
+                .into())
+        },
+    );
+    stable(
+        library,
+        &[
+            "pg_get_triggerdef(oid) -> text",
+            "pg_get_triggerdef(oid, bool) -> text",
+        ],
+        |call| {
+            let reader = reader(call)?;
+            let trigger = reader.triggers().find(|trigger| trigger.oid == call.oid(0));
+            Ok(trigger
+                .and_then(|trigger| reader.trigger_definition(trigger, brackets(call)))
+                .into())
+        },
+    );
+    let views = [
+        "pg_get_viewdef(T) -> text for oid text",
+        "pg_get_viewdef(T, bool) -> text for oid text",
+    ];
+    stable(library, &views, |call| {
+        view_definition(call, brackets(call))
     });
-    stable(library, &["pg_get_constraintdef(oid) -> text", "pg_get_constraintdef(oid, bool) -> text"], |call| {
-        Ok(reader(call)?.constraint_definition(call.oid(0), brackets(call)).into())
+    stable(library, &["pg_get_viewdef(oid, int4) -> text"], |call| {
+        view_definition(call, Brackets::Needed)
     });
-    stable(library, &["pg_get_triggerdef(oid) -> text", "pg_get_triggerdef(oid, bool) -> text"], |call| {
-        let reader = reader(call)?;
-        let trigger = reader.triggers().find(|trigger| trigger.oid == call.oid(0));
-        Ok(trigger.and_then(|trigger| reader.trigger_definition(trigger, brackets(call))).into())
-    });
-    let views = ["pg_get_viewdef(T) -> text for oid text", "pg_get_viewdef(T, bool) -> text for oid text"];
-    stable(library, &views, |call| view_definition(call, brackets(call)));
-    stable(library, &["pg_get_viewdef(oid, int4) -> text"], |call| view_definition(call, Brackets::Needed));
-    stable(library, &["pg_get_ruledef(oid) -> text", "pg_get_ruledef(oid, bool) -> text"], |call| {
-        let reader = reader(call)?;
-        let definition = reader.relations().find(|view| rule_oid(view.oid) == call.oid(0)).and_then(|view| {
-            let (name, query) =
-                (reader.qualified(view.schema, view.name), reader.view_definition(view.oid, brackets(call))?);
-            Some(format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"))
-        });
-        Ok(definition.into())
-    });
+    stable(
+        library,
+        &[
+            "pg_get_ruledef(oid) -> text",
+            "pg_get_ruledef(oid, bool) -> text",
+        ],
+        |call| {
+            let reader = reader(call)?;
+            let definition = reader
+                .relations()
+                .find(|view| rule_oid(view.oid) == call.oid(0))
+                .and_then(|view| {
+                    let (name, query) = (
+                        reader.qualified(view.schema, view.name),
+                        reader.view_definition(view.oid, brackets(call))?,
+                    );
+                    Some(format!(
+                        "CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"
+                    ))
+                });
+            Ok(definition.into())
+        },
+    );
     stable(library, &["pg_get_function_sqlbody(oid) -> text"], |call| {
         let reader = reader(call)?;
-        Ok(reader.routine(call.oid(0)).and_then(|found| reader.bound_body(&found.routine)).into())
+        Ok(reader
+            .routine(call.oid(0))
+            .and_then(|found| reader.bound_body(&found.routine))
+            .into())
     });
     stable(library, &["pg_get_functiondef(oid) -> text"], |call| {
         let reader = reader(call)?;
         match reader.routine(call.oid(0)) {
             Some(routine) if routine.kind == 'a' => {
-                bail!(WRONG_OBJECT_TYPE, "\"{}\" is an aggregate function", routine.name)
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "\"{}\" is an aggregate function",
+                    routine.name
+                )
             }
-            routine => Ok(routine.map(|routine| reader.function_definition(&routine)).into()),
+            routine => Ok(routine
+                .map(|routine| reader.function_definition(&routine))
+                .into()),
         }
     });
-    stable(library, &["pg_get_function_arguments(oid) -> text"], |call| function_arguments(call, true));
-    stable(library, &["pg_get_function_identity_arguments(oid) -> text"], |call| function_arguments(call, false));
+    stable(
+        library,
+        &["pg_get_function_arguments(oid) -> text"],
+        |call| function_arguments(call, true),
+    );
+    stable(
+        library,
+        &["pg_get_function_identity_arguments(oid) -> text"],
+        |call| function_arguments(call, false),
+    );
     stable(library, &["pg_get_function_result(oid) -> text"], |call| {
         let reader = reader(call)?;
-        Ok(reader.routine(call.oid(0)).and_then(|function| reader.function_result(&function.routine)).into())
+        Ok(reader
+            .routine(call.oid(0))
+            .and_then(|function| reader.function_result(&function.routine))
+            .into())
     });
-    stable(library, &["pg_get_function_arg_default(oid, int4) -> text"], |call| {
-        let reader = reader(call)?;
-        let default = |parameters: &[_]| reader.parameter_default(parameters.get((call.int(1) - 1) as usize)?);
-        Ok(reader.routine(call.oid(0)).and_then(|function| default(&function.routine.parameters)).into())
-    });
+    stable(
+        library,
+        &["pg_get_function_arg_default(oid, int4) -> text"],
+        |call| {
+            let reader = reader(call)?;
+            let default = |parameters: &[_]| {
+                reader.parameter_default(parameters.get((call.int(1) - 1) as usize)?)
+            };
+            Ok(reader
+                .routine(call.oid(0))
+                .and_then(|function| default(&function.routine.parameters))
+                .into())
+        },
+    );
 }
 
 fn view_definition(call: &Call, brackets: Brackets) -> Result<Value> {
     let reader = reader(call)?;
-    Ok(reader.view_definition(relation_argument(&reader, call.value(0))?, brackets).into())
+    Ok(reader
+        .view_definition(relation_argument(&reader, call.value(0))?, brackets)
+        .into())
 }
 
 fn function_arguments(call: &Call, with_defaults: bool) -> Result<Value> {
     let reader = reader(call)?;
-    Ok(reader.routine(call.oid(0)).map(|function| reader.function_arguments(&function.routine, with_defaults)).into())
+    Ok(reader
+        .routine(call.oid(0))
+        .map(|function| reader.function_arguments(&function.routine, with_defaults))
+        .into())
 }
 
 /// The expression that a [`node_tree`](super::pg_relations::node_tree) stands for.
@@ -223,28 +378,46 @@ fn stored_expression(reader: &Reader, tree: &str, brackets: Brackets) -> Option<
     let (part, object) = tree.strip_prefix('{')?.strip_suffix('}')?.split_once(' ')?;
     let object = object.parse().ok()?;
     let Some(definition) = reader.catalog.definition(object) else {
-        return Some(reader.deparse_for_domain(&reader.domain_check(object)?.condition.bound, brackets));
+        return Some(
+            reader.deparse_for_domain(&reader.domain_check(object)?.condition.bound, brackets),
+        );
     };
     Some(match (part, definition) {
         ("DEFAULT", Definition::Column(column)) => reader.column_expression(&column, brackets)?,
-        ("DEFAULT", Definition::Domain(domain)) => reader.deparse_for_domain(&domain.default?.bound, brackets),
+        ("DEFAULT", Definition::Domain(domain)) => {
+            reader.deparse_for_domain(&domain.default?.bound, brackets)
+        }
         ("DEFAULT", Definition::Function(function)) => {
-            let defaults = function.routine.inputs().filter_map(|parameter| reader.parameter_default(parameter));
+            let defaults = function
+                .routine
+                .inputs()
+                .filter_map(|parameter| reader.parameter_default(parameter));
             defaults.collect::<Vec<_>>().join(", ")
         }
-        ("CHECK", Definition::Constraint(Constraint { kind: ConstraintKind::Check(check), table, .. })) => {
-            reader.deparse(&check.bound, reader.catalog.table(table)?, brackets)
-        }
+        (
+            "CHECK",
+            Definition::Constraint(Constraint {
+                kind: ConstraintKind::Check(check),
+                table,
+                ..
+            }),
+        ) => reader.deparse(&check.bound, reader.catalog.table(table)?, brackets),
         ("PREDICATE", Definition::Index(index)) => {
             let table = reader.catalog.table(index.table)?;
-            reader.deparse(&reader.runner.as_declared(table, &index.predicate?), table, brackets)
+            reader.deparse(
+                &reader.runner.as_declared(table, &index.predicate?),
+                table,
+                brackets,
+            )
         }
         ("KEYS", Definition::Index(index)) => {
             let table = reader.catalog.table(index.table)?;
             let keys = index.keys.iter().filter_map(|key| match &key.source {
-                KeySource::Expression(expression, _) => {
-                    Some(reader.deparse_key(&reader.runner.as_declared(table, expression), table, brackets))
-                }
+                KeySource::Expression(expression, _) => Some(reader.deparse_key(
+                    &reader.runner.as_declared(table, expression),
+                    table,
+                    brackets,
+                )),
                 KeySource::Column(_) => None,
             });
             keys.collect::<Vec<_>>().join(", ")
@@ -255,42 +428,79 @@ fn stored_expression(reader: &Reader, tree: &str, brackets: Brackets) -> Option<
 }
 
 fn descriptions(library: &mut Library) {
-    stable(library, &["obj_description(oid) -> text", "obj_description(oid, name) -> text"], |call| {
-        let (reader, object) = (reader(call)?, call.oid(0));
-        let own = || Some((reader.address(object)?.0, reader.catalog.comment(object, 0)?));
-        let found = reader.built_in_description(object).map(|found| (found.class, found.text)).or_else(own);
-        let wanted = |name| declaration::named("pg_catalog", name).map(|catalog| catalog.relation.oid);
-        let found = found.filter(|(class, _)| !call.has(1) || wanted(call.text(1)) == Some(*class));
-        Ok(found.map(|(_, text)| text).into())
-    });
-    stable(library, &["pg_describe_object(oid, oid, int4) -> text"], |call| {
-        Ok(describe_object(&reader(call)?, call.oid(0), call.oid(1), call.int(2))?.into())
-    });
+    stable(
+        library,
+        &[
+            "obj_description(oid) -> text",
+            "obj_description(oid, name) -> text",
+        ],
+        |call| {
+            let (reader, object) = (reader(call)?, call.oid(0));
+            let own = || {
+                Some((
+                    reader.address(object)?.0,
+                    reader.catalog.comment(object, 0)?,
+                ))
+            };
+            let found = reader
+                .built_in_description(object)
+                .map(|found| (found.class, found.text))
+                .or_else(own);
+            let wanted =
+                |name| declaration::named("pg_catalog", name).map(|catalog| catalog.relation.oid);
+            let found =
+                found.filter(|(class, _)| !call.has(1) || wanted(call.text(1)) == Some(*class));
+            Ok(found.map(|(_, text)| text).into())
+        },
+    );
+    stable(
+        library,
+        &["pg_describe_object(oid, oid, int4) -> text"],
+        |call| Ok(describe_object(&reader(call)?, call.oid(0), call.oid(1), call.int(2))?.into()),
+    );
     stable(library, &["col_description(oid, int4) -> text"], |call| {
         let (reader, object) = (reader(call)?, call.oid(0));
-        let Ok(number) = i16::try_from(call.int(1)) else { return Ok(Value::Null) };
-        let column =
-            reader.catalog.table(object).and_then(|table| table.columns.iter().find(|found| found.number == number));
+        let Ok(number) = i16::try_from(call.int(1)) else {
+            return Ok(Value::Null);
+        };
+        let column = reader
+            .catalog
+            .table(object)
+            .and_then(|table| table.columns.iter().find(|found| found.number == number));
         Ok(column
-            .map_or_else(|| reader.catalog.comment(object, number), |column| reader.catalog.comment(column.oid, 0))
+            .map_or_else(
+                || reader.catalog.comment(object, number),
+                |column| reader.catalog.comment(column.oid, 0),
+            )
             .into())
     });
 }
 
 /// An object in words, given as `pg_depend` gives it.
 fn describe_object(reader: &Reader, class: Oid, object: Oid, part: i64) -> Result<Option<String>> {
-    let named = |noun, ty| object_name(reader.runner, &ty, object).map(|name| format!("{noun} {name}"));
+    let named =
+        |noun, ty| object_name(reader.runner, &ty, object).map(|name| format!("{noun} {name}"));
     Ok(match class {
         class::CLASS => reader.relation(object).and_then(|relation| {
             let whole = named(relation.noun(), Type::REGCLASS)?;
-            let column = reader.attributes(&relation).into_iter().find(|column| i64::from(column.number) == part);
-            if part == 0 { Some(whole) } else { Some(format!("column {} of {whole}", column?.name)) }
+            let column = reader
+                .attributes(&relation)
+                .into_iter()
+                .find(|column| i64::from(column.number) == part);
+            if part == 0 {
+                Some(whole)
+            } else {
+                Some(format!("column {} of {whole}", column?.name))
+            }
         }),
         class::LANGUAGE => language_name(object).map(|name| format!("language {name}")),
         class::NAMESPACE => named("schema", Type::REGNAMESPACE),
         class::PROC => named("function", Type::REGPROCEDURE),
         class::TYPE => named("type", Type::REGTYPE),
-        _ => bail!(FEATURE_NOT_SUPPORTED, "describing this kind of object is not supported"),
+        _ => bail!(
+            FEATURE_NOT_SUPPORTED,
+            "describing this kind of object is not supported"
+        ),
     })
 }
 
@@ -305,13 +515,23 @@ fn absent_features(library: &mut Library) {
         "shobj_description(oid, name) -> text",
     ];
     stable(library, &texts, |_| Ok(Value::Null));
-    stable(library, &["pg_tablespace_location(oid) -> text"], |_| Ok("".into()));
+    stable(library, &["pg_tablespace_location(oid) -> text"], |_| {
+        Ok("".into())
+    });
     stable(
         library,
-        &["pg_relation_is_publishable(regclass) -> bool", "row_security_active(T) -> bool for oid text"],
+        &[
+            "pg_relation_is_publishable(regclass) -> bool",
+            "row_security_active(T) -> bool for oid text",
+        ],
         |_| Ok(false.into()),
     );
-    library.set("pg_partition_ancestors(regclass) -> relid regclass", |call| call.rows(None::<Value>)).stable();
+    library
+        .set(
+            "pg_partition_ancestors(regclass) -> relid regclass",
+            |call| call.rows(None::<Value>),
+        )
+        .stable();
     let tree = "pg_partition_tree(regclass) -> (relid regclass, parentrelid regclass, isleaf bool, level int4)";
     library.set(tree, |call| call.rows(None::<Value>)).stable();
 }

@@ -35,19 +35,29 @@ impl Reader<'_> {
             }
             "domain_constraints" => self.domain_constraints(rows),
             "domains" => self.standard_domains(rows),
-            "enabled_roles" => self.runner.roles().values().for_each(|role| row!(rows, role_name: &role.name)),
+            "enabled_roles" => self
+                .runner
+                .roles()
+                .values()
+                .for_each(|role| row!(rows, role_name: &role.name)),
             "information_schema_catalog_name" => row!(rows, catalog_name: self.database_name()),
             "key_column_usage" => self.key_column_usage(rows),
-            "parameters" => self.routines().for_each(|routine| self.parameters(rows, &routine)),
+            "parameters" => self
+                .routines()
+                .for_each(|routine| self.parameters(rows, &routine)),
             "referential_constraints" => self.referential_constraints(rows),
             "role_table_grants" | "table_privileges" => self.table_privileges(rows),
-            "routines" => self.routines().for_each(|routine| self.standard_routine(rows, &routine)),
+            "routines" => self
+                .routines()
+                .for_each(|routine| self.standard_routine(rows, &routine)),
             "schemata" => self.schemata(rows),
             "sequences" => self.sequences(rows),
             "table_constraints" => self.table_constraints(rows),
             "tables" => self.tables(rows),
             "triggers" => self.standard_triggers(rows),
-            "view_column_usage" | "view_table_usage" => self.view_usage(rows, name.contains("column")),
+            "view_column_usage" | "view_table_usage" => {
+                self.view_usage(rows, name.contains("column"))
+            }
             "views" => self.views(rows),
             _ => {}
         }
@@ -69,9 +79,17 @@ impl Reader<'_> {
     /// Sets `data_type`, and the columns that start with `prefix` to the type's own name.
     fn name_type(&self, rows: &mut Rows, prefix: &str, ty: &Type) {
         let is_own = ty.definition().is_some() || is_extension_type(ty);
-        let element = ty.is_array().then(|| ty.oid() - array_type_oid(0)).filter(|_| is_own);
+        let element = ty
+            .is_array()
+            .then(|| ty.oid() - array_type_oid(0))
+            .filter(|_| is_own);
         match self.user_type_name(element.unwrap_or(ty.oid())) {
-            Some((schema, name)) => self.name(rows, prefix, schema, &format!("{}{name}", element.map_or("", |_| "_"))),
+            Some((schema, name)) => self.name(
+                rows,
+                prefix,
+                schema,
+                &format!("{}{name}", element.map_or("", |_| "_")),
+            ),
             None => self.name(rows, prefix, CATALOG_SCHEMA, &ty.name()),
         }
         let data_type = match (ty.is_array(), is_own) {
@@ -83,13 +101,18 @@ impl Reader<'_> {
     }
 
     fn tables_and_views(&self) -> impl Iterator<Item = Listed<'_>> {
-        self.relations().filter(|relation| matches!(relation.kind, 'r' | 'v'))
+        self.relations()
+            .filter(|relation| matches!(relation.kind, 'r' | 'v'))
     }
 
     fn schemata(&self, rows: &mut Rows) {
         let owner = self.owner_name();
         for (_, name) in self.schemas() {
-            let owner = if name == "public" { "pg_database_owner" } else { &owner };
+            let owner = if name == "public" {
+                "pg_database_owner"
+            } else {
+                &owner
+            };
             row!(rows, catalog_name: self.database_name(), schema_name: name, schema_owner: owner);
         }
     }
@@ -104,7 +127,11 @@ impl Reader<'_> {
     fn tables(&self, rows: &mut Rows) {
         for relation in self.tables_and_views() {
             self.start(rows, "table", relation.schema, relation.name);
-            let kind = if relation.kind == 'v' { "VIEW" } else { "BASE TABLE" };
+            let kind = if relation.kind == 'v' {
+                "VIEW"
+            } else {
+                "BASE TABLE"
+            };
             set!(rows,
                 table_type: if relation.is_temporary() { "LOCAL TEMPORARY" } else { kind },
                 is_insertable_into: yes_or_no(self.is_updatable(&relation, None)),
@@ -115,7 +142,15 @@ impl Reader<'_> {
     fn table_privileges(&self, rows: &mut Rows) {
         let owner = self.owner_name();
         for relation in self.tables_and_views() {
-            for privilege in ["INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"] {
+            for privilege in [
+                "INSERT",
+                "SELECT",
+                "UPDATE",
+                "DELETE",
+                "TRUNCATE",
+                "REFERENCES",
+                "TRIGGER",
+            ] {
                 self.start(rows, "table", relation.schema, relation.name);
                 set!(rows,
                     grantor: &owner, grantee: &owner, privilege_type: privilege, is_grantable: "YES",
@@ -135,7 +170,9 @@ impl Reader<'_> {
                     is_updatable: yes_or_no(self.is_updatable(&relation, Some(&attribute.name))),
                 );
                 let domain = attribute.ty.as_domain();
-                if let Some((schema, name)) = domain.and_then(|_| self.user_type_name(attribute.ty.oid())) {
+                if let Some((schema, name)) =
+                    domain.and_then(|_| self.user_type_name(attribute.ty.oid()))
+                {
                     self.name(rows, "domain", schema, name);
                 }
                 let not_null = attribute.column.is_some_and(|column| column.not_null);
@@ -143,7 +180,10 @@ impl Reader<'_> {
                 let ty = domain.map_or(&attribute.ty, |domain| &domain.base);
                 self.name_type(rows, "udt", ty);
                 measure_type(rows, ty);
-                attribute.column.iter().for_each(|column| self.table_column(rows, column));
+                attribute
+                    .column
+                    .iter()
+                    .for_each(|column| self.table_column(rows, column));
             }
         }
     }
@@ -171,10 +211,22 @@ impl Reader<'_> {
 
     fn views(&self, rows: &mut Rows) {
         for view in self.catalog.views() {
-            let triggers = self.catalog.triggers(view.oid).iter().filter(|trigger| trigger.for_each_row);
-            let has =
-                |event| yes_or_no(triggers.clone().any(|found| event_names(found.events).any(|name| name == event)));
-            let updatable = yes_or_no(self.relation(view.oid).is_some_and(|view| self.is_updatable(&view, None)));
+            let triggers = self
+                .catalog
+                .triggers(view.oid)
+                .iter()
+                .filter(|trigger| trigger.for_each_row);
+            let has = |event| {
+                yes_or_no(
+                    triggers
+                        .clone()
+                        .any(|found| event_names(found.events).any(|name| name == event)),
+                )
+            };
+            let updatable = yes_or_no(
+                self.relation(view.oid)
+                    .is_some_and(|view| self.is_updatable(&view, None)),
+            );
             let check = view.options.iter().find(|(name, _)| name == "check_option");
             self.start(rows, "table", view.schema, &view.name);
             set!(rows,
@@ -190,11 +242,17 @@ impl Reader<'_> {
         for view in self.catalog.views() {
             for used in &view.query.depends_on {
                 let (relation, column) = match self.catalog.definition(*used) {
-                    Some(Definition::Column(column)) if of_columns => (column.table, Some(column.name)),
-                    Some(Definition::Table(_) | Definition::View(_)) if !of_columns => (*used, None),
+                    Some(Definition::Column(column)) if of_columns => {
+                        (column.table, Some(column.name))
+                    }
+                    Some(Definition::Table(_) | Definition::View(_)) if !of_columns => {
+                        (*used, None)
+                    }
                     _ => continue,
                 };
-                let Some(relation) = self.relation(relation) else { continue };
+                let Some(relation) = self.relation(relation) else {
+                    continue;
+                };
                 self.start(rows, "view", view.schema, &view.name);
                 self.name(rows, "table", relation.schema, relation.name);
                 rows.offer("column_name", column);
@@ -204,8 +262,14 @@ impl Reader<'_> {
 
     fn sequences(&self, rows: &mut Rows) {
         let columns = self.catalog.tables().flat_map(|table| &table.columns);
-        let identities: Vec<Oid> = columns.filter_map(|column| Some(column.identity?.sequence)).collect();
-        for sequence in self.catalog.sequences().filter(|sequence| !identities.contains(&sequence.oid)) {
+        let identities: Vec<Oid> = columns
+            .filter_map(|column| Some(column.identity?.sequence))
+            .collect();
+        for sequence in self
+            .catalog
+            .sequences()
+            .filter(|sequence| !identities.contains(&sequence.oid))
+        {
             self.start(rows, "sequence", sequence.schema, &sequence.name);
             measure_type(rows, &sequence.data_type);
             set!(rows,
@@ -221,14 +285,25 @@ impl Reader<'_> {
             self.start(rows, "domain", domain.schema, &domain.name);
             self.name_type(rows, "udt", &domain.base);
             measure_type(rows, &domain.base);
-            domain.collation.iter().for_each(|name| self.name(rows, "collation", CATALOG_SCHEMA, name));
-            let default = domain.default.as_ref().map(|default| self.deparse_for_domain(&default.bound, Brackets::All));
+            domain
+                .collation
+                .iter()
+                .for_each(|name| self.name(rows, "collation", CATALOG_SCHEMA, name));
+            let default = domain
+                .default
+                .as_ref()
+                .map(|default| self.deparse_for_domain(&default.bound, Brackets::All));
             set!(rows, domain_default: default, dtd_identifier: "1");
         }
     }
 
     fn start_specific(&self, rows: &mut Rows, function: &ListedRoutine) {
-        self.start(rows, "specific", function.schema, &format!("{}_{}", function.name, function.oid));
+        self.start(
+            rows,
+            "specific",
+            function.schema,
+            &format!("{}_{}", function.name, function.oid),
+        );
     }
 
     fn standard_routine(&self, rows: &mut Rows, function: &ListedRoutine) {
@@ -269,13 +344,19 @@ impl Reader<'_> {
 
     fn standard_triggers(&self, rows: &mut Rows) {
         for trigger in self.triggers() {
-            let Some(relation) = self.relation(trigger.table) else { continue };
+            let Some(relation) = self.relation(trigger.table) else {
+                continue;
+            };
             for event in event_names(trigger.events).filter(|event| *event != "TRUNCATE") {
                 let fires_with = |other: &Trigger| {
                     (other.timing, other.for_each_row) == (trigger.timing, trigger.for_each_row)
                         && event_names(other.events).any(|name| name == event)
                 };
-                let rivals = self.catalog.triggers(trigger.table).iter().filter(|other| fires_with(other));
+                let rivals = self
+                    .catalog
+                    .triggers(trigger.table)
+                    .iter()
+                    .filter(|other| fires_with(other));
                 self.start(rows, "trigger", relation.schema, &trigger.name);
                 self.name(rows, "event_object", relation.schema, relation.name);
                 set!(rows,
@@ -309,7 +390,9 @@ fn measure_type(rows: &mut Rows, ty: &Type) {
             let bytes = ty.max_length().map_or(1 << 30, |characters| characters * 4);
             set!(rows, character_maximum_length: ty.max_length(), character_octet_length: bytes);
         }
-        oid::BIT | oid::VARBIT => set!(rows, character_maximum_length: (ty.typmod() >= 0).then_some(ty.typmod())),
+        oid::BIT | oid::VARBIT => {
+            set!(rows, character_maximum_length: (ty.typmod() >= 0).then_some(ty.typmod()))
+        }
         oid::DATE => set!(rows, datetime_precision: 0),
         oid::TIME | oid::TIMETZ | oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::INTERVAL => {
             let name = ty.full_name().to_uppercase();

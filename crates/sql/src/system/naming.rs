@@ -19,13 +19,19 @@ pub(crate) fn object_oid(runner: &Runner, ty: &Type, text: &str) -> Result<Oid> 
     let reader = Reader::new(runner);
     match ty.oid() {
         oid::REGCLASS => reader.find_relation(&parse_name(text)?),
-        oid::REGTYPE => Ok(runner.data_type(&siding_syntax::parse_type_name(text)?)?.oid()),
+        oid::REGTYPE => Ok(runner
+            .data_type(&siding_syntax::parse_type_name(text)?)?
+            .oid()),
         oid::REGPROC => reader.find_only_routine(text),
         oid::REGPROCEDURE => reader.find_routine(text),
         oid::REGNAMESPACE => reader.find_schema(&bare_name(text)?),
         oid::REGROLE => reader.find_role(&bare_name(text)?),
-        oid::REGCOLLATION => pg_objects::collation_oid(&parse_name(text)?.name)
-            .ok_or_else(|| error!(UNDEFINED_OBJECT, "collation \"{text}\" for encoding \"UTF8\" does not exist")),
+        oid::REGCOLLATION => pg_objects::collation_oid(&parse_name(text)?.name).ok_or_else(|| {
+            error!(
+                UNDEFINED_OBJECT,
+                "collation \"{text}\" for encoding \"UTF8\" does not exist"
+            )
+        }),
         _ => Err(Error::unsupported(format_args!("reading a name as {ty}"))),
     }
 }
@@ -35,20 +41,33 @@ pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<Str
     let reader = Reader::new(runner);
     match ty.oid() {
         oid::REGCLASS => reader.relation_name(object).map(|name| name.to_string()),
-        oid::REGTYPE => reader.runner.type_by_oid(object).map(|ty| reader.plain_type_name(&ty)),
+        oid::REGTYPE => reader
+            .runner
+            .type_by_oid(object)
+            .map(|ty| reader.plain_type_name(&ty)),
         oid::REGPROC => reader.routine(object).map(|routine| {
-            let is_alone = reader.visible_routines(&Name::bare(routine.name)).is_ok_and(|found| found.len() == 1);
+            let is_alone = reader
+                .visible_routines(&Name::bare(routine.name))
+                .is_ok_and(|found| found.len() == 1);
             reader
-                .qualified_unless(is_alone && reader.is_routine_visible(&routine), routine.schema, routine.name)
+                .qualified_unless(
+                    is_alone && reader.is_routine_visible(&routine),
+                    routine.schema,
+                    routine.name,
+                )
                 .to_string()
         }),
         oid::REGPROCEDURE => reader.routine(object).map(|routine| {
-            let types: Vec<_> =
-                routine.routine.inputs().map(|input| reader.plain_type_name(&input.data_type)).collect();
+            let types: Vec<_> = routine
+                .routine
+                .inputs()
+                .map(|input| reader.plain_type_name(&input.data_type))
+                .collect();
             format!("{}({})", reader.routine_name(&routine), types.join(","))
         }),
         oid::REGOPER | oid::REGOPERATOR => {
-            let operator = routines::declared().find(|function| function.oid == object && function.is_operator())?;
+            let operator = routines::declared()
+                .find(|function| function.oid == object && function.is_operator())?;
             let types: Vec<_> = operator.arguments.iter().map(Type::to_string).collect();
             Some(format!("{}({})", operator.name, types.join(",")))
         }
@@ -61,26 +80,46 @@ pub(crate) fn object_name(runner: &Runner, ty: &Type, object: Oid) -> Option<Str
 
 fn bare_name(text: &str) -> Result<String> {
     match parse_name(text)? {
-        Name { schema: None, name, .. } => Ok(name),
+        Name {
+            schema: None, name, ..
+        } => Ok(name),
         _ => bail!(INVALID_NAME, "invalid name syntax"),
     }
 }
 
 impl Reader<'_> {
     pub(super) fn schema_name(&self, schema: Oid) -> Option<&str> {
-        let system = SYSTEM_SCHEMAS.iter().find(|(oid, _)| *oid == schema).map(|(_, name)| *name);
-        system.or_else(|| self.catalog.schema(schema).map(|schema| schema.name.as_str()))
+        let system = SYSTEM_SCHEMAS
+            .iter()
+            .find(|(oid, _)| *oid == schema)
+            .map(|(_, name)| *name);
+        system.or_else(|| {
+            self.catalog
+                .schema(schema)
+                .map(|schema| schema.name.as_str())
+        })
     }
 
     /// Every schema, the temporary one only while something is in it.
     pub(super) fn schemas(&self) -> impl Iterator<Item = (Oid, &str)> {
-        let has_temporary = self.catalog.relations().any(|found| self.catalog.schema_of(found) == TEMPORARY_SCHEMA);
-        let system = SYSTEM_SCHEMAS.into_iter().filter(move |(oid, _)| *oid != TEMPORARY_SCHEMA || has_temporary);
-        system.chain(self.catalog.schemas().map(|schema| (schema.oid, schema.name.as_str())))
+        let has_temporary = self
+            .catalog
+            .relations()
+            .any(|found| self.catalog.schema_of(found) == TEMPORARY_SCHEMA);
+        let system = SYSTEM_SCHEMAS
+            .into_iter()
+            .filter(move |(oid, _)| *oid != TEMPORARY_SCHEMA || has_temporary);
+        system.chain(
+            self.catalog
+                .schemas()
+                .map(|schema| (schema.oid, schema.name.as_str())),
+        )
     }
 
     pub(super) fn find_schema(&self, name: &str) -> Result<Oid> {
-        self.runner.schema_oid(name).ok_or_else(|| undefined_schema(name))
+        self.runner
+            .schema_oid(name)
+            .ok_or_else(|| undefined_schema(name))
     }
 
     pub(super) fn database_name(&self) -> &str {
@@ -92,35 +131,62 @@ impl Reader<'_> {
     }
 
     fn qualified_unless(&self, is_visible: bool, schema: Oid, name: &str) -> Name {
-        if is_visible { Name::bare(name) } else { self.qualified(schema, name) }
+        if is_visible {
+            Name::bare(name)
+        } else {
+            self.qualified(schema, name)
+        }
     }
 
     pub(super) fn find_relation(&self, name: &Name) -> Result<Oid> {
         self.runner.check_schema_of(name)?;
-        self.runner.find_relation(name)?.map(|found| found.oid()).ok_or_else(|| undefined_relation(name))
+        self.runner
+            .find_relation(name)?
+            .map(|found| found.oid())
+            .ok_or_else(|| undefined_relation(name))
     }
 
     pub(super) fn relation_name(&self, oid: Oid) -> Option<Name> {
         let relation = self.relation(oid)?;
-        let first = self.runner.find_relation(&Name::bare(relation.name)).ok().flatten();
-        Some(self.qualified_unless(first.is_some_and(|first| first.oid() == oid), relation.schema, relation.name))
+        let first = self
+            .runner
+            .find_relation(&Name::bare(relation.name))
+            .ok()
+            .flatten();
+        Some(self.qualified_unless(
+            first.is_some_and(|first| first.oid() == oid),
+            relation.schema,
+            relation.name,
+        ))
     }
 
     /// The schema and name of a user's type as they are now. Those in a stored [`Type`] may predate a rename.
     pub(super) fn user_type_name(&self, oid: Oid) -> Option<(Oid, &str)> {
-        let relation =
-            || self.relation(oid.checked_sub(row_type_oid(0))?).filter(|found| found.row_type() == Some(oid));
-        let own = self.catalog.user_type(oid).map(|ty| (ty.schema(), ty.name()));
+        let relation = || {
+            self.relation(oid.checked_sub(row_type_oid(0))?)
+                .filter(|found| found.row_type() == Some(oid))
+        };
+        let own = self
+            .catalog
+            .user_type(oid)
+            .map(|ty| (ty.schema(), ty.name()));
         let of_extension = || {
             let ty = Type::from_oid(oid).filter(|ty| !ty.is_array())?;
-            extensions::of_type(&self.catalog, &ty).map(|extension| (extension.schema, extension.name.as_str()))
+            extensions::of_type(&self.catalog, &ty)
+                .map(|extension| (extension.schema, extension.name.as_str()))
         };
-        own.or_else(|| relation().map(|relation| (relation.schema, relation.name))).or_else(of_extension)
+        own.or_else(|| relation().map(|relation| (relation.schema, relation.name)))
+            .or_else(of_extension)
     }
 
     pub(super) fn is_type_visible(&self, ty: &Type) -> bool {
-        let element = ty.element().filter(|_| ty.is_array()).unwrap_or_else(|| ty.clone());
-        let Some((_, name)) = self.user_type_name(element.oid()) else { return true };
+        let element = ty
+            .element()
+            .filter(|_| ty.is_array())
+            .unwrap_or_else(|| ty.clone());
+        let Some((_, name)) = self.user_type_name(element.oid()) else {
+            return true;
+        };
         matches!(self.runner.find_type(&Name::bare(name)), Ok(Some(found)) if found.is(&element))
     }
 
@@ -139,14 +205,20 @@ impl Reader<'_> {
             return format!("{}[]", self.name_type_by(&element, built_in));
         }
         match self.user_type_name(ty.oid()) {
-            Some((schema, name)) => self.qualified_unless(self.is_type_visible(ty), schema, name).to_string(),
+            Some((schema, name)) => self
+                .qualified_unless(self.is_type_visible(ty), schema, name)
+                .to_string(),
             None => built_in(ty),
         }
     }
 
     pub(super) fn type_syntax(&self, ty: &Type) -> ast::TypeName {
         let name = self.type_name(ty);
-        let unparsed = |_| ast::TypeName { name: Name::bare(&name), modifiers: Vec::new(), array: false };
+        let unparsed = |_| ast::TypeName {
+            name: Name::bare(&name),
+            modifiers: Vec::new(),
+            array: false,
+        };
         siding_syntax::parse_type_name(&name).unwrap_or_else(unparsed)
     }
 
@@ -156,7 +228,10 @@ impl Reader<'_> {
         let schemas = self.runner.schemas_for(name)?.into_iter();
         let schemas = schemas.filter(|schema| *schema != TEMPORARY_SCHEMA || name.schema.is_some());
         for routine in schemas.flat_map(|schema| self.routines_named(schema, &name.name)) {
-            if found.iter().all(|earlier| earlier.input_types() != routine.input_types()) {
+            if found
+                .iter()
+                .all(|earlier| earlier.input_types() != routine.input_types())
+            {
                 found.push(routine);
             }
         }
@@ -169,13 +244,21 @@ impl Reader<'_> {
     }
 
     pub(super) fn routine_name(&self, routine: &ListedRoutine) -> Name {
-        self.qualified_unless(self.is_routine_visible(routine), routine.schema, routine.name)
+        self.qualified_unless(
+            self.is_routine_visible(routine),
+            routine.schema,
+            routine.name,
+        )
     }
 
     /// The name of a function that is built in, which a dump must give as PostgreSQL has it if it is an extension's.
     pub(super) fn built_in_name(&self, name: &str) -> Name {
         match extensions::of_function(&self.catalog, name) {
-            Some(found) => self.qualified_unless(self.runner.search_path().contains(&found.schema), found.schema, name),
+            Some(found) => self.qualified_unless(
+                self.runner.search_path().contains(&found.schema),
+                found.schema,
+                name,
+            ),
             None => Name::bare(name),
         }
     }
@@ -184,37 +267,68 @@ impl Reader<'_> {
         match &self.visible_routines(&parse_name(text)?)?[..] {
             [] => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
             [only] => Ok(only.oid),
-            _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
+            _ => bail!(
+                AMBIGUOUS_FUNCTION,
+                "more than one function named \"{text}\""
+            ),
         }
     }
 
     /// Finds a function that is written with the types of its arguments.
     fn find_routine(&self, text: &str) -> Result<Oid> {
-        let Some(bracket) = text.find('(') else { bail!(INVALID_TEXT_REPRESENTATION, "expected a left parenthesis") };
+        let Some(bracket) = text.find('(') else {
+            bail!(INVALID_TEXT_REPRESENTATION, "expected a left parenthesis")
+        };
         let (name, arguments) = text.split_at(bracket);
-        let statement = siding_syntax::parse_statement(&format!("COMMENT ON FUNCTION f{arguments}\nIS NULL"));
+        let statement =
+            siding_syntax::parse_statement(&format!("COMMENT ON FUNCTION f{arguments}\nIS NULL"));
         let Ok(ast::Statement::Definition(definition)) = statement else {
-            bail!(INVALID_TEXT_REPRESENTATION, "improper type name in \"{text}\"");
+            bail!(
+                INVALID_TEXT_REPRESENTATION,
+                "improper type name in \"{text}\""
+            );
         };
-        let ast::Definition::Comment { object: ast::Object::Function(signature), .. } = *definition else {
-            bail!(INVALID_TEXT_REPRESENTATION, "improper type name in \"{text}\"");
+        let ast::Definition::Comment {
+            object: ast::Object::Function(signature),
+            ..
+        } = *definition
+        else {
+            bail!(
+                INVALID_TEXT_REPRESENTATION,
+                "improper type name in \"{text}\""
+            );
         };
-        let types = signature.arguments.iter().flatten().map(|name| Ok(self.runner.data_type(name)?.oid()));
+        let types = signature
+            .arguments
+            .iter()
+            .flatten()
+            .map(|name| Ok(self.runner.data_type(name)?.oid()));
         let types = types.collect::<Result<Vec<_>>>()?;
-        let found = self.visible_routines(&parse_name(name)?)?.into_iter().find(|found| found.input_types() == types);
-        found.map(|routine| routine.oid).ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
+        let found = self
+            .visible_routines(&parse_name(name)?)?
+            .into_iter()
+            .find(|found| found.input_types() == types);
+        found
+            .map(|routine| routine.oid)
+            .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"))
     }
 
     pub(super) fn find_role(&self, name: &str) -> Result<Oid> {
         let found = self.runner.roles().remove(name);
-        found.map(|role| role.oid).ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
+        found
+            .map(|role| role.oid)
+            .ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
     }
 
     pub(super) fn role_name(&self, oid: Oid) -> Option<String> {
         if oid == pg_objects::DATABASE_OWNER {
             return Some("pg_database_owner".into());
         }
-        self.runner.roles().into_values().find(|role| role.oid == oid).map(|role| role.name)
+        self.runner
+            .roles()
+            .into_values()
+            .find(|role| role.oid == oid)
+            .map(|role| role.name)
     }
 
     pub(super) fn owner_name(&self) -> String {

@@ -19,28 +19,59 @@ pub const PLPGSQL_EXTENSION: Oid = 13_559;
 pub const SIDING_EXTENSION: Oid = 13_999;
 
 const EXTENSIONS: [(Oid, &str, Oid, &str); 2] = [
-    (PLPGSQL_EXTENSION, "plpgsql", CATALOG_SCHEMA, "PL/pgSQL procedural language"),
-    (SIDING_EXTENSION, "siding", SIDING_SCHEMA, "replication between the nodes of a fleet"),
+    (
+        PLPGSQL_EXTENSION,
+        "plpgsql",
+        CATALOG_SCHEMA,
+        "PL/pgSQL procedural language",
+    ),
+    (
+        SIDING_EXTENSION,
+        "siding",
+        SIDING_SCHEMA,
+        "replication between the nodes of a fleet",
+    ),
 ];
 
-const ACCESS_METHODS: [(Oid, &str); 7] =
-    [(HEAP, "heap"), (403, "btree"), (405, "hash"), (783, "gist"), (2742, "gin"), (3580, "brin"), (4000, "spgist")];
+const ACCESS_METHODS: [(Oid, &str); 7] = [
+    (HEAP, "heap"),
+    (403, "btree"),
+    (405, "hash"),
+    (783, "gist"),
+    (2742, "gin"),
+    (3580, "brin"),
+    (4000, "spgist"),
+];
 
-const LANGUAGES: [(Oid, &str); 4] = [(12, "internal"), (13, "c"), (14, "sql"), (13_563, "plpgsql")];
+const LANGUAGES: [(Oid, &str); 4] = [
+    (12, "internal"),
+    (13, "c"),
+    (14, "sql"),
+    (13_563, "plpgsql"),
+];
 
 const DEFAULT_COLLATION: Oid = 100;
 const C_COLLATION: Oid = 950;
 
 /// They all sort by code point.
-pub const COLLATIONS: [(Oid, &str); 5] =
-    [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (12_340, "ucs_basic"), (12_341, "C.utf8")];
+pub const COLLATIONS: [(Oid, &str); 5] = [
+    (DEFAULT_COLLATION, "default"),
+    (C_COLLATION, "C"),
+    (951, "POSIX"),
+    (12_340, "ucs_basic"),
+    (12_341, "C.utf8"),
+];
 
 fn oid_of(list: &[(Oid, &str)], name: &str) -> Option<Oid> {
-    list.iter().find(|entry| entry.1 == name).map(|entry| entry.0)
+    list.iter()
+        .find(|entry| entry.1 == name)
+        .map(|entry| entry.0)
 }
 
 fn name_of(list: &[(Oid, &'static str)], oid: Oid) -> Option<&'static str> {
-    list.iter().find(|entry| entry.0 == oid).map(|entry| entry.1)
+    list.iter()
+        .find(|entry| entry.0 == oid)
+        .map(|entry| entry.1)
 }
 
 pub fn language_name(oid: Oid) -> Option<&'static str> {
@@ -87,7 +118,8 @@ pub fn pg_language(rows: &mut Rows) {
 
 pub fn pg_collation(rows: &mut Rows) {
     for (oid, name) in COLLATIONS {
-        let locale = (oid != DEFAULT_COLLATION).then_some(if name == "ucs_basic" { "C" } else { name });
+        let locale =
+            (oid != DEFAULT_COLLATION).then_some(if name == "ucs_basic" { "C" } else { name });
         let provider = if locale.is_some() { 'c' } else { 'd' };
         row!(rows, oid: oid, collname: name, collprovider: provider, collcollate: locale, collctype: locale);
     }
@@ -135,16 +167,29 @@ impl Reader<'_> {
         for (oid, name) in self.schemas() {
             row!(rows, oid: oid, nspname: name);
             if oid == PUBLIC_SCHEMA {
-                let rights = Value::array(["pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"]);
+                let rights = Value::array([
+                    "pg_database_owner=UC/pg_database_owner",
+                    "=U/pg_database_owner",
+                ]);
                 set!(rows, nspowner: DATABASE_OWNER, nspacl: rights);
             }
         }
     }
 
     pub(super) fn pg_description(&self, rows: &mut Rows) {
-        let built_in = [PUBLIC_SCHEMA, PLPGSQL_EXTENSION, SIDING_EXTENSION].map(|oid| self.built_in_description(oid));
-        let own = self.catalog.comments().filter_map(|comment| self.description(comment));
-        for Description { class, object, part, text } in built_in.into_iter().flatten().chain(own) {
+        let built_in = [PUBLIC_SCHEMA, PLPGSQL_EXTENSION, SIDING_EXTENSION]
+            .map(|oid| self.built_in_description(oid));
+        let own = self
+            .catalog
+            .comments()
+            .filter_map(|comment| self.description(comment));
+        for Description {
+            class,
+            object,
+            part,
+            text,
+        } in built_in.into_iter().flatten().chain(own)
+        {
             row!(rows, objoid: object, classoid: class, objsubid: part, description: text);
         }
     }
@@ -152,7 +197,8 @@ impl Reader<'_> {
     /// The comment that a new database has on this object, unless it was replaced.
     pub(super) fn built_in_description(&self, object: Oid) -> Option<Description<'static>> {
         if object == PUBLIC_SCHEMA {
-            let stands = self.catalog.schema(object).is_some() && self.catalog.comment(object, 0).is_none();
+            let stands =
+                self.catalog.schema(object).is_some() && self.catalog.comment(object, 0).is_none();
             return stands.then_some(Description {
                 class: class::NAMESPACE,
                 object,
@@ -160,13 +206,25 @@ impl Reader<'_> {
                 text: "standard public schema",
             });
         }
-        let (.., text) = EXTENSIONS.into_iter().find(|extension| extension.0 == object)?;
-        Some(Description { class: class::EXTENSION, object, part: 0, text })
+        let (.., text) = EXTENSIONS
+            .into_iter()
+            .find(|extension| extension.0 == object)?;
+        Some(Description {
+            class: class::EXTENSION,
+            object,
+            part: 0,
+            text,
+        })
     }
 
     fn description<'a>(&self, comment: &'a Comment) -> Option<Description<'a>> {
         let (class, object, part) = self.address(comment.object)?;
-        Some(Description { class, object, part: part.max(comment.part), text: comment.text.as_deref()? })
+        Some(Description {
+            class,
+            object,
+            part: part.max(comment.part),
+            text: comment.text.as_deref()?,
+        })
     }
 
     /// How PostgreSQL names a user's object: by its catalog, its OID and, for a column, its number in its table.
@@ -175,17 +233,18 @@ impl Reader<'_> {
             return Some((class::CLASS, oid, 0));
         }
         let class = match self.catalog.definition(oid) {
-            Some(Definition::Column(column)) => return Some((class::CLASS, column.table, column.number)),
+            Some(Definition::Column(column)) => {
+                return Some((class::CLASS, column.table, column.number));
+            }
             Some(Definition::Schema(_)) => class::NAMESPACE,
             Some(Definition::Constraint(_)) => class::CONSTRAINT,
             Some(Definition::Extension(_)) => class::EXTENSION,
             Some(Definition::Trigger(_)) => class::TRIGGER,
             Some(Definition::Function(_)) => class::PROC,
             _ if self.catalog.schema(oid).is_some() => class::NAMESPACE,
-            _ if self
-                .runner
-                .type_by_oid(oid)
-                .is_some_and(|ty| ty.definition().is_some() || extensions::is_extension_type(&ty)) =>
+            _ if self.runner.type_by_oid(oid).is_some_and(|ty| {
+                ty.definition().is_some() || extensions::is_extension_type(&ty)
+            }) =>
             {
                 class::TYPE
             }

@@ -1,8 +1,8 @@
 //! The catalogs that describe relations and their parts.
 
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, ReferentialAction, Relation, ReplicaIdentity,
-    Timing, Trigger,
+    Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, ReferentialAction, Relation,
+    ReplicaIdentity, Timing, Trigger,
 };
 use siding_tables::{Oid, Table};
 use siding_values::{Type, Value};
@@ -31,15 +31,20 @@ fn trigger_constraint_oid(trigger: &Trigger) -> Oid {
 
 /// Column numbers, for positions in a table.
 pub fn numbers<'a>(table: &'a Table, positions: &'a [usize]) -> impl Iterator<Item = i16> + 'a {
-    positions.iter().map(|position| table.columns[*position].number)
+    positions
+        .iter()
+        .map(|position| table.columns[*position].number)
 }
 
 /// The positions of the columns that a constraint is about.
 pub fn constrained_columns(table: &Table, constraint: &Constraint) -> Vec<usize> {
     match &constraint.kind {
-        ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => {
-            table.index(*index).iter().flat_map(|index| &index.keys).filter_map(IndexKey::position).collect()
-        }
+        ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => table
+            .index(*index)
+            .iter()
+            .flat_map(|index| &index.keys)
+            .filter_map(IndexKey::position)
+            .collect(),
         ConstraintKind::ForeignKey(key) => key.columns.clone(),
         ConstraintKind::Check(check) => check.bound.columns(),
     }
@@ -59,8 +64,10 @@ impl Reader<'_> {
             );
             match relation.origin {
                 Origin::User(Relation::Table(table)) => {
-                    let checks =
-                        table.constraints.iter().filter(|found| matches!(found.kind, ConstraintKind::Check(_)));
+                    let checks = table
+                        .constraints
+                        .iter()
+                        .filter(|found| matches!(found.kind, ConstraintKind::Check(_)));
                     set!(rows,
                         relhasindex: !table.indexes.is_empty(), relchecks: checks.count(),
                         relreplident: replica_identity_letter(table.advice.replica_identity),
@@ -73,7 +80,9 @@ impl Reader<'_> {
                         relam: access_method(&index.method), reloptions: options(&index.options), reltuples: 0.0f32,
                     );
                 }
-                Origin::User(Relation::View(view)) => set!(rows, reloptions: options(&view.options)),
+                Origin::User(Relation::View(view)) => {
+                    set!(rows, reloptions: options(&view.options))
+                }
                 Origin::User(Relation::Sequence(_)) => set!(rows, relpages: 1, reltuples: 1.0f32),
                 Origin::System(_) | Origin::Composite(_) => {}
             }
@@ -81,7 +90,10 @@ impl Reader<'_> {
     }
 
     fn persistence(&self, relation: &Listed) -> char {
-        let table = self.catalog.index(relation.oid).map_or(relation.oid, |index| index.table);
+        let table = self
+            .catalog
+            .index(relation.oid)
+            .map_or(relation.oid, |index| index.table);
         match self.catalog.table(table) {
             _ if relation.is_temporary() => 't',
             Some(table) if table.advice.unlogged => 'u',
@@ -93,7 +105,9 @@ impl Reader<'_> {
     pub(super) fn has_triggers(&self, relation: &Listed) -> bool {
         !self.catalog.triggers(relation.oid).is_empty()
             || !self.catalog.references_to(relation.oid).is_empty()
-            || relation.table().is_some_and(|table| table.foreign_keys().next().is_some())
+            || relation
+                .table()
+                .is_some_and(|table| table.foreign_keys().next().is_some())
     }
 
     pub(super) fn pg_attribute(&self, rows: &mut Rows) {
@@ -116,8 +130,19 @@ impl Reader<'_> {
     }
 
     fn collation_of(&self, attribute: &Attribute) -> Oid {
-        let of_domain = || self.domains().find(|domain| domain.oid == attribute.ty.oid())?.collation.as_deref();
-        collation_of(&attribute.ty, attribute.column.and_then(|column| column.collation.as_deref()).or_else(of_domain))
+        let of_domain = || {
+            self.domains()
+                .find(|domain| domain.oid == attribute.ty.oid())?
+                .collation
+                .as_deref()
+        };
+        collation_of(
+            &attribute.ty,
+            attribute
+                .column
+                .and_then(|column| column.collation.as_deref())
+                .or_else(of_domain),
+        )
     }
 
     pub(super) fn pg_attrdef(&self, rows: &mut Rows) {
@@ -131,16 +156,25 @@ impl Reader<'_> {
 
     pub(super) fn pg_index(&self, rows: &mut Rows) {
         for table in self.catalog.tables() {
-            table.indexes.iter().for_each(|index| add_index(rows, table, index));
+            table
+                .indexes
+                .iter()
+                .for_each(|index| add_index(rows, table, index));
         }
     }
 
     pub(super) fn pg_constraint(&self, rows: &mut Rows) {
         for table in self.catalog.tables() {
-            table.constraints.iter().for_each(|constraint| self.add_constraint(rows, table, constraint));
+            table
+                .constraints
+                .iter()
+                .for_each(|constraint| self.add_constraint(rows, table, constraint));
         }
         for trigger in self.triggers() {
-            let Some((deferral, table)) = trigger.deferral.zip(self.catalog.table(trigger.table)) else { continue };
+            let Some((deferral, table)) = trigger.deferral.zip(self.catalog.table(trigger.table))
+            else {
+                continue;
+            };
             row!(rows,
                 oid: trigger_constraint_oid(trigger), conname: &trigger.name, connamespace: table.schema, contype: 't',
                 conrelid: table.oid, condeferrable: deferral != Deferral::NotDeferrable,
@@ -174,7 +208,10 @@ impl Reader<'_> {
             }
             ConstraintKind::ForeignKey(key) => {
                 let parent = self.catalog.table(key.parent);
-                let equals = key.columns.iter().map(|column| pg_routines::equality(&table.columns[*column].data_type));
+                let equals = key
+                    .columns
+                    .iter()
+                    .map(|column| pg_routines::equality(&table.columns[*column].data_type));
                 let equals = Value::array(equals);
                 set!(rows,
                     contype: 'f', conindid: key.parent_index, confrelid: key.parent,
@@ -189,7 +226,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn triggers(&self) -> impl Iterator<Item = &Trigger> {
-        self.catalog.relations().flat_map(|relation| self.catalog.triggers(relation.oid())).map(|trigger| &**trigger)
+        self.catalog
+            .relations()
+            .flat_map(|relation| self.catalog.triggers(relation.oid()))
+            .map(|trigger| &**trigger)
     }
 
     pub(super) fn pg_trigger(&self, rows: &mut Rows) {
@@ -267,14 +307,24 @@ fn key_type<'a>(table: &'a Table, key: &'a IndexKey) -> &'a Type {
 fn add_index(rows: &mut Rows, table: &Table, index: &Index) {
     let constraint = table.constraint_of(index.oid);
     let keys = || index.keys.iter();
-    let key_numbers = keys().map(|key| key.position().map_or(0, |position| table.columns[position].number));
+    let key_numbers = keys().map(|key| {
+        key.position()
+            .map_or(0, |position| table.columns[position].number)
+    });
     let collations = keys().map(|key| {
         let columns = match &key.source {
             KeySource::Column(position) => vec![*position],
             KeySource::Expression(expression, _) => expression.bound.columns(),
         };
-        let of_column = || columns.iter().find_map(|position| table.columns[*position].collation.as_deref());
-        collation_of(key_type(table, key), key.collation.as_deref().or_else(of_column))
+        let of_column = || {
+            columns
+                .iter()
+                .find_map(|position| table.columns[*position].collation.as_deref())
+        };
+        collation_of(
+            key_type(table, key),
+            key.collation.as_deref().or_else(of_column),
+        )
     });
     row!(rows,
         indexrelid: index.oid, indrelid: table.oid, indnatts: index.keys.len() + index.include.len(),

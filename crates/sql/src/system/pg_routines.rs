@@ -14,12 +14,28 @@ impl Reader<'_> {
     pub(super) fn pg_proc(&self, rows: &mut Rows) {
         for function in self.routines() {
             let routine = &*function.routine;
-            let each = |value: fn(&Parameter) -> Value| Value::array(routine.parameters.iter().map(value));
-            let has_modes = routine.parameters.iter().any(|parameter| parameter.mode != ParameterMode::In);
-            let has_names = routine.parameters.iter().any(|parameter| parameter.name.is_some());
-            let defaults = routine.inputs().filter(|parameter| parameter.default.is_some()).count();
-            let variadic = routine.inputs().find(|parameter| parameter.mode == ParameterMode::Variadic);
-            let variadic = variadic.map(|last| last.data_type.element().unwrap_or_else(|| last.data_type.clone()));
+            let each =
+                |value: fn(&Parameter) -> Value| Value::array(routine.parameters.iter().map(value));
+            let has_modes = routine
+                .parameters
+                .iter()
+                .any(|parameter| parameter.mode != ParameterMode::In);
+            let has_names = routine
+                .parameters
+                .iter()
+                .any(|parameter| parameter.name.is_some());
+            let defaults = routine
+                .inputs()
+                .filter(|parameter| parameter.default.is_some())
+                .count();
+            let variadic = routine
+                .inputs()
+                .find(|parameter| parameter.mode == ParameterMode::Variadic);
+            let variadic = variadic.map(|last| {
+                last.data_type
+                    .element()
+                    .unwrap_or_else(|| last.data_type.clone())
+            });
             row!(rows,
                 oid: function.oid, proname: function.name, pronamespace: function.schema, prokind: function.kind,
                 prolang: language_oid(&routine.language), proconfig: options(&routine.settings),
@@ -88,7 +104,14 @@ pub fn pg_operator(rows: &mut Rows) {
 
 /// The OID of the operator that tells whether two values of a type are equal, or 0 if it has none of its own.
 pub fn equality(ty: &Type) -> Oid {
-    let ty = if ty.base().is(&Type::VARCHAR) { &Type::TEXT } else { ty.base() };
-    let found = builtins().named("=").iter().find(|operator| operator.arguments.iter().all(|operand| operand.is(ty)));
+    let ty = if ty.base().is(&Type::VARCHAR) {
+        &Type::TEXT
+    } else {
+        ty.base()
+    };
+    let found = builtins()
+        .named("=")
+        .iter()
+        .find(|operator| operator.arguments.iter().all(|operand| operand.is(ty)));
     found.map_or(0, |operator| operator.oid)
 }

@@ -27,8 +27,16 @@ impl Layout {
         let alignment = match (base.oid(), length) {
             (oid::NAME | oid::UUID, _) | (_, 1 | -2) => 'c',
             (oid::TID, _) | (_, 2) => 's',
-            (oid::INTERVAL | oid::TIMETZ | oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) | (_, 8) => 'd',
-            _ if base.is_record() || base.element().is_some_and(|element| Self::of(&element).alignment == 'd') => 'd',
+            (oid::INTERVAL | oid::TIMETZ | oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) | (_, 8) => {
+                'd'
+            }
+            _ if base.is_record()
+                || base
+                    .element()
+                    .is_some_and(|element| Self::of(&element).alignment == 'd') =>
+            {
+                'd'
+            }
             _ => 'i',
         };
         let storage = match base.oid() {
@@ -37,7 +45,11 @@ impl Layout {
             _ if length == -1 => 'x',
             _ => 'p',
         };
-        Self { by_value: matches!(length, 1 | 2 | 4 | 8), alignment, storage }
+        Self {
+            by_value: matches!(length, 1 | 2 | 4 | 8),
+            alignment,
+            storage,
+        }
     }
 }
 
@@ -53,16 +65,24 @@ pub fn codec_prefix(ty: &Type) -> String {
         (None, REFCURSOR) => "text".into(),
         (
             None,
-            JSON | JSONB | JSONPATH | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC | UUID | PG_LSN
-            | HSTORE,
+            JSON | JSONB | JSONPATH | PG_NODE_TREE | CIDR | INET | MACADDR | BIT | VARBIT | NUMERIC
+            | UUID | PG_LSN | HSTORE,
         ) => ty.name() + "_",
-        _ if matches!(ty.category(), Category::DateTime | Category::Timespan | Category::Pseudo) => ty.name() + "_",
+        _ if matches!(
+            ty.category(),
+            Category::DateTime | Category::Timespan | Category::Pseudo
+        ) =>
+        {
+            ty.name() + "_"
+        }
         _ => ty.name(),
     }
 }
 
 fn built_in_types() -> impl Iterator<Item = Type> {
-    BUILTIN_TYPES.iter().filter_map(|built_in| Type::from_oid(built_in.oid))
+    BUILTIN_TYPES
+        .iter()
+        .filter_map(|built_in| Type::from_oid(built_in.oid))
 }
 
 impl Reader<'_> {
@@ -76,8 +96,14 @@ impl Reader<'_> {
             add_array(rows, &ty, schema);
             add_type(rows, &ty, schema);
         }
-        for definition in self.catalog.types().filter(|ty| !matches!(ty, UserType::Composite(_))) {
-            let Some(ty) = self.catalog.data_type(definition.oid()) else { continue };
+        for definition in self
+            .catalog
+            .types()
+            .filter(|ty| !matches!(ty, UserType::Composite(_)))
+        {
+            let Some(ty) = self.catalog.data_type(definition.oid()) else {
+                continue;
+            };
             add_array(rows, &ty, definition.schema());
             add_type(rows, &ty, definition.schema());
             if let UserType::Domain(domain) = definition {
@@ -92,7 +118,12 @@ impl Reader<'_> {
             }
         }
         for relation in self.relations() {
-            let Some(ty) = relation.row_type().and_then(|oid| self.runner.type_by_oid(oid)) else { continue };
+            let Some(ty) = relation
+                .row_type()
+                .and_then(|oid| self.runner.type_by_oid(oid))
+            else {
+                continue;
+            };
             add_array(rows, &ty, relation.schema);
             add_type(rows, &ty, relation.schema);
             set!(rows, typrelid: relation.oid);
@@ -101,7 +132,9 @@ impl Reader<'_> {
 
     pub(super) fn pg_enum(&self, rows: &mut Rows) {
         for ty in self.catalog.types() {
-            let UserType::Enum(definition) = ty else { continue };
+            let UserType::Enum(definition) = ty else {
+                continue;
+            };
             for label in &definition.labels {
                 row!(rows,
                     oid: label.oid, enumtypid: definition.oid, enumsortorder: label.order, enumlabel: &label.name,
@@ -126,7 +159,11 @@ fn add_type(rows: &mut Rows, ty: &Type, schema: Oid) {
         _ if ty.subtype().is_some() => 'r',
         _ => 'b',
     };
-    let element = if ty.is(&Type::NAME) { Some(Type::CHAR) } else { ty.element().filter(|_| kind != 'd') };
+    let element = if ty.is(&Type::NAME) {
+        Some(Type::CHAR)
+    } else {
+        ty.element().filter(|_| kind != 'd')
+    };
     let (layout, reading, writing) = (Layout::of(ty), codec_prefix(ty), codec_prefix(ty.base()));
     let name = ty.name();
     row!(rows,
@@ -163,8 +200,9 @@ pub fn pg_cast(rows: &mut Rows) {
 
 /// The operator classes of B-trees: the name, the type, and whether it is the type's default.
 fn operator_classes() -> impl Iterator<Item = (Oid, (String, Oid, bool))> {
-    let sorted = built_in_types()
-        .filter(|ty| ty.is_comparable() && !matches!(ty.category(), Category::Pseudo | Category::Range));
+    let sorted = built_in_types().filter(|ty| {
+        ty.is_comparable() && !matches!(ty.category(), Category::Pseudo | Category::Range)
+    });
     let own = sorted
         .filter(|ty| !ty.is(&Type::VARCHAR) && !ty.is(&Type::CIDR))
         .map(|ty| (format!("{}_ops", ty.name()), ty.oid(), true));
@@ -180,7 +218,8 @@ fn operator_classes() -> impl Iterator<Item = (Oid, (String, Oid, bool))> {
         ("bpchar_pattern_ops", oid::BPCHAR, false),
         ("jsonb_path_ops", oid::JSONB, false),
     ];
-    (FIRST_OPERATOR_CLASS..).zip(own.chain(others.map(|(name, ty, is_default)| (name.to_owned(), ty, is_default))))
+    (FIRST_OPERATOR_CLASS..)
+        .zip(own.chain(others.map(|(name, ty, is_default)| (name.to_owned(), ty, is_default))))
 }
 
 /// The operator class with this name, or else the default one for a type.
@@ -194,8 +233,12 @@ pub fn operator_class(ty: &Type, name: Option<&str>) -> Oid {
         base if base.is(&Type::VARCHAR) => oid::TEXT,
         base => base.oid(),
     };
-    let is_wanted = |class: &(String, Oid, bool)| name.map_or(class.1 == input && class.2, |name| name == class.0);
-    operator_classes().find(|(_, class)| is_wanted(class)).map_or(0, |(oid, _)| oid)
+    let is_wanted = |class: &(String, Oid, bool)| {
+        name.map_or(class.1 == input && class.2, |name| name == class.0)
+    };
+    operator_classes()
+        .find(|(_, class)| is_wanted(class))
+        .map_or(0, |(oid, _)| oid)
 }
 
 pub fn pg_opclass(rows: &mut Rows) {

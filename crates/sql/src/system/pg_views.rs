@@ -18,7 +18,8 @@ impl Reader<'_> {
     }
 
     fn relations_of_kind(&self, kind: char) -> impl Iterator<Item = Listed<'_>> {
-        self.relations().filter(move |relation| relation.kind == kind)
+        self.relations()
+            .filter(move |relation| relation.kind == kind)
     }
 
     pub(super) fn row_count(&self, table: &Table) -> i64 {
@@ -48,7 +49,9 @@ impl Reader<'_> {
 
     pub(super) fn pg_matviews(&self, rows: &mut Rows) {
         for table in self.catalog.tables() {
-            let Some(materialized) = &table.materialized else { continue };
+            let Some(materialized) = &table.materialized else {
+                continue;
+            };
             self.start_in(rows, table.schema);
             set!(rows,
                 matviewname: &table.name, matviewowner: self.owner_name(), hasindexes: !table.indexes.is_empty(),
@@ -72,7 +75,8 @@ impl Reader<'_> {
     pub(super) fn pg_sequences(&self, rows: &mut Rows) -> Result<()> {
         let owner = self.owner_name();
         for sequence in self.catalog.sequences() {
-            let (last_value, is_called) = self.runner.transaction.sequence_position(sequence.oid)?;
+            let (last_value, is_called) =
+                self.runner.transaction.sequence_position(sequence.oid)?;
             self.start_in(rows, sequence.schema);
             set!(rows,
                 sequencename: &sequence.name, sequenceowner: &owner, data_type: sequence.data_type.oid(),
@@ -110,9 +114,21 @@ impl Reader<'_> {
                 rolconnlimit: -1, rolpassword: "********", rolconfig: options(&settings),
             );
         };
-        add(DATABASE_OWNER, "pg_database_owner", false, false, Vec::new());
+        add(
+            DATABASE_OWNER,
+            "pg_database_owner",
+            false,
+            false,
+            Vec::new(),
+        );
         for role in self.runner.roles().into_values() {
-            add(role.oid, &role.name, role.superuser, role.can_login, Vec::from_iter(role.settings));
+            add(
+                role.oid,
+                &role.name,
+                role.superuser,
+                role.can_login,
+                Vec::from_iter(role.settings),
+            );
         }
     }
 
@@ -129,9 +145,17 @@ impl Reader<'_> {
     pub(super) fn pg_settings(&self, rows: &mut Rows) {
         for setting in DEFINITIONS {
             let shown = self.runner.show(setting.name).unwrap_or_default();
-            let reset = self.runner.session.initial_values.get(setting.name).unwrap_or(setting.default);
-            let in_units =
-                |text: &str| setting.quantity(text).map_or_else(|| text.to_owned(), |amount| amount.to_string());
+            let reset = self
+                .runner
+                .session
+                .initial_values
+                .get(setting.name)
+                .unwrap_or(setting.default);
+            let in_units = |text: &str| {
+                setting
+                    .quantity(text)
+                    .map_or_else(|| text.to_owned(), |amount| amount.to_string())
+            };
             row!(rows,
                 name: setting.name, setting: in_units(&shown), boot_val: in_units(setting.default),
                 reset_val: in_units(reset), source: if shown == setting.default { "default" } else { "session" },
@@ -142,9 +166,13 @@ impl Reader<'_> {
                 Kind::Integer(least, most) => {
                     set!(rows, vartype: "integer", min_val: least.to_string(), max_val: most.to_string())
                 }
-                Kind::Quantity(units) => set!(rows, vartype: "integer", unit: units.last().map(|(unit, _)| *unit)),
+                Kind::Quantity(units) => {
+                    set!(rows, vartype: "integer", unit: units.last().map(|(unit, _)| *unit))
+                }
                 Kind::Real => set!(rows, vartype: "real"),
-                Kind::Choice(choices) => set!(rows, vartype: "enum", enumvals: Value::array(choices.iter().copied())),
+                Kind::Choice(choices) => {
+                    set!(rows, vartype: "enum", enumvals: Value::array(choices.iter().copied()))
+                }
                 Kind::Text | Kind::DefaultOnly | Kind::Fixed => set!(rows, vartype: "string"),
             }
         }
@@ -164,9 +192,12 @@ impl Reader<'_> {
                 continue;
             }
             let address = activity.address.map(|address| address.ip().to_string());
-            let awaited = locks.iter().find(|lock| !lock.granted && lock.connection == activity.connection);
-            let wait =
-                awaited.map(|lock| ("Lock", lock_type(lock.thing))).or(progress.idle.map(|_| ("Client", "ClientRead")));
+            let awaited = locks
+                .iter()
+                .find(|lock| !lock.granted && lock.connection == activity.connection);
+            let wait = awaited
+                .map(|lock| ("Lock", lock_type(lock.thing)))
+                .or(progress.idle.map(|_| ("Client", "ClientRead")));
             let state = match progress.idle {
                 None => "active",
                 Some(TransactionStatus::Idle) => "idle",
@@ -188,9 +219,16 @@ impl Reader<'_> {
     /// A transaction that is waited for goes by its session's process id.
     pub(super) fn pg_locks(&self, rows: &mut Rows) {
         let (engine, activities) = (self.runner.engine(), self.runner.engine().activities());
-        let process = |connection| activities.iter().find(|it| it.connection == connection).map(|it| it.process_id);
+        let process = |connection| {
+            activities
+                .iter()
+                .find(|it| it.connection == connection)
+                .map(|it| it.process_id)
+        };
         for lock in engine.database.list_locks(&self.catalog) {
-            let Some(pid) = process(lock.connection) else { continue };
+            let Some(pid) = process(lock.connection) else {
+                continue;
+            };
             row!(rows,
                 pid: pid, virtualtransaction: format!("{pid}/0"), mode: format!("{:?}Lock", lock.mode),
                 granted: lock.granted, fastpath: false, locktype: lock_type(lock.thing),
@@ -217,8 +255,15 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_db_role_setting(&self, rows: &mut Rows) {
-        let of_database = self.catalog.settings().map(|setting| (setting.name.clone(), setting.value.clone()));
-        let of_roles = self.runner.roles().into_values().map(|role| (0, role.oid, Vec::from_iter(role.settings)));
+        let of_database = self
+            .catalog
+            .settings()
+            .map(|setting| (setting.name.clone(), setting.value.clone()));
+        let of_roles = self
+            .runner
+            .roles()
+            .into_values()
+            .map(|role| (0, role.oid, Vec::from_iter(role.settings)));
         for (database, role, settings) in of_roles.chain([(DATABASE, 0, of_database.collect())]) {
             if !settings.is_empty() {
                 row!(rows, setdatabase: database, setrole: role, setconfig: options(&settings));
@@ -250,9 +295,15 @@ impl Reader<'_> {
         let since_1970 = self.runner.transaction_time() - timestamp_from_unix_micros(0);
         let now = jiff::Timestamp::from_microsecond(since_1970).unwrap_or_default();
         for name in jiff::tz::db().available() {
-            let Ok(zone) = jiff::tz::TimeZone::get(name.as_str()) else { continue };
+            let Ok(zone) = jiff::tz::TimeZone::get(name.as_str()) else {
+                continue;
+            };
             let info = zone.to_offset_info(now);
-            let offset = Interval { months: 0, days: 0, micros: i64::from(info.offset().seconds()) * 1_000_000 };
+            let offset = Interval {
+                months: 0,
+                days: 0,
+                micros: i64::from(info.offset().seconds()) * 1_000_000,
+            };
             row!(rows,
                 name: name.as_str(), abbrev: info.abbreviation(), utc_offset: offset, is_dst: info.dst().is_dst(),
             );

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use siding_query::VirtualRelation;
-use siding_tables::catalog::{Column, Composite, Index, KeySource, Relation, TEMPORARY_SCHEMA, UserType, row_type_oid};
+use siding_tables::catalog::{
+    Column, Composite, Index, KeySource, Relation, TEMPORARY_SCHEMA, UserType, row_type_oid,
+};
 use siding_tables::{Oid, Table};
 use siding_values::Type;
 
@@ -41,7 +43,11 @@ pub struct Attribute<'a> {
 
 impl<'a> Listed<'a> {
     pub fn table(&self) -> Option<&'a Arc<Table>> {
-        if let Origin::User(Relation::Table(table)) = self.origin { Some(table) } else { None }
+        if let Origin::User(Relation::Table(table)) = self.origin {
+            Some(table)
+        } else {
+            None
+        }
     }
 
     pub fn noun(&self) -> &'static str {
@@ -71,9 +77,17 @@ impl<'a> Listed<'a> {
 
 /// The relation that stands for a composite type. Its OID is the one that a relation's row type would have.
 fn composite_relation(ty: &UserType) -> Option<Listed<'_>> {
-    let UserType::Composite(composite) = ty else { return None };
+    let UserType::Composite(composite) = ty else {
+        return None;
+    };
     let (oid, origin) = (row_type_oid(composite.oid), Origin::Composite(composite));
-    Some(Listed { oid, schema: composite.schema, name: &composite.name, kind: 'c', origin })
+    Some(Listed {
+        oid,
+        schema: composite.schema,
+        name: &composite.name,
+        kind: 'c',
+        origin,
+    })
 }
 
 /// The OID of one of the schemas that every database has.
@@ -86,26 +100,42 @@ pub fn system_schema(name: &str) -> Oid {
 }
 
 pub fn system_relations<'a>() -> impl Iterator<Item = Listed<'a>> {
-    let declared = declaration::all().map(|declared| (&declared.relation, if declared.is_view { 'v' } else { 'r' }));
-    declared.chain(administration::relations().iter().map(|relation| (relation, 'v'))).map(|(relation, kind)| Listed {
-        oid: relation.oid,
-        schema: system_schema(&relation.schema),
-        name: &relation.name,
-        kind,
-        origin: Origin::System(relation),
-    })
+    let declared = declaration::all()
+        .map(|declared| (&declared.relation, if declared.is_view { 'v' } else { 'r' }));
+    declared
+        .chain(
+            administration::relations()
+                .iter()
+                .map(|relation| (relation, 'v')),
+        )
+        .map(|(relation, kind)| Listed {
+            oid: relation.oid,
+            schema: system_schema(&relation.schema),
+            name: &relation.name,
+            kind,
+            origin: Origin::System(relation),
+        })
 }
 
 impl Reader<'_> {
     pub(super) fn relations(&self) -> impl Iterator<Item = Listed<'_>> {
         let composites = self.catalog.types().filter_map(composite_relation);
-        self.catalog.relations().map(|relation| self.listed(relation)).chain(composites).chain(system_relations())
+        self.catalog
+            .relations()
+            .map(|relation| self.listed(relation))
+            .chain(composites)
+            .chain(system_relations())
     }
 
     pub(super) fn relation(&self, oid: Oid) -> Option<Listed<'_>> {
-        let own = self.catalog.relation(oid).map(|relation| self.listed(relation));
-        let composite = || composite_relation(self.catalog.user_type(oid.checked_sub(row_type_oid(0))?)?);
-        own.or_else(composite).or_else(|| system_relations().find(|relation| relation.oid == oid))
+        let own = self
+            .catalog
+            .relation(oid)
+            .map(|relation| self.listed(relation));
+        let composite =
+            || composite_relation(self.catalog.user_type(oid.checked_sub(row_type_oid(0))?)?);
+        own.or_else(composite)
+            .or_else(|| system_relations().find(|relation| relation.oid == oid))
     }
 
     fn listed<'a>(&self, relation: &'a Relation) -> Listed<'a> {
@@ -117,12 +147,20 @@ impl Reader<'_> {
             Relation::View(_) => 'v',
         };
         let schema = self.catalog.schema_of(relation);
-        Listed { oid: relation.oid(), schema, name: relation.name(), kind, origin: Origin::User(relation) }
+        Listed {
+            oid: relation.oid(),
+            schema,
+            name: relation.name(),
+            kind,
+            origin: Origin::User(relation),
+        }
     }
 
     pub(super) fn attributes<'a>(&self, relation: &Listed<'a>) -> Vec<Attribute<'a>> {
         let fields = match relation.origin {
-            Origin::User(Relation::Table(table)) => return table.columns.iter().map(table_attribute).collect(),
+            Origin::User(Relation::Table(table)) => {
+                return table.columns.iter().map(table_attribute).collect();
+            }
             Origin::User(Relation::View(view)) => view.query.columns.clone(),
             Origin::User(Relation::Index(index)) => self.index_fields(index),
             Origin::User(Relation::Sequence(_)) => {
@@ -133,28 +171,56 @@ impl Reader<'_> {
                 ]
             }
             Origin::Composite(composite) => composite.fields.clone(),
-            Origin::System(system) => {
-                system.columns.iter().map(|field| (field.name.clone(), field.ty.clone())).collect()
-            }
+            Origin::System(system) => system
+                .columns
+                .iter()
+                .map(|field| (field.name.clone(), field.ty.clone()))
+                .collect(),
         };
-        (1..).zip(fields).map(|(number, (name, ty))| Attribute { number, name, ty, column: None }).collect()
+        (1..)
+            .zip(fields)
+            .map(|(number, (name, ty))| Attribute {
+                number,
+                name,
+                ty,
+                column: None,
+            })
+            .collect()
     }
 
     fn index_fields(&self, index: &Index) -> Vec<(String, Type)> {
-        let Some(table) = self.catalog.table(index.table) else { return Vec::new() };
-        let column =
-            |position: usize| (table.columns[position].name.clone(), table.columns[position].data_type.clone());
+        let Some(table) = self.catalog.table(index.table) else {
+            return Vec::new();
+        };
+        let column = |position: usize| {
+            (
+                table.columns[position].name.clone(),
+                table.columns[position].data_type.clone(),
+            )
+        };
         let keys = index.keys.iter().map(|key| match &key.source {
             KeySource::Column(position) => column(*position),
             KeySource::Expression(expression, ty) => {
-                let name = siding_syntax::parse_expression(&expression.sql).map(|sql| siding_query::column_name(&sql));
-                (name.ok().filter(|name| name != "?column?").unwrap_or_else(|| "expr".into()), ty.clone())
+                let name = siding_syntax::parse_expression(&expression.sql)
+                    .map(|sql| siding_query::column_name(&sql));
+                (
+                    name.ok()
+                        .filter(|name| name != "?column?")
+                        .unwrap_or_else(|| "expr".into()),
+                    ty.clone(),
+                )
             }
         });
-        keys.chain(index.include.iter().copied().map(column)).collect()
+        keys.chain(index.include.iter().copied().map(column))
+            .collect()
     }
 }
 
 fn table_attribute(column: &Column) -> Attribute<'_> {
-    Attribute { number: column.number, name: column.name.clone(), ty: column.data_type.clone(), column: Some(column) }
+    Attribute {
+        number: column.number,
+        name: column.name.clone(),
+        ty: column.data_type.clone(),
+        column: Some(column),
+    }
 }

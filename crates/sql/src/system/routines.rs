@@ -31,35 +31,62 @@ pub fn declared() -> impl Iterator<Item = &'static Arc<Function>> {
 
 /// The OID of the built-in function with this name, or 0.
 pub fn declared_oid(name: &str) -> Oid {
-    libraries().into_iter().find_map(|library| library.named(name).first()).map_or(0, |function| function.oid)
+    libraries()
+        .into_iter()
+        .find_map(|library| library.named(name).first())
+        .map_or(0, |function| function.oid)
 }
 
 impl Reader<'_> {
     pub(super) fn routines(&self) -> impl Iterator<Item = ListedRoutine<'_>> {
-        let built_in = declared().filter(|function| !function.is_operator()).map(|function| from_library(function));
-        self.catalog.functions().map(|function| from_catalog(function)).chain(built_in)
+        let built_in = declared()
+            .filter(|function| !function.is_operator())
+            .map(|function| from_library(function));
+        self.catalog
+            .functions()
+            .map(|function| from_catalog(function))
+            .chain(built_in)
     }
 
     pub(super) fn routine(&self, oid: Oid) -> Option<ListedRoutine<'_>> {
-        let own = self.catalog.function(oid).map(|function| from_catalog(function));
-        own.or_else(|| declared().find(|function| function.oid == oid).map(|function| from_library(function)))
+        let own = self
+            .catalog
+            .function(oid)
+            .map(|function| from_catalog(function));
+        own.or_else(|| {
+            declared()
+                .find(|function| function.oid == oid)
+                .map(|function| from_library(function))
+        })
     }
 
     pub(super) fn routines_named(&self, schema: Oid, name: &str) -> Vec<ListedRoutine<'_>> {
-        let built_in = libraries().into_iter().flat_map(|library| library.named(name));
+        let built_in = libraries()
+            .into_iter()
+            .flat_map(|library| library.named(name));
         let built_in = built_in.filter(|function| system_schema(&function.schema) == schema);
-        let own = self.catalog.functions_named(schema, name).iter().map(|function| from_catalog(function));
-        own.chain(built_in.map(|function| from_library(function))).collect()
+        let own = self
+            .catalog
+            .functions_named(schema, name)
+            .iter()
+            .map(|function| from_catalog(function));
+        own.chain(built_in.map(|function| from_library(function)))
+            .collect()
     }
 }
 
 impl ListedRoutine<'_> {
     pub fn is_variadic(&self) -> bool {
-        self.routine.inputs().any(|parameter| parameter.mode == ParameterMode::Variadic)
+        self.routine
+            .inputs()
+            .any(|parameter| parameter.mode == ParameterMode::Variadic)
     }
 
     pub fn input_types(&self) -> Vec<Oid> {
-        self.routine.inputs().map(|parameter| parameter.data_type.oid()).collect()
+        self.routine
+            .inputs()
+            .map(|parameter| parameter.data_type.oid())
+            .collect()
     }
 }
 
@@ -68,7 +95,11 @@ fn from_catalog(function: &catalog::Function) -> ListedRoutine<'_> {
         oid: function.oid,
         schema: function.schema,
         name: &function.name,
-        kind: if function.routine.is_procedure { 'p' } else { 'f' },
+        kind: if function.routine.is_procedure {
+            'p'
+        } else {
+            'f'
+        },
         routine: Cow::Borrowed(&function.routine),
     }
 }
@@ -94,21 +125,39 @@ fn from_library(function: &Function) -> ListedRoutine<'_> {
         _ => 'f',
     };
     let schema = system_schema(&function.schema);
-    ListedRoutine { oid: function.oid, schema, name: &function.name, kind, routine: Cow::Owned(routine) }
+    ListedRoutine {
+        oid: function.oid,
+        schema,
+        name: &function.name,
+        kind,
+        routine: Cow::Owned(routine),
+    }
 }
 
 fn parameters(function: &Function) -> Vec<Parameter> {
     let count = function.arguments.len();
     let inputs = function.arguments.iter().enumerate().map(|(index, ty)| {
-        let default = (index + function.defaults.len()).checked_sub(count).map(|index| &function.defaults[index]);
-        let default = default.and_then(|default| default.as_constant()).map(|value| match value.is_null() {
-            true => "NULL".to_owned(),
-            false => quote_literal(&value.to_text(ty, &NoSession)),
-        });
+        let default = (index + function.defaults.len())
+            .checked_sub(count)
+            .map(|index| &function.defaults[index]);
+        let default = default
+            .and_then(|default| default.as_constant())
+            .map(|value| match value.is_null() {
+                true => "NULL".to_owned(),
+                false => quote_literal(&value.to_text(ty, &NoSession)),
+            });
         Parameter {
-            name: function.argument_names.get(index).filter(|name| !name.is_empty()).cloned(),
+            name: function
+                .argument_names
+                .get(index)
+                .filter(|name| !name.is_empty())
+                .cloned(),
             data_type: ty.clone(),
-            mode: if function.variadic && index + 1 == count { ParameterMode::Variadic } else { ParameterMode::In },
+            mode: if function.variadic && index + 1 == count {
+                ParameterMode::Variadic
+            } else {
+                ParameterMode::In
+            },
             default,
         }
     });
@@ -118,6 +167,19 @@ fn parameters(function: &Function) -> Vec<Parameter> {
         mode: ParameterMode::Out,
         default: None,
     };
-    let fields = function.result.fields().unwrap_or_default().iter().map(|field| output(&field.name, &field.ty));
-    inputs.chain(fields).chain(function.result_name.iter().map(|name| output(name, &function.result))).collect()
+    let fields = function
+        .result
+        .fields()
+        .unwrap_or_default()
+        .iter()
+        .map(|field| output(&field.name, &field.ty));
+    inputs
+        .chain(fields)
+        .chain(
+            function
+                .result_name
+                .iter()
+                .map(|name| output(name, &function.result)),
+        )
+        .collect()
 }

@@ -19,7 +19,9 @@ use crate::runner::Runner;
 pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
     let reader = &Reader::new(runner);
     let view = reader.catalog.query(oid)?;
-    let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else { return None };
+    let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else {
+        return None;
+    };
     Qualifier::new(reader, &view.depends_on).query(&mut query);
     name_results(&mut query, view, reader.relation(oid)?.name);
     Some(query)
@@ -32,13 +34,21 @@ impl Reader<'_> {
 
     /// A `RETURN` or `BEGIN ATOMIC` body.
     pub(super) fn bound_body(&self, routine: &Routine) -> Option<String> {
-        let (body, mut statements) = (routine.bound_body.as_ref()?, crate::ddl::statements(&routine.body).ok()?);
-        statements.iter_mut().for_each(|statement| Qualifier::new(self, &body.depends_on).statement(statement));
+        let (body, mut statements) = (
+            routine.bound_body.as_ref()?,
+            crate::ddl::statements(&routine.body).ok()?,
+        );
+        statements
+            .iter_mut()
+            .for_each(|statement| Qualifier::new(self, &body.depends_on).statement(statement));
         Some(match &mut statements[..] {
             [DataStatement::Query(query)] if body.is_return => {
                 format!("RETURN {}", first_select(query)?.targets.first()?.expr)
             }
-            _ => format!("BEGIN ATOMIC\n{}END", String::from_iter(statements.iter().map(|it| format!("{it};\n")))),
+            _ => format!(
+                "BEGIN ATOMIC\n{}END",
+                String::from_iter(statements.iter().map(|it| format!("{it};\n")))
+            ),
         })
     }
 
@@ -47,7 +57,10 @@ impl Reader<'_> {
         let Origin::User(Relation::View(view)) = relation.origin else {
             return relation.kind == 'r' && relation.table().is_some();
         };
-        let table = TargetTable { name: self.qualified(view.schema, &view.name), alias: None };
+        let table = TargetTable {
+            name: self.qualified(view.schema, &view.name),
+            alias: None,
+        };
         let assignments = Vec::from_iter(column.map(|name| {
             let column = TargetColumn {
                 name: name.to_owned(),
@@ -57,8 +70,20 @@ impl Reader<'_> {
             };
             Assignment::Column(column, Expr::literal(Literal::Null))
         }));
-        let update = Update { with: None, table, assignments, from: Vec::new(), filter: None, returning: Vec::new() };
-        Prepared::new(self.runner, &DataStatement::Update(Box::new(update)), &Parameters::default()).is_ok()
+        let update = Update {
+            with: None,
+            table,
+            assignments,
+            from: Vec::new(),
+            filter: None,
+            returning: Vec::new(),
+        };
+        Prepared::new(
+            self.runner,
+            &DataStatement::Update(Box::new(update)),
+            &Parameters::default(),
+        )
+        .is_ok()
     }
 }
 
@@ -78,14 +103,25 @@ struct Qualifier<'a> {
 
 impl<'a> Qualifier<'a> {
     fn new(reader: &'a Reader<'a>, depends_on: &'a [Oid]) -> Self {
-        Self { reader, depends_on, common_tables: Vec::new(), scope: None, has_star: false }
+        Self {
+            reader,
+            depends_on,
+            common_tables: Vec::new(),
+            scope: None,
+            has_star: false,
+        }
     }
 
     /// Visits a WITH clause, and then by `rest` the statement that it was taken from.
     fn within(&mut self, with: &mut Option<With>, rest: impl FnOnce(&mut Self)) {
         let (outer_tables, outer_scope) = (self.common_tables.len(), self.scope.take());
         if let Some(with) = with {
-            self.common_tables.extend(with.tables.iter().filter(|_| with.recursive).map(|table| table.name.clone()));
+            self.common_tables.extend(
+                with.tables
+                    .iter()
+                    .filter(|_| with.recursive)
+                    .map(|table| table.name.clone()),
+            );
             for table in &mut with.tables {
                 self.statement(&mut table.statement);
                 self.common_tables.push(table.name.clone());
@@ -97,7 +133,11 @@ impl<'a> Qualifier<'a> {
     }
 
     fn is_name_of(&self, written: &Name, schema: Oid, name: &str) -> bool {
-        written.name == name && written.schema.as_deref().is_none_or(|own| Some(own) == self.reader.schema_name(schema))
+        written.name == name
+            && written
+                .schema
+                .as_deref()
+                .is_none_or(|own| Some(own) == self.reader.schema_name(schema))
     }
 
     fn relation(&self, name: &Name) -> Option<Listed<'a>> {
@@ -105,21 +145,34 @@ impl<'a> Qualifier<'a> {
             return None;
         }
         let is_meant = |found: &Listed| self.is_name_of(name, found.schema, found.name);
-        self.depends_on.iter().filter_map(|oid| self.reader.relation(*oid)).find(is_meant)
+        self.depends_on
+            .iter()
+            .filter_map(|oid| self.reader.relation(*oid))
+            .find(is_meant)
     }
 
     /// The columns of a relation that the view sees: those up to the last that it uses.
     fn columns(&self, relation: &Listed) -> Vec<String> {
         let mut columns = self.reader.attributes(relation);
-        let is_used = |found: &Attribute| found.column.is_none_or(|column| self.depends_on.contains(&column.oid));
+        let is_used = |found: &Attribute| {
+            found
+                .column
+                .is_none_or(|column| self.depends_on.contains(&column.oid))
+        };
         columns.truncate(columns.iter().rposition(is_used).map_or(0, |last| last + 1));
-        columns.into_iter().map(|attribute| attribute.name).collect()
+        columns
+            .into_iter()
+            .map(|attribute| attribute.name)
+            .collect()
     }
 
     /// A relation that is named in a string is stored as its OID, which means nothing in another database.
     fn name_relation(&self, expr: &mut Expr) {
         if let Expr::Literal(Literal::String(text), _) = expr
-            && let Some(name) = text.parse().ok().and_then(|oid| self.reader.relation_name(oid))
+            && let Some(name) = text
+                .parse()
+                .ok()
+                .and_then(|oid| self.reader.relation_name(oid))
         {
             *text = name.to_string();
         }
@@ -127,13 +180,16 @@ impl<'a> Qualifier<'a> {
 
     fn add_to_scope(&self, source: &FromItem, scope: &mut Scope) -> Option<()> {
         match source {
-            FromItem::Table { name, alias } if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
+            FromItem::Table { name, alias }
+                if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
+            {
                 let label = alias.as_ref().map_or(&name.name, |Alias { name, .. }| name);
                 scope.push((label.clone(), self.columns(&self.relation(name)?)));
                 Some(())
             }
             FromItem::Join(join) if join.alias.is_none() => {
-                matches!(join.condition, JoinCondition::On(_) | JoinCondition::Cross).then_some(())?;
+                matches!(join.condition, JoinCondition::On(_) | JoinCondition::Cross)
+                    .then_some(())?;
                 self.add_to_scope(&join.left, scope)?;
                 self.add_to_scope(&join.right, scope)
             }
@@ -142,19 +198,33 @@ impl<'a> Qualifier<'a> {
     }
 
     fn expand(&self, target: Target) -> Vec<Target> {
-        let (Expr::Star(qualifiers, _), Some(scope)) = (&target.expr, &self.scope) else { return vec![target] };
-        let sources = scope.iter().filter(|(label, _)| qualifiers.last().is_none_or(|wanted| wanted == label));
-        let columns =
-            sources.flat_map(|(label, columns)| columns.iter().map(|column| vec![label.clone(), column.clone()]));
-        let expanded = columns.map(|parts| Target { expr: Expr::Column(parts, Position::default()), alias: None });
-        Some(expanded.collect::<Vec<_>>()).filter(|expanded| !expanded.is_empty()).unwrap_or_else(|| vec![target])
+        let (Expr::Star(qualifiers, _), Some(scope)) = (&target.expr, &self.scope) else {
+            return vec![target];
+        };
+        let sources = scope
+            .iter()
+            .filter(|(label, _)| qualifiers.last().is_none_or(|wanted| wanted == label));
+        let columns = sources.flat_map(|(label, columns)| {
+            columns
+                .iter()
+                .map(|column| vec![label.clone(), column.clone()])
+        });
+        let expanded = columns.map(|parts| Target {
+            expr: Expr::Column(parts, Position::default()),
+            alias: None,
+        });
+        Some(expanded.collect::<Vec<_>>())
+            .filter(|expanded| !expanded.is_empty())
+            .unwrap_or_else(|| vec![target])
     }
 }
 
 impl Visitor for Qualifier<'_> {
     fn statement(&mut self, statement: &mut DataStatement) {
         let mut with = statement.with_mut().take();
-        self.within(&mut with, |visitor| visit::walk_statement(visitor, statement));
+        self.within(&mut with, |visitor| {
+            visit::walk_statement(visitor, statement)
+        });
         *statement.with_mut() = with;
     }
 
@@ -165,18 +235,29 @@ impl Visitor for Qualifier<'_> {
     }
 
     fn written_table(&mut self, name: &mut Name) {
-        if let Some(shown) = self.relation(name).and_then(|relation| self.reader.relation_name(relation.oid)) {
+        if let Some(shown) = self
+            .relation(name)
+            .and_then(|relation| self.reader.relation_name(relation.oid))
+        {
             *name = shown;
         }
     }
 
     fn select(&mut self, select: &mut Select) {
         let mut scope = Scope::new();
-        let is_known = select.from.iter().all(|source| self.add_to_scope(source, &mut scope).is_some());
+        let is_known = select
+            .from
+            .iter()
+            .all(|source| self.add_to_scope(source, &mut scope).is_some());
         self.scope = is_known.then_some(scope);
-        select.targets =
-            std::mem::take(&mut select.targets).into_iter().flat_map(|target| self.expand(target)).collect();
-        let has_star = select.targets.iter().any(|target| matches!(target.expr, Expr::Star(..)));
+        select.targets = std::mem::take(&mut select.targets)
+            .into_iter()
+            .flat_map(|target| self.expand(target))
+            .collect();
+        let has_star = select
+            .targets
+            .iter()
+            .any(|target| matches!(target.expr, Expr::Star(..)));
         let outer_has_star = std::mem::replace(&mut self.has_star, has_star);
         // In DISTINCT ON and ORDER BY a bare name is first that of a result column, so those stay as they are.
         let mut distinct = std::mem::take(&mut select.distinct);
@@ -189,36 +270,68 @@ impl Visitor for Qualifier<'_> {
     }
 
     fn source(&mut self, source: &mut FromItem) {
-        let FromItem::Table { name, alias } = source else { return visit::walk_source(self, source) };
-        let Some(relation) = self.relation(name) else { return };
-        let shown = self.reader.relation_name(relation.oid).filter(|shown| !self.common_tables.contains(&shown.name));
+        let FromItem::Table { name, alias } = source else {
+            return visit::walk_source(self, source);
+        };
+        let Some(relation) = self.relation(name) else {
+            return;
+        };
+        let shown = self
+            .reader
+            .relation_name(relation.oid)
+            .filter(|shown| !self.common_tables.contains(&shown.name));
         *name = shown.unwrap_or_else(|| self.reader.qualified(relation.schema, relation.name));
         let columns = self.columns(&relation);
         if self.has_star && columns.len() < self.reader.attributes(&relation).len() {
             // The star must not come to mean the columns that were added later.
-            let alias = alias.take().or_else(|| Some(Alias { name: name.name.clone(), columns: Vec::new() }));
-            let query = Box::new(selection(columns.into_iter().map(Expr::column), source.clone()));
-            *source = FromItem::Subquery { query, lateral: false, alias };
+            let alias = alias.take().or_else(|| {
+                Some(Alias {
+                    name: name.name.clone(),
+                    columns: Vec::new(),
+                })
+            });
+            let query = Box::new(selection(
+                columns.into_iter().map(Expr::column),
+                source.clone(),
+            ));
+            *source = FromItem::Subquery {
+                query,
+                lateral: false,
+                alias,
+            };
         }
     }
 
     fn expression(&mut self, expr: &mut Expr) {
         match expr {
             Expr::Column(parts, _) if parts.len() == 1 => {
-                let mut owners = self.scope.iter().flatten().filter(|(_, columns)| columns.contains(&parts[0]));
+                let mut owners = self
+                    .scope
+                    .iter()
+                    .flatten()
+                    .filter(|(_, columns)| columns.contains(&parts[0]));
                 if let (Some((label, _)), None) = (owners.next(), owners.next()) {
                     parts.insert(0, label.clone());
                 }
             }
-            Expr::Cast { operand, target } if target.name.name == "regclass" => self.name_relation(operand),
+            Expr::Cast { operand, target } if target.name.name == "regclass" => {
+                self.name_relation(operand)
+            }
             Expr::Call(call) => {
-                if let ("nextval" | "currval" | "setval", [sequence, ..]) = (&*call.name.name, &mut call.arguments[..])
+                if let ("nextval" | "currval" | "setval", [sequence, ..]) =
+                    (&*call.name.name, &mut call.arguments[..])
                 {
                     self.name_relation(sequence);
                 }
-                let mut used = self.depends_on.iter().filter_map(|oid| self.reader.catalog.function(*oid));
-                let function = used.find(|function| self.is_name_of(&call.name, function.schema, &function.name));
-                if let Some(routine) = function.and_then(|function| self.reader.routine(function.oid)) {
+                let mut used = self
+                    .depends_on
+                    .iter()
+                    .filter_map(|oid| self.reader.catalog.function(*oid));
+                let function = used
+                    .find(|function| self.is_name_of(&call.name, function.schema, &function.name));
+                if let Some(routine) =
+                    function.and_then(|function| self.reader.routine(function.oid))
+                {
                     call.name = self.reader.routine_name(&routine);
                 } else if extensions::of_function(&self.reader.catalog, &call.name.name).is_some() {
                     call.name = self.reader.built_in_name(&call.name.name);
@@ -243,29 +356,54 @@ fn name_results(query: &mut Query, view: &ViewQuery, label: &str) {
     let names = || view.columns.iter().map(|(name, _)| name);
     let is_sorted = !query.order_by.is_empty();
     if let Some(select) = first_select(query)
-        && !select.targets.iter().any(|target| matches!(target.expr, Expr::Star(..) | Expr::AllFields(_)))
+        && !select
+            .targets
+            .iter()
+            .any(|target| matches!(target.expr, Expr::Star(..) | Expr::AllFields(_)))
     {
-        let own_name =
-            |target: &Target| target.alias.clone().unwrap_or_else(|| siding_query::column_name(&target.expr));
+        let own_name = |target: &Target| {
+            target
+                .alias
+                .clone()
+                .unwrap_or_else(|| siding_query::column_name(&target.expr))
+        };
         // Other clauses may refer to a result by the name that it had.
         let is_renamed = !select.targets.iter().map(own_name).eq(names().cloned());
-        if !is_renamed || !(is_sorted || !select.group_by.is_empty() || select.distinct != Default::default()) {
+        if !is_renamed
+            || !(is_sorted || !select.group_by.is_empty() || select.distinct != Default::default())
+        {
             for (target, name) in select.targets.iter_mut().zip(names()) {
-                let is_itself = matches!(&target.expr, Expr::Column(parts, _) if parts.last() == Some(name));
+                let is_itself =
+                    matches!(&target.expr, Expr::Column(parts, _) if parts.last() == Some(name));
                 target.alias = (!is_itself).then(|| name.clone());
             }
             return;
         }
     }
-    let alias = Some(Alias { name: label.to_owned(), columns: names().cloned().collect() });
-    let column = |name: &String| Expr::Column(vec![label.to_owned(), name.clone()], Position::default());
-    *query =
-        selection(names().map(column), FromItem::Subquery { query: Box::new(query.clone()), lateral: false, alias });
+    let alias = Some(Alias {
+        name: label.to_owned(),
+        columns: names().cloned().collect(),
+    });
+    let column =
+        |name: &String| Expr::Column(vec![label.to_owned(), name.clone()], Position::default());
+    *query = selection(
+        names().map(column),
+        FromItem::Subquery {
+            query: Box::new(query.clone()),
+            lateral: false,
+            alias,
+        },
+    );
 }
 
 fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -> Query {
     let targets = columns.map(|expr| Target { expr, alias: None }).collect();
-    QueryBody::Select(Box::new(Select { targets, from: vec![source], ..Select::default() })).into()
+    QueryBody::Select(Box::new(Select {
+        targets,
+        from: vec![source],
+        ..Select::default()
+    }))
+    .into()
 }
 
 /// The SELECT that names a query's results.
@@ -273,8 +411,9 @@ fn first_select(query: &mut Query) -> Option<&mut Select> {
     match &mut query.body {
         QueryBody::Select(select) => Some(select),
         QueryBody::Values(_) => None,
-        QueryBody::SetOperation { operands, .. } => {
-            operands.first_mut().filter(|first| first.order_by.is_empty()).and_then(first_select)
-        }
+        QueryBody::SetOperation { operands, .. } => operands
+            .first_mut()
+            .filter(|first| first.order_by.is_empty())
+            .and_then(first_select),
     }
 }

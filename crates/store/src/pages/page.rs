@@ -16,12 +16,12 @@ pub(super) struct Key {
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.is_end, self.head).cmp(&(other.is_end, other.head)).then_with(|| {
-            match (self.bytes.len(), other.bytes.len()) {
+        (self.is_end, self.head)
+            .cmp(&(other.is_end, other.head))
+            .then_with(|| match (self.bytes.len(), other.bytes.len()) {
                 (17.., 17..) => self.bytes[16..].cmp(&other.bytes[16..]),
                 (own, other) => own.cmp(&other),
-            }
-        })
+            })
     }
 }
 
@@ -35,18 +35,28 @@ impl PartialOrd for Key {
 /// The first `N` bytes, padded with zeros.
 #[inline]
 fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    bytes.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)))
+    bytes
+        .first_chunk()
+        .copied()
+        .unwrap_or_else(|| std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)))
 }
 
 impl Key {
     #[inline]
     pub fn new(bytes: &[u8]) -> Self {
         let head = u128::from_be_bytes(padded(bytes));
-        Self { is_end: false, head: ((head >> 64) as u64, head as u64), bytes: SmallVec::from_slice(bytes) }
+        Self {
+            is_end: false,
+            head: ((head >> 64) as u64, head as u64),
+            bytes: SmallVec::from_slice(bytes),
+        }
     }
 
     pub fn end() -> Self {
-        Self { is_end: true, ..Self::default() }
+        Self {
+            is_end: true,
+            ..Self::default()
+        }
     }
 
     /// The very next place after a key.
@@ -82,7 +92,11 @@ pub(super) struct Page {
 
 impl Page {
     pub fn with_room(bytes: usize) -> Self {
-        Self { entries: Vec::with_capacity(bytes / 32), bytes: Vec::with_capacity(bytes), ..Self::default() }
+        Self {
+            entries: Vec::with_capacity(bytes / 32),
+            bytes: Vec::with_capacity(bytes),
+            ..Self::default()
+        }
     }
 
     #[inline]
@@ -96,38 +110,76 @@ impl Page {
 
     #[inline]
     pub fn entry(&self, place: usize) -> (&[u8], &[u8]) {
-        let Entry { key_at, value_at, .. } = self.entries[place];
-        let end = self.entries.get(place + 1).map_or(self.bytes.len(), |next| next.key_at as usize);
-        (&self.bytes[key_at as usize..value_at as usize], &self.bytes[value_at as usize..end])
+        let Entry {
+            key_at, value_at, ..
+        } = self.entries[place];
+        let end = self
+            .entries
+            .get(place + 1)
+            .map_or(self.bytes.len(), |next| next.key_at as usize);
+        (
+            &self.bytes[key_at as usize..value_at as usize],
+            &self.bytes[value_at as usize..end],
+        )
     }
 
     /// How many keys come before a place.
     #[inline]
     pub fn rank(&self, key: &Key) -> usize {
-        let Some(key) = key.bytes() else { return self.len() };
+        let Some(key) = key.bytes() else {
+            return self.len();
+        };
         // These are a few bytes, for which a loop is quicker than a call.
-        if key.len() < self.shared.len() || key.iter().zip(&self.shared).any(|(own, shared)| own != shared) {
-            return if key < &self.shared[..] { 0 } else { self.len() };
+        if key.len() < self.shared.len()
+            || key
+                .iter()
+                .zip(&self.shared)
+                .any(|(own, shared)| own != shared)
+        {
+            return if key < &self.shared[..] {
+                0
+            } else {
+                self.len()
+            };
         }
         let rest = &key[self.shared.len()..];
         let head = u32::from_be_bytes(padded(rest));
-        self.entries.partition_point(|entry| match entry.head == head {
-            true => self.bytes[entry.key_at as usize + self.shared.len()..entry.value_at as usize].iter().lt(rest),
-            false => entry.head < head,
-        })
+        self.entries
+            .partition_point(|entry| match entry.head == head {
+                true => self.bytes
+                    [entry.key_at as usize + self.shared.len()..entry.value_at as usize]
+                    .iter()
+                    .lt(rest),
+                false => entry.head < head,
+            })
     }
 
     pub fn push(&mut self, key: &[u8], value: [&[u8]; 2]) {
-        let key_at = u32::try_from(self.bytes.len()).expect("only the last entry of a page is ever large");
-        self.entries.push(Entry { head: 0, key_at, value_at: key_at + key.len() as u32 });
+        let key_at =
+            u32::try_from(self.bytes.len()).expect("only the last entry of a page is ever large");
+        self.entries.push(Entry {
+            head: 0,
+            key_at,
+            value_at: key_at + key.len() as u32,
+        });
         self.bytes.extend_from_slice(key);
-        value.into_iter().for_each(|piece| self.bytes.extend_from_slice(piece));
+        value
+            .into_iter()
+            .for_each(|piece| self.bytes.extend_from_slice(piece));
     }
 
     /// Appends some of another page's entries.
     pub fn extend(&mut self, other: &Self, places: std::ops::Range<usize>) {
-        let Some(first) = other.entries[places.clone()].first().map(|entry| entry.key_at) else { return };
-        let end = other.entries.get(places.end).map_or(other.bytes.len(), |next| next.key_at as usize);
+        let Some(first) = other.entries[places.clone()]
+            .first()
+            .map(|entry| entry.key_at)
+        else {
+            return;
+        };
+        let end = other
+            .entries
+            .get(places.end)
+            .map_or(other.bytes.len(), |next| next.key_at as usize);
         let base = self.bytes.len() as u32;
         let moved = |entry: &Entry| Entry {
             head: 0,
@@ -135,17 +187,22 @@ impl Page {
             value_at: entry.value_at - first + base,
         };
         self.entries.extend(other.entries[places].iter().map(moved));
-        self.bytes.extend_from_slice(&other.bytes[first as usize..end]);
+        self.bytes
+            .extend_from_slice(&other.bytes[first as usize..end]);
     }
 
     /// Gives the entries their range, and makes them ready to be searched.
     pub fn sealed(mut self, start: Key, end: Key) -> Self {
         if let Some(last) = self.len().checked_sub(1) {
             let pairs = self.entry(0).0.iter().zip(self.entry(last).0);
-            self.shared = pairs.take_while(|(first, last)| first == last).map(|(byte, _)| *byte).collect();
+            self.shared = pairs
+                .take_while(|(first, last)| first == last)
+                .map(|(byte, _)| *byte)
+                .collect();
         }
         for entry in &mut self.entries {
-            let rest = &self.bytes[entry.key_at as usize + self.shared.len()..entry.value_at as usize];
+            let rest =
+                &self.bytes[entry.key_at as usize + self.shared.len()..entry.value_at as usize];
             entry.head = u32::from_be_bytes(padded(rest));
         }
         self.entries.shrink_to_fit();
@@ -162,14 +219,19 @@ impl Page {
     /// This page and the one that starts where it ends.
     pub fn joined(&self, next: &Self) -> Self {
         let mut both = Self::default();
-        both.bytes.reserve_exact(self.bytes.len() + next.bytes.len());
-        [self, next].into_iter().for_each(|page| both.extend(page, 0..page.len()));
+        both.bytes
+            .reserve_exact(self.bytes.len() + next.bytes.len());
+        [self, next]
+            .into_iter()
+            .for_each(|page| both.extend(page, 0..page.len()));
         both.sealed(self.start.clone(), next.end.clone())
     }
 
     pub fn reversed(&self) -> Self {
         let mut reversed = Self::default();
-        (0..self.len()).rev().for_each(|place| reversed.extend(self, place..place + 1));
+        (0..self.len())
+            .rev()
+            .for_each(|place| reversed.extend(self, place..place + 1));
         reversed
     }
 }

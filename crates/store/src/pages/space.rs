@@ -31,13 +31,22 @@ struct Slot {
 
 impl Slot {
     fn new(page: Arc<Page>, version: Version, changes: Vec<Change>, forgotten: Version) -> Self {
-        Self { page, version, changes, forgotten, is_used: AtomicBool::new(true) }
+        Self {
+            page,
+            version,
+            changes,
+            forgotten,
+            is_used: AtomicBool::new(true),
+        }
     }
 
     /// The keys that may be otherwise at `version` than the page has them.
     fn stale_keys(&self, version: Version) -> impl Iterator<Item = &Key> {
         let between = self.version.min(version) + 1..=self.version.max(version);
-        self.changes.iter().filter(move |(at, _)| between.contains(at)).map(|(_, key)| key)
+        self.changes
+            .iter()
+            .filter(move |(at, _)| between.contains(at))
+            .map(|(_, key)| key)
     }
 
     fn shows(&self, version: Version) -> bool {
@@ -45,12 +54,24 @@ impl Slot {
     }
 
     fn part(&self, start: Key, end: Key) -> Self {
-        let changes = self.changes.iter().filter(|(_, key)| (&start..&end).contains(&key)).cloned().collect();
-        Self::new(Arc::new(self.page.part(start, end)), self.version, changes, self.forgotten)
+        let changes = self
+            .changes
+            .iter()
+            .filter(|(_, key)| (&start..&end).contains(&key))
+            .cloned()
+            .collect();
+        Self::new(
+            Arc::new(self.page.part(start, end)),
+            self.version,
+            changes,
+            self.forgotten,
+        )
     }
 
     fn memory_size(&self) -> usize {
-        2 * size_of::<(Key, Self)>() + self.page.memory_size() + self.changes.len() * size_of::<Change>()
+        2 * size_of::<(Key, Self)>()
+            + self.page.memory_size()
+            + self.changes.len() * size_of::<Change>()
     }
 }
 
@@ -81,7 +102,14 @@ impl Space {
 
     pub fn new(version: Version) -> Self {
         let (slots, recent) = Default::default();
-        Self { slots, recent, forgotten: version, changed: version, loaders: 0, memory_size: Self::EMPTY_SIZE }
+        Self {
+            slots,
+            recent,
+            forgotten: version,
+            changed: version,
+            loaders: 0,
+            memory_size: Self::EMPTY_SIZE,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,26 +120,58 @@ impl Space {
     #[inline]
     pub fn find(&self, key: &Key, direction: Direction, version: Version) -> Found {
         let is_forward = direction == Direction::Forward;
-        let before = self.slots.range((Unbounded, if is_forward { Included(key) } else { Excluded(key) })).next_back();
+        let before = self
+            .slots
+            .range((
+                Unbounded,
+                if is_forward {
+                    Included(key)
+                } else {
+                    Excluded(key)
+                },
+            ))
+            .next_back();
         match before.map(|(_, slot)| slot) {
-            Some(slot) if if is_forward { *key < slot.page.end } else { *key <= slot.page.end } => {
+            Some(slot)
+                if if is_forward {
+                    *key < slot.page.end
+                } else {
+                    *key <= slot.page.end
+                } =>
+            {
                 if version < slot.forgotten {
-                    return Found::Newer(if is_forward { &slot.page.end } else { &slot.page.start }.clone());
+                    return Found::Newer(
+                        if is_forward {
+                            &slot.page.end
+                        } else {
+                            &slot.page.start
+                        }
+                        .clone(),
+                    );
                 } else if !slot.is_used.load(Ordering::Relaxed) {
                     slot.is_used.store(true, Ordering::Relaxed);
                 }
-                Found::Page(slot.page.clone(), slot.stale_keys(version).cloned().collect())
+                Found::Page(
+                    slot.page.clone(),
+                    slot.stale_keys(version).cloned().collect(),
+                )
             }
-            _ if is_forward => {
-                Found::Gap(self.slots.range(key..).next().map_or_else(Key::end, |(next, _)| next.clone()))
-            }
+            _ if is_forward => Found::Gap(
+                self.slots
+                    .range(key..)
+                    .next()
+                    .map_or_else(Key::end, |(next, _)| next.clone()),
+            ),
             before => Found::Gap(before.map_or_else(Key::default, |slot| slot.page.end.clone())),
         }
     }
 
     fn insert(&mut self, slot: Slot) {
         self.memory_size += slot.memory_size();
-        assert!(self.slots.insert(slot.page.start.clone(), slot).is_none(), "pages do not overlap");
+        assert!(
+            self.slots.insert(slot.page.start.clone(), slot).is_none(),
+            "pages do not overlap"
+        );
     }
 
     fn remove(&mut self, start: &Key) -> Slot {
@@ -122,24 +182,41 @@ impl Space {
 
     /// Keeps a page that was loaded at `version`, unless another has come in its way or its changes are not known.
     pub fn admit(&mut self, page: Arc<Page>, version: Version) {
-        let is_free = self.slots.range(..&page.end).next_back().is_none_or(|(_, slot)| slot.page.end <= page.start);
+        let is_free = self
+            .slots
+            .range(..&page.end)
+            .next_back()
+            .is_none_or(|(_, slot)| slot.page.end <= page.start);
         if is_free && version >= self.forgotten {
             let missed = self.recent.iter().rev().take_while(|(at, _)| *at > version);
-            let changes = missed.filter(|(_, key)| (&page.start..&page.end).contains(&key)).cloned().collect();
+            let changes = missed
+                .filter(|(_, key)| (&page.start..&page.end).contains(&key))
+                .cloned()
+                .collect();
             self.place(Slot::new(page, version, changes, version));
         }
     }
 
     /// Keeps `page`, which is `old` as it is at `version`, if that is an advance.
     pub fn renew(&mut self, old: &Arc<Page>, page: Arc<Page>, version: Version) {
-        if self.slots.get(&old.start).is_some_and(|slot| Arc::ptr_eq(&slot.page, old) && slot.version < version) {
-            let Slot { changes, forgotten, .. } = self.remove(&old.start);
+        if self
+            .slots
+            .get(&old.start)
+            .is_some_and(|slot| Arc::ptr_eq(&slot.page, old) && slot.version < version)
+        {
+            let Slot {
+                changes, forgotten, ..
+            } = self.remove(&old.start);
             self.place(Slot::new(page, version, changes, forgotten));
         }
     }
 
     pub fn discard(&mut self, page: &Arc<Page>) {
-        if self.slots.get(&page.start).is_some_and(|slot| Arc::ptr_eq(&slot.page, page)) {
+        if self
+            .slots
+            .get(&page.start)
+            .is_some_and(|slot| Arc::ptr_eq(&slot.page, page))
+        {
             self.remove(&page.start);
         }
     }
@@ -154,15 +231,39 @@ impl Space {
             self.insert(slot.part(page.start.clone(), middle.clone()));
             return self.insert(slot.part(middle, page.end.clone()));
         }
-        let before = self.slots.range(..&page.start).next_back().filter(|(_, before)| before.page.end == page.start);
-        for start in [before.map(|(start, _)| start.clone()), Some(page.end.clone())].into_iter().flatten() {
-            let fits = |other: &Slot| other.page.memory_size() + slot.page.memory_size() <= PAGE_BYTES * 3 / 2;
-            if self.slots.get(&start).is_some_and(|other| fits(other) && other.shows(version)) {
+        let before = self
+            .slots
+            .range(..&page.start)
+            .next_back()
+            .filter(|(_, before)| before.page.end == page.start);
+        for start in [
+            before.map(|(start, _)| start.clone()),
+            Some(page.end.clone()),
+        ]
+        .into_iter()
+        .flatten()
+        {
+            let fits = |other: &Slot| {
+                other.page.memory_size() + slot.page.memory_size() <= PAGE_BYTES * 3 / 2
+            };
+            if self
+                .slots
+                .get(&start)
+                .is_some_and(|other| fits(other) && other.shows(version))
+            {
                 let other = self.remove(&start);
-                let both =
-                    if start < page.start { other.page.joined(&slot.page) } else { slot.page.joined(&other.page) };
+                let both = if start < page.start {
+                    other.page.joined(&slot.page)
+                } else {
+                    slot.page.joined(&other.page)
+                };
                 slot.changes.extend(other.changes);
-                slot = Slot::new(Arc::new(both), version, slot.changes, slot.forgotten.max(other.forgotten));
+                slot = Slot::new(
+                    Arc::new(both),
+                    version,
+                    slot.changes,
+                    slot.forgotten.max(other.forgotten),
+                );
             }
         }
         self.insert(slot);
@@ -172,13 +273,26 @@ impl Space {
     pub fn change(&mut self, key: Key, version: Version) {
         self.changed = version;
         self.recent.push_back((version, key.clone()));
-        let excess = self.recent.len().saturating_sub(if self.loaders == 0 { RECENT_MIN } else { RECENT_MAX });
-        self.forgotten = self.recent.drain(..excess).next_back().map_or(self.forgotten, |(at, _)| at);
+        let excess = self.recent.len().saturating_sub(if self.loaders == 0 {
+            RECENT_MIN
+        } else {
+            RECENT_MAX
+        });
+        self.forgotten = self
+            .recent
+            .drain(..excess)
+            .next_back()
+            .map_or(self.forgotten, |(at, _)| at);
         if excess > RECENT_MIN {
             self.recent.shrink_to(2 * RECENT_MIN);
         }
 
-        let Some((_, slot)) = self.slots.range_mut(..=&key).next_back().filter(|(_, slot)| key < slot.page.end) else {
+        let Some((_, slot)) = self
+            .slots
+            .range_mut(..=&key)
+            .next_back()
+            .filter(|(_, slot)| key < slot.page.end)
+        else {
             return;
         };
         self.memory_size -= slot.memory_size();
@@ -190,7 +304,11 @@ impl Space {
         self.memory_size += slot.memory_size();
         if slot.changes.len() > CHANGES_MAX {
             let keys = || slot.changes.iter().map(|(_, key)| key);
-            let (first, last) = keys().min().cloned().zip(keys().max().cloned()).expect("there are changes");
+            let (first, last) = keys()
+                .min()
+                .cloned()
+                .zip(keys().max().cloned())
+                .expect("there are changes");
             self.cut(&first, &last);
         }
     }
@@ -204,9 +322,17 @@ impl Space {
 
     fn cut(&mut self, first: &Key, last: &Key) -> Vec<Arc<Page>> {
         let end = last.bytes().map_or_else(Key::end, Key::after);
-        let before = self.slots.range(..first).next_back().filter(|(_, slot)| slot.page.end > *first);
+        let before = self
+            .slots
+            .range(..first)
+            .next_back()
+            .filter(|(_, slot)| slot.page.end > *first);
         let start = before.map_or(first, |(start, _)| start).clone();
-        let cut: Vec<Slot> = self.slots.extract_if(&start..&end, |_, _| true).map(|(_, slot)| slot).collect();
+        let cut: Vec<Slot> = self
+            .slots
+            .extract_if(&start..&end, |_, _| true)
+            .map(|(_, slot)| slot)
+            .collect();
         self.memory_size -= cut.iter().map(Slot::memory_size).sum::<usize>();
         if let Some(slot) = cut.first().filter(|slot| slot.page.start < *first) {
             self.insert(slot.part(start, first.clone()));
@@ -219,7 +345,10 @@ impl Space {
 
     /// Drops the first page from `hand` on that was not used since the last round, and gives its start.
     pub fn evict(&mut self, hand: &Key) -> Option<Key> {
-        let (start, _) = self.slots.range(hand..).find(|(_, slot)| !slot.is_used.swap(false, Ordering::Relaxed))?;
+        let (start, _) = self
+            .slots
+            .range(hand..)
+            .find(|(_, slot)| !slot.is_used.swap(false, Ordering::Relaxed))?;
         let start = start.clone();
         self.remove(&start);
         Some(start)

@@ -9,18 +9,39 @@ use crate::node::*;
 #[test]
 fn commits_of_any_size_survive_a_restart() {
     let node = Node::depot();
-    let keys = [node.insert(Location::GLOBAL, 3), node.insert(Location::GLOBAL, 5000)].concat();
+    let keys = [
+        node.insert(Location::GLOBAL, 3),
+        node.insert(Location::GLOBAL, 5000),
+    ]
+    .concat();
     node.set(&keys[..2], LEFT, 9);
     node.delete(keys[2]);
     node.create_index(RIGHT);
-    let (rows, fingerprint, writers) =
-        (node.rows(), node.store.snapshot().fingerprint().unwrap(), node.store.writers());
+    let (rows, fingerprint, writers) = (
+        node.rows(),
+        node.store.snapshot().fingerprint().unwrap(),
+        node.store.writers(),
+    );
 
     let node = node.restart();
-    assert_eq!((node.rows(), node.store.snapshot().fingerprint().unwrap()), (rows, fingerprint));
-    assert_eq!(index_len(&node.store.snapshot(), &RIGHT.0.to_be_bytes()), 5002);
-    assert!(node.store.writers().iter().all(|writer| !writers.contains(writer)));
-    assert!(node.insert(Location::GLOBAL, 1)[0] > keys[5002], "new rows sort after old ones");
+    assert_eq!(
+        (node.rows(), node.store.snapshot().fingerprint().unwrap()),
+        (rows, fingerprint)
+    );
+    assert_eq!(
+        index_len(&node.store.snapshot(), &RIGHT.0.to_be_bytes()),
+        5002
+    );
+    assert!(
+        node.store
+            .writers()
+            .iter()
+            .all(|writer| !writers.contains(writer))
+    );
+    assert!(
+        node.insert(Location::GLOBAL, 1)[0] > keys[5002],
+        "new rows sort after old ones"
+    );
     node.assert_sound();
 }
 
@@ -47,7 +68,14 @@ fn columns_merge_one_by_one_and_a_delete_keeps_the_update_that_it_beat() {
     for node in [&one, &other] {
         assert_eq!(node.rows(), [(keys[0], (ScopeId::GLOBAL, 1, 2))].into());
         let grave = node.store.snapshot().document(keys[1]).unwrap();
-        assert_eq!(grave.columns().filter(|cell| !cell.erased).map(|cell| cell.column).collect::<Vec<_>>(), [RIGHT]);
+        assert_eq!(
+            grave
+                .columns()
+                .filter(|cell| !cell.erased)
+                .map(|cell| cell.column)
+                .collect::<Vec<_>>(),
+            [RIGHT]
+        );
         assert_eq!((number(&grave, LEFT), number(&grave, RIGHT)), (0, 2));
         node.assert_sound();
     }
@@ -61,9 +89,20 @@ fn a_range_summary_is_the_sum_of_its_items() {
     node.set(&keys[100..400], RIGHT, 1);
     let (snapshot, writer) = (node.store.snapshot(), node.store.writers()[1]);
     let within = |first, last| Place::new(writer, first)..=Place::new(writer, last);
-    for places in [Place::MIN..=Place::MAX, within(1, 1), within(3, 39_000), within(256, 511), within(255, u64::MAX)] {
-        let items = snapshot.items(ScopeId::GLOBAL, places.clone()).map(|item| item.unwrap().summary(FLEET));
-        assert_eq!(snapshot.summary(ScopeId::GLOBAL, places).unwrap(), items.sum());
+    for places in [
+        Place::MIN..=Place::MAX,
+        within(1, 1),
+        within(3, 39_000),
+        within(256, 511),
+        within(255, u64::MAX),
+    ] {
+        let items = snapshot
+            .items(ScopeId::GLOBAL, places.clone())
+            .map(|item| item.unwrap().summary(FLEET));
+        assert_eq!(
+            snapshot.summary(ScopeId::GLOBAL, places).unwrap(),
+            items.sum()
+        );
     }
 }
 
@@ -75,8 +114,20 @@ fn looking_a_key_up_finds_what_a_scan_does_wherever_its_entries_are() {
     node.set(&keys[1000..4000], LEFT, 4);
     node.set(&keys[3990..4010], LEFT, 2);
     let (snapshot, mut used) = (node.store.snapshot(), None);
-    for (value, expected) in [(4u64, 2990), (3, 0), (2, 1020), (0, 15_990), (5, 0), (4, 2990)] {
-        let key = [&LEFT.0.to_be_bytes()[..], &value.to_be_bytes(), &TABLE.0.to_be_bytes()].concat();
+    for (value, expected) in [
+        (4u64, 2990),
+        (3, 0),
+        (2, 1020),
+        (0, 15_990),
+        (5, 0),
+        (4, 2990),
+    ] {
+        let key = [
+            &LEFT.0.to_be_bytes()[..],
+            &value.to_be_bytes(),
+            &TABLE.0.to_be_bytes(),
+        ]
+        .concat();
         let (mut cursor, mut found) = (snapshot.entries_with_key(&key, used.take()), 0);
         while cursor.advance().unwrap().is_some() {
             found += 1;
@@ -89,13 +140,26 @@ fn looking_a_key_up_finds_what_a_scan_does_wherever_its_entries_are() {
 #[test]
 fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
     let (node, peer) = (Node::depot(), Node::depot());
-    let notes = || node.store.snapshot().notes().map(|page| page.unwrap().notes().count()).sum::<usize>();
+    let notes = || {
+        node.store
+            .snapshot()
+            .notes()
+            .map(|page| page.unwrap().notes().count())
+            .sum::<usize>()
+    };
     let key = node.insert(Location::GLOBAL, 1000)[0];
     node.set(&[key], LEFT, 1);
     assert_eq!(notes(), 0);
     peer.insert(Location::GLOBAL, 2);
     node.commit(|draft, snapshot| {
-        draft.update(key, &snapshot.document(key).unwrap(), Location::GLOBAL, [(LEFT, [0; 8])]).unwrap();
+        draft
+            .update(
+                key,
+                &snapshot.document(key).unwrap(),
+                Location::GLOBAL,
+                [(LEFT, [0; 8])],
+            )
+            .unwrap();
         node.pull(&peer);
         assert_eq!(notes(), 2);
     });
@@ -105,12 +169,18 @@ fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
 #[test]
 fn the_check_finds_a_missing_index_and_mending_builds_it() {
     let folder = tempfile::tempdir().unwrap();
-    let unindexed =
-        Node { store: Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap(), folder };
+    let unindexed = Node {
+        store: Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap(),
+        folder,
+    };
     unindexed.insert(Location::GLOBAL, 700);
     let node = unindexed.restart();
     let mut missing = 0;
-    node.store.check(&node.store.snapshot(), |found| missing += usize::from(found.entry().is_some())).unwrap();
+    node.store
+        .check(&node.store.snapshot(), |found| {
+            missing += usize::from(found.entry().is_some())
+        })
+        .unwrap();
     assert_eq!((missing, node.store.mend().unwrap()), (700, 700));
     node.assert_sound();
 }

@@ -9,9 +9,13 @@ use siding_store::*;
 use crate::node::*;
 
 fn largest(folder: &Path, matches: impl Fn(&str) -> bool) -> PathBuf {
-    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = fs::read_dir(folder)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     let files = files.filter(|path| matches(path.file_name().unwrap().to_str().unwrap()));
-    files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+    files
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap()
 }
 
 /// Changes the byte that is `percent` of the way through the file.
@@ -27,7 +31,9 @@ fn pair() -> (Node, Node, Vec<RowKey>) {
     let (depot, tablet) = (Node::depot(), Node::depot());
     let keys = depot.insert(Location::GLOBAL, 10_000);
     tablet.pull(&depot);
-    keys.iter().step_by(100).for_each(|key| tablet.set(&[*key], RIGHT, 7));
+    keys.iter()
+        .step_by(100)
+        .for_each(|key| tablet.set(&[*key], RIGHT, 7));
     tablet.delete(keys[1]);
     tablet.commit(|draft, _| draft.put_local(b"login", b"kept"));
     (depot, tablet, keys)
@@ -38,7 +44,10 @@ fn recover(tablet: &Node, depot: &Node) {
     tablet.pull(depot);
     tablet.store.salvage().unwrap();
     assert!(!tablet.store.needs_salvage());
-    assert_eq!(tablet.store.snapshot().local(b"login").unwrap().as_deref(), Some(&b"kept"[..]));
+    assert_eq!(
+        tablet.store.snapshot().local(b"login").unwrap().as_deref(),
+        Some(&b"kept"[..])
+    );
     depot.pull(tablet);
     assert_eq!(tablet.rows(), depot.rows());
     tablet.assert_sound();
@@ -49,13 +58,17 @@ fn a_damaged_block_is_noticed_and_costs_no_unsynced_write_outside_it() {
     for percent in [2, 15, 30, 60] {
         let (depot, tablet, _) = pair();
         let expected = tablet.rows();
-        let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), percent));
+        let tablet = tablet
+            .restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), percent));
         // Unless the start itself ran into it.
         if !tablet.store.needs_salvage() {
             let (noticed, notice) = mpsc::channel();
             let was_noticed = tablet.store.is_damaged();
             tablet.store.on_trouble(move || noticed.send(()).unwrap());
-            assert!(matches!(tablet.store.check(&tablet.store.snapshot(), |_| ()), Err(Error::Damaged(_))));
+            assert!(matches!(
+                tablet.store.check(&tablet.store.snapshot(), |_| ()),
+                Err(Error::Damaged(_))
+            ));
             assert!(tablet.store.is_damaged() && (was_noticed || notice.try_recv().is_ok()));
             tablet.store.condemn().unwrap();
         }
@@ -78,8 +91,16 @@ fn a_damaged_small_file_does_not_hide_the_sound_ones() {
         let expected = tablet.rows();
         tablet.store.condemn().unwrap();
         let tablet = tablet.restart_after(|rows| {
-            let files = fs::read_dir(rows).unwrap().map(|entry| entry.unwrap().path());
-            spoil(&files.filter(|path| path.extension() == Some("sst".as_ref())).max().unwrap(), percent);
+            let files = fs::read_dir(rows)
+                .unwrap()
+                .map(|entry| entry.unwrap().path());
+            spoil(
+                &files
+                    .filter(|path| path.extension() == Some("sst".as_ref()))
+                    .max()
+                    .unwrap(),
+                percent,
+            );
         });
         recover(&tablet, &depot);
         assert_eq!(tablet.rows(), expected);
@@ -92,7 +113,11 @@ fn salvaged_writes_keep_their_places() {
     let (depot, tablet, _) = pair();
     let heads = |node: &Node| {
         let snapshot = node.store.snapshot();
-        Vec::from_iter(snapshot.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX).map(Result::unwrap))
+        Vec::from_iter(
+            snapshot
+                .heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX)
+                .map(Result::unwrap),
+        )
     };
     let expected = heads(&tablet);
     tablet.store.condemn().unwrap();
@@ -104,13 +129,33 @@ fn salvaged_writes_keep_their_places() {
 #[test]
 fn salvage_does_not_vouch_for_a_row_that_the_copy_has_and_the_damaged_database_had_collected() {
     let (depot, tablet, keys) = pair();
-    let deleted_at = tablet.store.snapshot().document(keys[1]).unwrap().cell(ColumnId::DELETED).unwrap().place;
-    assert_eq!(tablet.store.collect(&tablet.store.snapshot().cutoffs().unwrap()).unwrap(), 1);
+    let deleted_at = tablet
+        .store
+        .snapshot()
+        .document(keys[1])
+        .unwrap()
+        .cell(ColumnId::DELETED)
+        .unwrap()
+        .place;
+    assert_eq!(
+        tablet
+            .store
+            .collect(&tablet.store.snapshot().cutoffs().unwrap())
+            .unwrap(),
+        1
+    );
     let mut expected = tablet.rows();
     tablet.store.condemn().unwrap();
     let tablet = tablet.restart();
     recover(&tablet, &depot);
-    assert_eq!(tablet.store.snapshot().head(ScopeId::GLOBAL, deleted_at.writer).unwrap(), None);
+    assert_eq!(
+        tablet
+            .store
+            .snapshot()
+            .head(ScopeId::GLOBAL, deleted_at.writer)
+            .unwrap(),
+        None
+    );
     expected.insert(keys[1], depot.rows()[&keys[1]]);
     assert_eq!(tablet.rows(), expected);
 }
@@ -123,7 +168,11 @@ fn salvaged_commits_are_unsynced_until_a_peer_shows_them() {
     let tablet = tablet.restart();
     tablet.pull(&depot);
     let copied = tablet.store.snapshot().sequence();
-    let confirm = |sequence| tablet.store.note_synced(sequence, &Holdings::Everything, Reached::Depot);
+    let confirm = |sequence| {
+        tablet
+            .store
+            .note_synced(sequence, &Holdings::Everything, Reached::Depot)
+    };
     confirm(copied);
     tablet.store.salvage().unwrap();
     confirm(copied);
@@ -135,9 +184,22 @@ fn salvaged_commits_are_unsynced_until_a_peer_shows_them() {
 #[test]
 fn a_salvaged_update_of_a_collected_row_says_which_writes_the_delete_saw() {
     let (depot, tablet, keys) = pair();
-    let inserted = depot.store.snapshot().document(keys[100]).unwrap().cell(LEFT).cloned().unwrap();
+    let inserted = depot
+        .store
+        .snapshot()
+        .document(keys[100])
+        .unwrap()
+        .cell(LEFT)
+        .cloned()
+        .unwrap();
     depot.delete(keys[100]);
-    assert_eq!(depot.store.collect(&depot.store.snapshot().cutoffs().unwrap()).unwrap(), 1);
+    assert_eq!(
+        depot
+            .store
+            .collect(&depot.store.snapshot().cutoffs().unwrap())
+            .unwrap(),
+        1
+    );
     tablet.store.condemn().unwrap();
     recover(&tablet.restart(), &depot);
     let remains = depot.store.snapshot().document(keys[100]).unwrap();
@@ -164,7 +226,8 @@ fn a_damaged_list_of_files_loses_nothing() {
         // These are in an ingested file.
         tablet.insert(Location::GLOBAL, 10_000);
         let expected = tablet.rows();
-        let tablet = tablet.restart_after(|rows| damage(&largest(rows, |name| name.starts_with("MANIFEST"))));
+        let tablet = tablet
+            .restart_after(|rows| damage(&largest(rows, |name| name.starts_with("MANIFEST"))));
         recover(&tablet, &depot);
         assert_eq!(tablet.rows(), expected);
     }
@@ -174,8 +237,11 @@ fn a_damaged_list_of_files_loses_nothing() {
 fn a_damaged_length_is_not_taken_for_the_end_of_the_log() {
     let (_, tablet, keys) = pair();
     let tablet = tablet.restart();
-    keys[..3].iter().for_each(|key| tablet.set(&[*key], LEFT, 9));
-    let tablet = tablet.restart_after(|rows| spoil_a_length(&largest(rows, |name| name.ends_with(".log"))));
+    keys[..3]
+        .iter()
+        .for_each(|key| tablet.set(&[*key], LEFT, 9));
+    let tablet =
+        tablet.restart_after(|rows| spoil_a_length(&largest(rows, |name| name.ends_with(".log"))));
     assert!(tablet.store.needs_salvage());
 }
 
@@ -185,7 +251,9 @@ fn a_damaged_kind_of_record_does_not_hang_the_start() {
     for file in ["MANIFEST", ".log"] {
         let (depot, tablet, keys) = pair();
         let tablet = tablet.restart();
-        keys[..3].iter().for_each(|key| tablet.set(&[*key], LEFT, 9));
+        keys[..3]
+            .iter()
+            .for_each(|key| tablet.set(&[*key], LEFT, 9));
         let tablet = tablet.restart_after(|rows| {
             let file = largest(rows, |name| name.contains(file));
             (0..4).for_each(|at| spoil_a_header(&file, at, 0));
@@ -198,18 +266,29 @@ fn a_damaged_kind_of_record_does_not_hang_the_start() {
 #[test]
 fn commits_after_a_damaged_one_in_the_log_are_not_dropped() {
     let (depot, tablet, keys) = pair();
-    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 10));
+    let tablet =
+        tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 10));
     recover(&tablet, &depot);
     let rows = tablet.rows();
     assert!(!rows.contains_key(&keys[1]));
-    assert_eq!(keys.iter().step_by(100).filter(|key| rows[key].2 != 7).count(), 1, "only the spoilt commit is lost");
+    assert_eq!(
+        keys.iter()
+            .step_by(100)
+            .filter(|key| rows[key].2 != 7)
+            .count(),
+        1,
+        "only the spoilt commit is lost"
+    );
 }
 
 /// A crash in the middle of a write leaves the watermark where it was.
 #[test]
 fn a_half_written_last_commit_is_not_damage() {
     let (_, tablet, keys) = pair();
-    let (expected, watermark) = (tablet.rows(), fs::read(tablet.folder.path().join("rows/WATERMARK")).unwrap());
+    let (expected, watermark) = (
+        tablet.rows(),
+        fs::read(tablet.folder.path().join("rows/WATERMARK")).unwrap(),
+    );
     tablet.set(&keys[2..3], LEFT, 1);
     let tablet = tablet.restart_after(|rows| {
         spoil(&largest(rows, |name| name.ends_with(".log")), 100);
@@ -244,6 +323,7 @@ fn zeros_after_the_log_are_not_damage() {
 #[test]
 fn a_spoilt_last_commit_is_damage() {
     let (_, tablet, _) = pair();
-    let tablet = tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
+    let tablet =
+        tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
     assert!(tablet.store.needs_salvage());
 }

@@ -10,14 +10,21 @@ const A: ScopeId = SCOPES[0];
 const B: ScopeId = SCOPES[1];
 
 fn child_of(parent: RowKey, scope: ScopeId) -> Location {
-    Location { scope, parent: Some(parent) }
+    Location {
+        scope,
+        parent: Some(parent),
+    }
 }
 
 #[test]
 fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
     for small_rows in [0, 512] {
-        let [depot, in_a, in_b] = [Holdings::Everything, Holdings::only([A]), Holdings::only([B])]
-            .map(|holdings| Node::new(holdings, small_rows));
+        let [depot, in_a, in_b] = [
+            Holdings::Everything,
+            Holdings::only([A]),
+            Holdings::only([B]),
+        ]
+        .map(|holdings| Node::new(holdings, small_rows));
         let parent = depot.insert(Location::of(A), 1)[0];
         let early = depot.insert(child_of(parent, A), 1)[0];
         in_a.pull(&depot);
@@ -29,7 +36,13 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
         depot.pull(&in_a);
         in_b.pull(&depot);
         in_a.pull(&depot);
-        let expected = [(parent, (B, 5, 0)), (early, (B, 0, 0)), (late, (B, 0, 0)), (grandchild, (B, 0, 0))].into();
+        let expected = [
+            (parent, (B, 5, 0)),
+            (early, (B, 0, 0)),
+            (late, (B, 0, 0)),
+            (grandchild, (B, 0, 0)),
+        ]
+        .into();
         assert_eq!((depot.rows(), in_a.rows().len()), (expected, 0));
         assert_eq!(in_b.rows(), depot.rows());
         [depot, in_a, in_b].iter().for_each(Node::assert_sound);
@@ -39,13 +52,29 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
 #[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(Holdings::only([A, B]), 512));
-    let keys = [tablet.insert(Location::of(A), 1), tablet.insert(Location::of(B), 1)].concat();
+    let keys = [
+        tablet.insert(Location::of(A), 1),
+        tablet.insert(Location::of(B), 1),
+    ]
+    .concat();
     let too_early = tablet.store.snapshot();
     tablet.set(&keys, LEFT, 1);
-    assert!(matches!(tablet.store.drop_scopes(&Holdings::only([A]), &too_early), Err(Error::ScopeChanged)));
+    assert!(matches!(
+        tablet.store.drop_scopes(&Holdings::only([A]), &too_early),
+        Err(Error::ScopeChanged)
+    ));
     depot.pull(&tablet);
-    tablet.store.drop_scopes(&Holdings::only([A]), &tablet.store.snapshot()).unwrap();
-    assert_eq!((tablet.rows().len(), tablet.store.snapshot().scopes().unwrap()), (1, vec![A]));
+    tablet
+        .store
+        .drop_scopes(&Holdings::only([A]), &tablet.store.snapshot())
+        .unwrap();
+    assert_eq!(
+        (
+            tablet.rows().len(),
+            tablet.store.snapshot().scopes().unwrap()
+        ),
+        (1, vec![A])
+    );
 
     let mut regain = Publication::default();
     regain.gained = Some(Holdings::only([B]));
@@ -77,23 +106,44 @@ fn pull_in_doubt(depot: &Node, tablet: &Node) {
 /// With `doubt`, honest moves must all get past the check on invented ones.
 fn random_moves(seed: u64, doubt: bool) {
     let mut random = StdRng::seed_from_u64(seed);
-    let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]].map(|scopes| Holdings::only(scopes.iter().copied()));
-    let holdings = [Holdings::Everything, Holdings::Everything].into_iter().chain(partial);
-    let nodes: Vec<_> = holdings.map(|held| Node::new(held, *[1, 512].choose(&mut random).unwrap())).collect();
+    let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]]
+        .map(|scopes| Holdings::only(scopes.iter().copied()));
+    let holdings = [Holdings::Everything, Holdings::Everything]
+        .into_iter()
+        .chain(partial);
+    let nodes: Vec<_> = holdings
+        .map(|held| Node::new(held, *[1, 512].choose(&mut random).unwrap()))
+        .collect();
     let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
     for step in 1..150 {
         let node = nodes.choose(&mut random).unwrap();
         let (snapshot, rows) = (node.store.snapshot(), node.rows());
-        let scope =
-            SCOPES.into_iter().filter(|scope| snapshot.holdings().contains(*scope)).choose(&mut random).unwrap();
-        let is_root = |key: &RowKey| snapshot.document(*key).unwrap().location().unwrap().parent.is_none();
+        let scope = SCOPES
+            .into_iter()
+            .filter(|scope| snapshot.holdings().contains(*scope))
+            .choose(&mut random)
+            .unwrap();
+        let is_root = |key: &RowKey| {
+            snapshot
+                .document(*key)
+                .unwrap()
+                .location()
+                .unwrap()
+                .parent
+                .is_none()
+        };
         let root = rows.keys().copied().filter(is_root).choose(&mut random);
-        match (random.random_range(0..20), rows.keys().copied().choose(&mut random).zip(root)) {
+        match (
+            random.random_range(0..20),
+            rows.keys().copied().choose(&mut random).zip(root),
+        ) {
             (0, _) | (_, None) => inserted.extend(node.insert(Location::of(scope), 1)),
             (1..3, Some((key, _))) => inserted.extend(node.insert(child_of(key, rows[&key].0), 1)),
             (3..7, Some((key, _))) => node.set(&[key], LEFT, step),
             (7..11, Some((_, root))) => node.relocate(root, Location::of(scope)),
-            (11, Some((key, root))) if !is_root(&key) => node.relocate(key, child_of(root, rows[&root].0)),
+            (11, Some((key, root))) if !is_root(&key) => {
+                node.relocate(key, child_of(root, rows[&root].0))
+            }
             (12, Some((key, _))) if step % 2 == 0 => {
                 node.delete(key);
                 deleted.push(key);
@@ -115,17 +165,28 @@ fn random_moves(seed: u64, doubt: bool) {
         nodes.iter().for_each(|node| node.pull(&nodes[0]));
     }
     let (depot, all) = (nodes[0].store.snapshot(), nodes[0].rows());
-    assert!(inserted.iter().all(|key| all.contains_key(key) != deleted.contains(key)), "seed {seed}");
+    assert!(
+        inserted
+            .iter()
+            .all(|key| all.contains_key(key) != deleted.contains(key)),
+        "seed {seed}"
+    );
     for (key, (scope, ..)) in &all {
         let parent = depot.document(*key).unwrap().location().unwrap().parent;
-        assert!(parent.and_then(|parent| all.get(&parent)).is_none_or(|parent| parent.0 == *scope), "seed {seed}");
+        assert!(
+            parent
+                .and_then(|parent| all.get(&parent))
+                .is_none_or(|parent| parent.0 == *scope),
+            "seed {seed}"
+        );
     }
     for node in &nodes {
         let (snapshot, mut expected) = (node.store.snapshot(), all.clone());
         expected.retain(|_, (scope, ..)| snapshot.holdings().contains(*scope));
         assert_eq!(node.rows(), expected, "seed {seed}");
         for scope in snapshot.scopes().unwrap() {
-            let summary = |snapshot: &Snapshot| snapshot.summary(scope, Place::MIN..=Place::MAX).unwrap();
+            let summary =
+                |snapshot: &Snapshot| snapshot.summary(scope, Place::MIN..=Place::MAX).unwrap();
             assert_eq!(summary(&snapshot), summary(&depot), "seed {seed}");
         }
         node.assert_sound();
@@ -135,7 +196,10 @@ fn random_moves(seed: u64, doubt: bool) {
 #[test]
 fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
     for small_rows in [0, 512] {
-        let (depot, tablet) = (Node::new(Holdings::Everything, small_rows), Node::new(Holdings::only([A]), 512));
+        let (depot, tablet) = (
+            Node::new(Holdings::Everything, small_rows),
+            Node::new(Holdings::only([A]), 512),
+        );
         let theirs = depot.insert(Location::of(B), 3);
         let own = tablet.insert(Location::of(A), 1)[0];
         depot.pull(&tablet);
@@ -150,12 +214,35 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         let mut batch = depot.store.batch();
         batch.doubt();
         for (position, (key, column, value)) in (2..).zip(forged) {
-            let (version, place) =
-                (Version { time: Time { era: 9, micros: 9 }, author: writer }, Place::new(writer, position));
-            let cell = Cell { scope: A, column, version, place, erased: false, value, seal: None };
-            batch.add(Item { key, scope: A, place, cells: vec![cell] }).unwrap();
+            let (version, place) = (
+                Version {
+                    time: Time { era: 9, micros: 9 },
+                    author: writer,
+                },
+                Place::new(writer, position),
+            );
+            let cell = Cell {
+                scope: A,
+                column,
+                version,
+                place,
+                erased: false,
+                value,
+                seal: None,
+            };
+            batch
+                .add(Item {
+                    key,
+                    scope: A,
+                    place,
+                    cells: vec![cell],
+                })
+                .unwrap();
         }
-        depot.store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+        depot
+            .store
+            .publish(Publication::new(vec![batch], Heads::new()))
+            .unwrap();
         assert_eq!(depot.rows(), before);
 
         let impostor = tablet.insert(child_of(theirs[2], A), 1)[0];
@@ -168,26 +255,63 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
 #[test]
 fn a_row_without_a_location_is_no_way_into_another_scope() {
     for small_rows in [0, 512] {
-        let (depot, tablet) = (Node::new(Holdings::Everything, small_rows), Node::new(Holdings::only([A]), 512));
+        let (depot, tablet) = (
+            Node::new(Holdings::Everything, small_rows),
+            Node::new(Holdings::only([A]), 512),
+        );
         let theirs = depot.insert(Location::of(B), 1)[0];
         let invented = tablet.insert(Location::of(A), 1)[0];
-        let all_of_b = || depot.store.snapshot().summary(B, Place::MIN..=Place::MAX).unwrap();
+        let all_of_b = || {
+            depot
+                .store
+                .snapshot()
+                .summary(B, Place::MIN..=Place::MAX)
+                .unwrap()
+        };
         let (before, writer) = (all_of_b(), tablet.store.writers()[0]);
         let steps: [(ColumnId, CellValue); 3] = [
             (ColumnId::link(B), B.0.to_be_bytes().as_slice().into()),
             (LEFT, 9u64.to_be_bytes().as_slice().into()),
             (ColumnId::LOCATION, Location::of(B).encode()),
         ];
-        let forged = steps.into_iter().flat_map(|step| [(theirs, step.clone()), (invented, step)]);
+        let forged = steps
+            .into_iter()
+            .flat_map(|step| [(theirs, step.clone()), (invented, step)]);
         for (position, (key, (column, value))) in (2..).zip(forged) {
-            let (version, place) =
-                (Version { time: Time { era: 9, micros: 9 }, author: writer }, Place::new(writer, position));
+            let (version, place) = (
+                Version {
+                    time: Time { era: 9, micros: 9 },
+                    author: writer,
+                },
+                Place::new(writer, position),
+            );
             let mut batch = depot.store.batch();
             batch.doubt();
-            let cell = Cell { scope: A, column, version, place, erased: false, value, seal: None };
-            batch.add(Item { key, scope: A, place, cells: vec![cell] }).unwrap();
-            depot.store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
-            assert_eq!((all_of_b(), depot.rows()), (before, [(theirs, (B, 0, 0))].into()));
+            let cell = Cell {
+                scope: A,
+                column,
+                version,
+                place,
+                erased: false,
+                value,
+                seal: None,
+            };
+            batch
+                .add(Item {
+                    key,
+                    scope: A,
+                    place,
+                    cells: vec![cell],
+                })
+                .unwrap();
+            depot
+                .store
+                .publish(Publication::new(vec![batch], Heads::new()))
+                .unwrap();
+            assert_eq!(
+                (all_of_b(), depot.rows()),
+                (before, [(theirs, (B, 0, 0))].into())
+            );
         }
     }
 }
@@ -198,11 +322,21 @@ fn thousands_of_descendants_of_any_size_follow_their_parents() {
     let (depot, other) = (Node::depot(), Node::depot());
     let mut generations = vec![depot.insert(Location::of(A), 100)];
     for count in [3000, 15_000] {
-        let keys = Vec::from_iter((0..count).map(|_| RowKey::new(TABLE, depot.store.new_row_id(TABLE, A))));
+        let keys = Vec::from_iter(
+            (0..count).map(|_| RowKey::new(TABLE, depot.store.new_row_id(TABLE, A))),
+        );
         depot.commit(|draft, _| {
-            for (number, (key, parent)) in keys.iter().zip(generations.last().unwrap().iter().cycle()).enumerate() {
+            for (number, (key, parent)) in keys
+                .iter()
+                .zip(generations.last().unwrap().iter().cycle())
+                .enumerate()
+            {
                 let padding = vec![1; if number < 20 { 200_000 } else { 0 }];
-                let values = [(LEFT, &[0; 8][..]), (RIGHT, &[0; 8]), (ColumnId(RIGHT.0 + 1), &padding)];
+                let values = [
+                    (LEFT, &[0; 8][..]),
+                    (RIGHT, &[0; 8]),
+                    (ColumnId(RIGHT.0 + 1), &padding),
+                ];
                 draft.insert(*key, child_of(*parent, A), values).unwrap();
             }
         });
@@ -211,12 +345,22 @@ fn thousands_of_descendants_of_any_size_follow_their_parents() {
     other.pull(&depot);
     depot.commit(|draft, snapshot| {
         for key in generations[0].iter().step_by(2) {
-            draft.update(*key, &snapshot.document(*key).unwrap(), Location::of(B), [(LEFT, [0; 8])]).unwrap();
+            draft
+                .update(
+                    *key,
+                    &snapshot.document(*key).unwrap(),
+                    Location::of(B),
+                    [(LEFT, [0; 8])],
+                )
+                .unwrap();
         }
     });
     other.pull(&depot);
-    let expected =
-        generations.iter().flat_map(|keys| keys.iter().copied().zip([(B, 0, 0), (A, 0, 0)].into_iter().cycle()));
+    let expected = generations.iter().flat_map(|keys| {
+        keys.iter()
+            .copied()
+            .zip([(B, 0, 0), (A, 0, 0)].into_iter().cycle())
+    });
     assert!(depot.rows() == expected.collect() && other.rows() == depot.rows());
     [depot, other].iter().for_each(Node::assert_sound);
 }
@@ -225,14 +369,34 @@ fn thousands_of_descendants_of_any_size_follow_their_parents() {
 #[test]
 fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
     let depot = Node::depot();
-    let (key, half) = (depot.insert(Location::of(A), 1)[0], vec![0; ROW_BYTES_MAX / 2 + 1]);
+    let (key, half) = (
+        depot.insert(Location::of(A), 1)[0],
+        vec![0; ROW_BYTES_MAX / 2 + 1],
+    );
     for column in [ColumnId(RIGHT.0 + 1), ColumnId(RIGHT.0 + 2)] {
         depot.commit(|draft, now| {
-            draft.update(key, &now.document(key).unwrap(), Location::of(A), [(column, &half)]).unwrap()
+            draft
+                .update(
+                    key,
+                    &now.document(key).unwrap(),
+                    Location::of(A),
+                    [(column, &half)],
+                )
+                .unwrap()
         });
     }
     depot.relocate(key, Location::of(B));
-    let items = depot.store.snapshot().items(B, Place::MIN..=Place::MAX).map(Result::unwrap);
-    let sizes = items.map(|item| item.cells.iter().map(|cell| cell.value.len()).sum::<usize>() / half.len());
+    let items = depot
+        .store
+        .snapshot()
+        .items(B, Place::MIN..=Place::MAX)
+        .map(Result::unwrap);
+    let sizes = items.map(|item| {
+        item.cells
+            .iter()
+            .map(|cell| cell.value.len())
+            .sum::<usize>()
+            / half.len()
+    });
     assert_eq!(Vec::from_iter(sizes), [1, 1]);
 }

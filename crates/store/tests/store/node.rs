@@ -35,7 +35,11 @@ impl Schema for Indexed {
         let mut columns = self.0.clone();
         for (key, document) in changed {
             let column = ColumnId(key.row.counter());
-            _ = if document.is_visible() { columns.insert(column) } else { columns.remove(&column) };
+            _ = if document.is_visible() {
+                columns.insert(column)
+            } else {
+                columns.remove(&column)
+            };
         }
         Some(Arc::new(Self(columns)))
     }
@@ -76,8 +80,16 @@ impl Node {
 
     fn open(folder: TempDir, small_rows: usize) -> Self {
         // So little memory that a few thousand rows spill.
-        let options = Options { cache_bytes: 1 << 20, threads: 3, small_rows, ..Options::default() };
-        Self { store: Store::open(folder.path(), options, Arc::new(Indexed([LEFT].into()))).unwrap(), folder }
+        let options = Options {
+            cache_bytes: 1 << 20,
+            threads: 3,
+            small_rows,
+            ..Options::default()
+        };
+        Self {
+            store: Store::open(folder.path(), options, Arc::new(Indexed([LEFT].into()))).unwrap(),
+            folder,
+        }
     }
 
     pub fn commit(&self, write: impl FnOnce(&mut Draft, &Snapshot)) {
@@ -88,28 +100,50 @@ impl Node {
     }
 
     pub fn insert(&self, location: Location, count: usize) -> Vec<RowKey> {
-        let keys: Vec<_> =
-            (0..count).map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE, location.scope))).collect();
+        let keys: Vec<_> = (0..count)
+            .map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE, location.scope)))
+            .collect();
         let zeros = [LEFT, RIGHT].map(|column| (column, 0u64.to_be_bytes()));
-        self.commit(|draft, _| keys.iter().for_each(|key| draft.insert(*key, location, zeros).unwrap()));
+        self.commit(|draft, _| {
+            keys.iter()
+                .for_each(|key| draft.insert(*key, location, zeros).unwrap())
+        });
         keys
     }
 
     pub fn set(&self, keys: &[RowKey], column: ColumnId, value: u64) {
         self.commit(|draft, snapshot| {
-            for (key, seen) in keys.iter().zip(snapshot.documents(keys).unwrap().map(Result::unwrap)) {
-                draft.update(*key, &seen, seen.location().unwrap(), [(column, value.to_be_bytes())]).unwrap();
+            for (key, seen) in keys
+                .iter()
+                .zip(snapshot.documents(keys).unwrap().map(Result::unwrap))
+            {
+                draft
+                    .update(
+                        *key,
+                        &seen,
+                        seen.location().unwrap(),
+                        [(column, value.to_be_bytes())],
+                    )
+                    .unwrap();
             }
         });
     }
 
     pub fn relocate(&self, key: RowKey, to: Location) {
         let nothing: [(ColumnId, &[u8]); 0] = [];
-        self.commit(|draft, snapshot| draft.update(key, &snapshot.document(key).unwrap(), to, nothing).unwrap());
+        self.commit(|draft, snapshot| {
+            draft
+                .update(key, &snapshot.document(key).unwrap(), to, nothing)
+                .unwrap()
+        });
     }
 
     pub fn delete(&self, key: RowKey) {
-        self.commit(|draft, snapshot| draft.delete(key, &snapshot.document(key).unwrap(), &[LEFT]).unwrap());
+        self.commit(|draft, snapshot| {
+            draft
+                .delete(key, &snapshot.document(key).unwrap(), &[LEFT])
+                .unwrap()
+        });
     }
 
     pub fn create_index(&self, column: ColumnId) {
@@ -125,11 +159,24 @@ impl Node {
     pub fn fetch(&self, peer: &Self) -> Publication {
         let (ours, theirs) = (self.store.snapshot(), peer.store.snapshot());
         let (mut batch, mut heads) = (self.store.batch(), Heads::new());
-        for scope in theirs.scopes().unwrap().into_iter().filter(|scope| ours.holdings().contains(*scope)) {
-            for (writer, head) in theirs.heads(scope, WriterId::MIN..=WriterId::MAX).map(Result::unwrap) {
-                let covered = ours.head(scope, writer).unwrap().map_or(0, |head| head.position);
+        for scope in theirs
+            .scopes()
+            .unwrap()
+            .into_iter()
+            .filter(|scope| ours.holdings().contains(*scope))
+        {
+            for (writer, head) in theirs
+                .heads(scope, WriterId::MIN..=WriterId::MAX)
+                .map(Result::unwrap)
+            {
+                let covered = ours
+                    .head(scope, writer)
+                    .unwrap()
+                    .map_or(0, |head| head.position);
                 let tail = Place::new(writer, covered + 1)..=Place::new(writer, head.position);
-                theirs.items(scope, tail).for_each(|item| batch.add(item.unwrap()).unwrap());
+                theirs
+                    .items(scope, tail)
+                    .for_each(|item| batch.add(item.unwrap()).unwrap());
                 heads.insert((scope, writer), head);
             }
         }
@@ -138,14 +185,34 @@ impl Node {
 
     /// Each visible row's scope and its two values.
     pub fn rows(&self) -> BTreeMap<RowKey, (ScopeId, u64, u64)> {
-        let rows = self.store.snapshot().rows(TABLE).documents().map(Result::unwrap);
-        rows.map(|(key, row)| (key, (row.location().unwrap().scope, number(&row, LEFT), number(&row, RIGHT)))).collect()
+        let rows = self
+            .store
+            .snapshot()
+            .rows(TABLE)
+            .documents()
+            .map(Result::unwrap);
+        rows.map(|(key, row)| {
+            (
+                key,
+                (
+                    row.location().unwrap().scope,
+                    number(&row, LEFT),
+                    number(&row, RIGHT),
+                ),
+            )
+        })
+        .collect()
     }
 
     pub fn assert_sound(&self) {
         let snapshot = self.store.snapshot();
-        self.store.check(&snapshot, |found| panic!("{found}: {found:?}")).unwrap();
-        assert_eq!(snapshot.row_count(TABLE), snapshot.rows(TABLE).documents().count() as u64);
+        self.store
+            .check(&snapshot, |found| panic!("{found}: {found:?}"))
+            .unwrap();
+        assert_eq!(
+            snapshot.row_count(TABLE),
+            snapshot.rows(TABLE).documents().count() as u64
+        );
     }
 }
 
@@ -154,5 +221,8 @@ pub fn number(row: &Document, column: ColumnId) -> u64 {
 }
 
 pub fn index_len(snapshot: &Snapshot, prefix: &[u8]) -> usize {
-    snapshot.entries(prefix, prefix_end(prefix).as_deref(), Direction::Forward).decoded(|_, _| Ok(())).count()
+    snapshot
+        .entries(prefix, prefix_end(prefix).as_deref(), Direction::Forward)
+        .decoded(|_, _| Ok(()))
+        .count()
 }

@@ -48,19 +48,34 @@ fn commits_to_the_very_rows_being_merged_are_kept_and_no_snapshot_is_torn() {
                     node.delete(deleted[deleted.len() - 1]);
                 }
                 let snapshot = node.store.snapshot();
-                let merged = index_len(&snapshot, &[&LEFT.0.to_be_bytes()[..], &turn.to_be_bytes()].concat());
+                let merged = index_len(
+                    &snapshot,
+                    &[&LEFT.0.to_be_bytes()[..], &turn.to_be_bytes()].concat(),
+                );
                 let shows_merge = number(&snapshot.document(keys[0]).unwrap(), LEFT) == turn;
                 assert_eq!(merged, if shows_merge { ROWS - deleted.len() } else { 0 });
             },
         );
         let kept = keys.iter().filter(|key| !deleted.contains(key));
-        let expected = kept.map(|key| (*key, (ScopeId::GLOBAL, turn, written.get(key).copied().unwrap_or(0))));
+        let expected = kept.map(|key| {
+            (
+                *key,
+                (
+                    ScopeId::GLOBAL,
+                    turn,
+                    written.get(key).copied().unwrap_or(0),
+                ),
+            )
+        });
         assert_eq!(node.rows(), expected.collect());
         node.assert_sound();
     }
     assert!(commits > 4, "commits went on during the merges");
     peer.pull(&node);
-    assert_eq!(peer.store.snapshot().fingerprint().unwrap(), node.store.snapshot().fingerprint().unwrap());
+    assert_eq!(
+        peer.store.snapshot().fingerprint().unwrap(),
+        node.store.snapshot().fingerprint().unwrap()
+    );
     node.restart().assert_sound();
 }
 
@@ -93,13 +108,25 @@ fn small_merges_of_the_same_writer_pass_a_large_one() {
 fn children_committed_while_their_parent_is_being_moved_follow_it() {
     let (node, peer, [from, to]) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
     let parent = peer.insert(Location::of(from), 1)[0];
-    let child = Location { scope: from, parent: Some(parent) };
+    let child = Location {
+        scope: from,
+        parent: Some(parent),
+    };
     peer.insert(child, ROWS);
     node.pull(&peer);
     peer.relocate(parent, Location::of(to));
     let (publication, mut added) = (node.fetch(&peer), 0);
-    while_running(|| node.store.publish(publication).unwrap(), || added += node.insert(child, 1).len());
-    assert_eq!(node.rows().values().filter(|(scope, ..)| *scope == to).count(), 1 + ROWS + added);
+    while_running(
+        || node.store.publish(publication).unwrap(),
+        || added += node.insert(child, 1).len(),
+    );
+    assert_eq!(
+        node.rows()
+            .values()
+            .filter(|(scope, ..)| *scope == to)
+            .count(),
+        1 + ROWS + added
+    );
     node.assert_sound();
 }
 
@@ -110,8 +137,15 @@ fn lost_rows_change_the_fingerprint_and_not_the_heads() {
     let before = node.store.snapshot();
     node.store.lose_rows([keys[3], keys[70]].into()).unwrap();
     let after = node.store.snapshot();
-    let heads = |snapshot: &Snapshot| snapshot.head_summary(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX).unwrap();
-    assert_eq!((heads(&before), after.fingerprint().unwrap().count), (heads(&after), 98));
+    let heads = |snapshot: &Snapshot| {
+        snapshot
+            .head_summary(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX)
+            .unwrap()
+    };
+    assert_eq!(
+        (heads(&before), after.fingerprint().unwrap().count),
+        (heads(&after), 98)
+    );
     node.assert_sound();
 }
 
@@ -119,13 +153,22 @@ fn lost_rows_change_the_fingerprint_and_not_the_heads() {
 fn rows_read_together_are_those_read_one_by_one() {
     let (node, mut random) = (Node::depot(), StdRng::seed_from_u64(5));
     let keys = node.insert(Location::GLOBAL, 2000);
-    keys[300..500].iter().chain(keys.iter().step_by(7).skip(100)).for_each(|key| node.delete(*key));
+    keys[300..500]
+        .iter()
+        .chain(keys.iter().step_by(7).skip(100))
+        .for_each(|key| node.delete(*key));
     let unknown = (1..200).map(|step| RowKey::new(keys[0].table, RowId(keys[1999].row.0 + step)));
-    let (keys, snapshot) = (Vec::from_iter(keys.iter().copied().chain(unknown)), node.store.snapshot());
+    let (keys, snapshot) = (
+        Vec::from_iter(keys.iter().copied().chain(unknown)),
+        node.store.snapshot(),
+    );
     // From far apart, which are looked up, to neighbours and repeats, which are scanned.
     for count in [20, 400, 5000] {
         let wanted = Vec::from_iter((0..count).map(|_| *keys.choose(&mut random).unwrap()));
         let one_by_one = Vec::from_iter(wanted.iter().map(|key| snapshot.document(*key).unwrap()));
-        assert_eq!(Vec::from_iter(snapshot.documents(&wanted).unwrap().map(Result::unwrap)), one_by_one);
+        assert_eq!(
+            Vec::from_iter(snapshot.documents(&wanted).unwrap().map(Result::unwrap)),
+            one_by_one
+        );
     }
 }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::vec::IntoIter;
 
 use siding_store::{
-    Cell, CellValue, ColumnId, Item, Location, NodeId, Place, RowId, RowKey, ScopeId, Seal, Signature, TableId, Time,
-    Version, WriterId,
+    Cell, CellValue, ColumnId, Item, Location, NodeId, Place, RowId, RowKey, ScopeId, Seal,
+    Signature, TableId, Time, Version, WriterId,
 };
 use siding_values::cell::View;
 
 use super::numbers::{NONSENSE, NumberReader};
 use super::strings::{StringColumn, StringReader};
 use super::{
-    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES, REFERENCE_COLUMNS, step,
-    text,
+    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, MAX_VALUE_BYTES,
+    REFERENCE_COLUMNS, step, text,
 };
 use crate::codec::{Reader, unzigzag};
 use crate::error::{Error, Result};
@@ -27,8 +27,9 @@ const MAX_NUMBERS: usize = 8 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
     let mut reader = Reader::new(bytes);
     let lanes = read_lanes(&mut reader)?;
-    let series =
-        reader.list(|reader| Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?))))?;
+    let series = reader.list(|reader| {
+        Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?)))
+    })?;
     let authors = reader.list(|reader| reader.u64().map(WriterId))?;
     let seals = Reader::new(reader.bytes()?);
     let spelt = [text::decode(&mut reader)?, text::decode(&mut reader)?];
@@ -37,8 +38,12 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     let mut numbers = NumberReader::new(&mut reader, MAX_NUMBERS)?;
     reader.finish()?;
 
-    let count = lanes.iter().try_fold(0usize, |sum, (_, count)| sum.checked_add(*count));
-    let count = count.filter(|count| *count <= MAX_ITEMS).ok_or(Error::Malformed("it holds too many rows"))?;
+    let count = lanes
+        .iter()
+        .try_fold(0usize, |sum, (_, count)| sum.checked_add(*count));
+    let count = count
+        .filter(|count| *count <= MAX_ITEMS)
+        .ok_or(Error::Malformed("it holds too many rows"))?;
     let mut gaps = numbers.get_symbols(count)?.into_iter();
     let group_count = numbers.get_up_to(count)?;
     let mut group_numbers = numbers.get_symbols(count)?.into_iter();
@@ -49,17 +54,41 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     }
     let mut slots = MAX_SLOTS;
     let read_group = |size| Group::read(&mut numbers, &mut strings, size, &mut slots);
-    let mut groups = sizes.into_iter().map(read_group).collect::<Result<Vec<_>>>()?;
+    let mut groups = sizes
+        .into_iter()
+        .map(read_group)
+        .collect::<Result<Vec<_>>>()?;
 
-    let mut shared = Shared { series, authors, seals, buffer: Vec::new(), string: Vec::new(), value_bytes: 0 };
+    let mut shared = Shared {
+        series,
+        authors,
+        seals,
+        buffer: Vec::new(),
+        string: Vec::new(),
+        value_bytes: 0,
+    };
     let mut time = Time::default();
     for ((scope, writer), count) in lanes {
         let mut place = Place::new(writer, 0);
         for _ in 0..count {
-            place.position = place.position.wrapping_add(next(&mut gaps)?).wrapping_add(1);
-            let newest = versions.next(Version { time, author: writer }, &shared)?;
+            place.position = place
+                .position
+                .wrapping_add(next(&mut gaps)?)
+                .wrapping_add(1);
+            let newest = versions.next(
+                Version {
+                    time,
+                    author: writer,
+                },
+                &shared,
+            )?;
             time = newest.time;
-            accept(groups[next(&mut group_numbers)? as usize].next(scope, place, newest, &mut shared)?)?;
+            accept(groups[next(&mut group_numbers)? as usize].next(
+                scope,
+                place,
+                newest,
+                &mut shared,
+            )?)?;
         }
     }
     Ok(())
@@ -104,12 +133,20 @@ struct RowIds {
 
 impl RowIds {
     fn read(numbers: &mut NumberReader, count: usize) -> Result<Self> {
-        Ok(Self { series: numbers.get_column(count)?.into_iter(), counters: numbers.get_column(count)?.into_iter() })
+        Ok(Self {
+            series: numbers.get_column(count)?.into_iter(),
+            counters: numbers.get_column(count)?.into_iter(),
+        })
     }
 
     fn next(&mut self, shared: &Shared) -> Result<RowId> {
-        let series = shared.series.get(next_narrow::<usize>(&mut self.series)?).ok_or(NONSENSE)?;
-        Ok(RowId(series << 32 | u128::from(next_narrow::<u32>(&mut self.counters)?)))
+        let series = shared
+            .series
+            .get(next_narrow::<usize>(&mut self.series)?)
+            .ok_or(NONSENSE)?;
+        Ok(RowId(
+            series << 32 | u128::from(next_narrow::<u32>(&mut self.counters)?),
+        ))
     }
 }
 
@@ -125,7 +162,8 @@ impl Versions {
     fn read(numbers: &mut NumberReader, count: usize) -> Result<Self> {
         let steps = numbers.get_symbols(count)?;
         let count = |wanted: [u64; 2]| steps.iter().filter(|step| wanted.contains(step)).count();
-        let [whole, fine] = [step::MILLISECONDS, step::MICROSECONDS].map(|step| [step, step + step::STRANGER]);
+        let [whole, fine] =
+            [step::MILLISECONDS, step::MICROSECONDS].map(|step| [step, step + step::STRANGER]);
         let strangers = count([whole[1], fine[1]]);
         Ok(Self {
             milliseconds: numbers.get_symbols(count(whole))?.into_iter(),
@@ -140,16 +178,21 @@ impl Versions {
         let mut step = next(&mut self.steps)?;
         if step > step::STRANGER {
             step -= step::STRANGER;
-            version.author = *shared.authors.get(next_narrow::<usize>(&mut self.authors)?).ok_or(NONSENSE)?;
+            version.author = *shared
+                .authors
+                .get(next_narrow::<usize>(&mut self.authors)?)
+                .ok_or(NONSENSE)?;
             version.time.era = next_narrow(&mut self.eras)?;
         }
         let micros = version.time.micros;
         version.time.micros = match step {
             step::SAME => micros,
-            step::MILLISECONDS => {
-                (micros / 1000).wrapping_add_signed(unzigzag(next(&mut self.milliseconds)?)).wrapping_mul(1000)
+            step::MILLISECONDS => (micros / 1000)
+                .wrapping_add_signed(unzigzag(next(&mut self.milliseconds)?))
+                .wrapping_mul(1000),
+            step::MICROSECONDS => {
+                micros.wrapping_add_signed(unzigzag(next(&mut self.microseconds)?))
             }
-            step::MICROSECONDS => micros.wrapping_add_signed(unzigzag(next(&mut self.microseconds)?)),
             _ => return Err(NONSENSE),
         };
         Ok(version)
@@ -180,16 +223,23 @@ impl<'a> Group<'a> {
             let id = next_id + numbers.get_up_to(u32::MAX as usize)?;
             next_id = id + 1;
             let forms = numbers.get_column(size)?;
-            let laid_out = |form: &&i64, layout| Form::from_number(**form).is_some_and(|form| form.layout == layout);
+            let laid_out = |form: &&i64, layout| {
+                Form::from_number(**form).is_some_and(|form| form.layout == layout)
+            };
             let count = |layout| forms.iter().filter(|form| laid_out(form, layout)).count();
             let mut references = vec![rows.counters.as_slice()];
             for column in &columns[columns.len().saturating_sub(REFERENCE_COLUMNS)..] {
-                references.extend([column.integers.as_slice(), column.parents.counters.as_slice()]);
+                references.extend([
+                    column.integers.as_slice(),
+                    column.parents.counters.as_slice(),
+                ]);
             }
             let children = count(Layout::Child);
             let column = Column {
                 id: ColumnId(id.try_into().or(Err(NONSENSE))?),
-                integers: numbers.get_related(count(Layout::Integer), &references)?.into_iter(),
+                integers: numbers
+                    .get_related(count(Layout::Integer), &references)?
+                    .into_iter(),
                 strings: strings.get_column(numbers, count(Layout::String), &references)?,
                 parent_tables: numbers.get_column(children)?.into_iter(),
                 parents: RowIds::read(numbers, children)?,
@@ -197,30 +247,70 @@ impl<'a> Group<'a> {
             };
             columns.push(column);
         }
-        Ok(Self { table, rows, older, columns })
+        Ok(Self {
+            table,
+            rows,
+            older,
+            columns,
+        })
     }
 
-    fn next(&mut self, scope: ScopeId, place: Place, newest: Version, shared: &mut Shared) -> Result<Item> {
+    fn next(
+        &mut self,
+        scope: ScopeId,
+        place: Place,
+        newest: Version,
+        shared: &mut Shared,
+    ) -> Result<Item> {
         let key = RowKey::new(self.table, self.rows.next(shared)?);
         let is_present = |column: &&Column| column.forms.as_slice().first() != Some(&0);
         let mut cells = Vec::with_capacity(self.columns.iter().filter(is_present).count());
         let mut older = newest;
         for column in &mut self.columns {
-            let Some(form) = Form::from_number(next(&mut column.forms)?) else { continue };
+            let Some(form) = Form::from_number(next(&mut column.forms)?) else {
+                continue;
+            };
             if form.age == Age::Older {
                 older = self.older.next(newest, shared)?;
             }
-            let version = if form.age == Age::Newest { newest } else { older };
+            let version = if form.age == Age::Newest {
+                newest
+            } else {
+                older
+            };
             let value = column.next_value(form, scope, shared)?;
-            let seal = form.sealed.then(|| read_seal(&mut shared.seals)).transpose()?;
-            cells.push(Cell { scope, column: column.id, version, place, erased: form.erased, value, seal });
+            let seal = form
+                .sealed
+                .then(|| read_seal(&mut shared.seals))
+                .transpose()?;
+            cells.push(Cell {
+                scope,
+                column: column.id,
+                version,
+                place,
+                erased: form.erased,
+                value,
+                seal,
+            });
         }
-        if cells.is_empty() { Err(NONSENSE) } else { Ok(Item { key, scope, place, cells }) }
+        if cells.is_empty() {
+            Err(NONSENSE)
+        } else {
+            Ok(Item {
+                key,
+                scope,
+                place,
+                cells,
+            })
+        }
     }
 }
 
 fn read_seal(reader: &mut Reader) -> Result<Arc<Seal>> {
-    Ok(Arc::new(Seal { signer: NodeId(reader.array()?), signature: Signature::from_bytes(reader.array()?) }))
+    Ok(Arc::new(Seal {
+        signer: NodeId(reader.array()?),
+        signature: Signature::from_bytes(reader.array()?),
+    }))
 }
 
 struct Column<'a> {
@@ -237,8 +327,15 @@ impl Column<'_> {
         let view = match form.layout {
             Layout::Home => return Ok(Location::of(scope).encode()),
             Layout::Child => {
-                let parent = RowKey::new(TableId(next_narrow(&mut self.parent_tables)?), self.parents.next(shared)?);
-                return Ok(Location { scope, parent: Some(parent) }.encode());
+                let parent = RowKey::new(
+                    TableId(next_narrow(&mut self.parent_tables)?),
+                    self.parents.next(shared)?,
+                );
+                return Ok(Location {
+                    scope,
+                    parent: Some(parent),
+                }
+                .encode());
             }
             Layout::Empty => View::Empty,
             Layout::Tag => View::Tag(form.tag),

@@ -3,12 +3,17 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use siding_store::{Cell, ColumnId, Item, Location, Position, RowId, TableId, Time, Version, WriterId};
+use siding_store::{
+    Cell, ColumnId, Item, Location, Position, RowId, TableId, Time, Version, WriterId,
+};
 use siding_values::cell::View;
 
 use super::numbers::NumberWriter;
 use super::strings::{StringWriter, Strings};
-use super::{Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, REFERENCE_COLUMNS, step, text};
+use super::{
+    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, REFERENCE_COLUMNS,
+    step, text,
+};
 use crate::codec::{Put, zigzag};
 use crate::error::Result;
 use crate::manifest::Lane;
@@ -55,16 +60,27 @@ impl Builder {
     /// Whether `item` fits. The first always does.
     pub fn has_room_for(&self, item: &Item) -> bool {
         // At worst each cell starts a column in a group of all items so far, and the item lengthens all other columns.
-        let most_growth = (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
-        let is_roomy = || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
-        self.len() == 0 || (self.len() < MAX_ITEMS && self.value_bytes < FULL_VALUE_BYTES && is_roomy())
+        let most_growth =
+            (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
+        let is_roomy =
+            || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
+        self.len() == 0
+            || (self.len() < MAX_ITEMS && self.value_bytes < FULL_VALUE_BYTES && is_roomy())
     }
 
     /// The slots that `item` would add.
     fn growth(&self, item: &Item) -> usize {
-        let (number, empty) = (self.group_keys.numbers.get(&group_key(item)), Group::default());
+        let (number, empty) = (
+            self.group_keys.numbers.get(&group_key(item)),
+            Group::default(),
+        );
         let group = number.map_or(&empty, |number| &self.groups[*number]);
-        let is_new = |cell: &&Cell| group.columns.binary_search_by_key(&cell.column.0, |column| column.id).is_err();
+        let is_new = |cell: &&Cell| {
+            group
+                .columns
+                .binary_search_by_key(&cell.column.0, |column| column.id)
+                .is_err()
+        };
         let columns = group.columns.len() + item.cells.iter().filter(is_new).count();
         (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns - group.slots()
     }
@@ -78,17 +94,31 @@ impl Builder {
                 self.last_position = 0;
             }
         }
-        self.gaps.push(item.place.position.wrapping_sub(self.last_position).wrapping_sub(1));
+        self.gaps.push(
+            item.place
+                .position
+                .wrapping_sub(self.last_position)
+                .wrapping_sub(1),
+        );
         self.last_position = item.place.position;
 
-        let before = Version { author: lane.1, time: self.last_version.map_or(Time::default(), |last| last.time) };
-        let newest = item.cells.iter().map(|cell| cell.version).max().unwrap_or(before);
+        let before = Version {
+            author: lane.1,
+            time: self.last_version.map_or(Time::default(), |last| last.time),
+        };
+        let newest = item
+            .cells
+            .iter()
+            .map(|cell| cell.version)
+            .max()
+            .unwrap_or(before);
         self.newest.push(before, newest, &mut self.names);
         self.last_version = Some(newest);
 
         let number = self.group_keys.number(group_key(item));
         self.group_numbers.push(number as u64);
-        self.groups.resize_with(self.group_keys.values.len(), Group::default);
+        self.groups
+            .resize_with(self.group_keys.values.len(), Group::default);
         let group = &mut self.groups[number];
         self.slots -= group.slots();
         group.push(item, newest, &mut self.names);
@@ -116,9 +146,17 @@ impl Builder {
             bytes.put_u64(writer.0);
         }
         bytes.put_varint(self.names.series.values.len() as u64);
-        self.names.series.values.iter().for_each(|series| bytes.extend_from_slice(&series.to_be_bytes()[4..]));
+        self.names
+            .series
+            .values
+            .iter()
+            .for_each(|series| bytes.extend_from_slice(&series.to_be_bytes()[4..]));
         bytes.put_varint(self.names.authors.values.len() as u64);
-        self.names.authors.values.iter().for_each(|author| bytes.put_u64(author.0));
+        self.names
+            .authors
+            .values
+            .iter()
+            .for_each(|author| bytes.put_u64(author.0));
         bytes.put_bytes(&self.seals);
 
         let (mut numbers, mut strings) = (NumberWriter::new(), StringWriter::default());
@@ -145,7 +183,10 @@ struct Dictionary<T> {
 
 impl<T> Default for Dictionary<T> {
     fn default() -> Self {
-        Self { numbers: HashMap::default(), values: Vec::new() }
+        Self {
+            numbers: HashMap::default(),
+            values: Vec::new(),
+        }
     }
 }
 
@@ -194,7 +235,8 @@ impl Versions {
         }
         let (micros, earlier) = (version.time.micros, before.time.micros);
         let mut step = if micros % 1000 == 0 {
-            self.milliseconds.push((micros / 1000).wrapping_sub(earlier / 1000) as i64);
+            self.milliseconds
+                .push((micros / 1000).wrapping_sub(earlier / 1000) as i64);
             step::MILLISECONDS
         } else {
             self.microseconds.push(micros.wrapping_sub(earlier) as i64);
@@ -202,7 +244,8 @@ impl Versions {
         };
         if (version.author, version.time.era) != (before.author, before.time.era) {
             step += step::STRANGER;
-            self.authors.push(names.authors.number(version.author) as i64);
+            self.authors
+                .push(names.authors.number(version.author) as i64);
             self.eras.push(version.time.era.into());
         }
         self.steps.push(step);
@@ -211,7 +254,9 @@ impl Versions {
     fn write(&self, numbers: &mut NumberWriter) {
         numbers.put_symbols(&self.steps);
         for distances in [&self.milliseconds, &self.microseconds] {
-            numbers.put_symbols(&Vec::from_iter(distances.iter().map(|distance| zigzag(*distance))));
+            numbers.put_symbols(&Vec::from_iter(
+                distances.iter().map(|distance| zigzag(*distance)),
+            ));
         }
         numbers.put_column(&self.authors);
         numbers.put_column(&self.eras);
@@ -244,9 +289,22 @@ impl Group {
                 self.older.push(newest, cell.version, names);
                 Age::Older
             };
-            index += self.columns[index..].iter().take_while(|column| column.id < cell.column.0).count();
-            if self.columns.get(index).is_none_or(|column| column.id != cell.column.0) {
-                self.columns.insert(index, Column { id: cell.column.0, ..Column::default() });
+            index += self.columns[index..]
+                .iter()
+                .take_while(|column| column.id < cell.column.0)
+                .count();
+            if self
+                .columns
+                .get(index)
+                .is_none_or(|column| column.id != cell.column.0)
+            {
+                self.columns.insert(
+                    index,
+                    Column {
+                        id: cell.column.0,
+                        ..Column::default()
+                    },
+                );
             }
             self.columns[index].forms.resize(earlier_items, 0);
             self.columns[index].push(cell, age, names);
@@ -259,7 +317,9 @@ impl Group {
         numbers.put(self.older.steps.len() as u64);
         self.older.write(numbers);
         numbers.put(self.columns.len() as u64);
-        self.columns.iter_mut().for_each(|column| column.forms.resize(self.rows.counters.len(), 0));
+        self.columns
+            .iter_mut()
+            .for_each(|column| column.forms.resize(self.rows.counters.len(), 0));
         let mut next_id = 0;
         for (index, column) in self.columns.iter().enumerate() {
             let mut references = vec![&self.rows.counters[..]];
@@ -292,7 +352,10 @@ impl Column {
     fn push(&mut self, cell: &Cell, age: Age, names: &mut Names) {
         let (layout, tag) = match plain_location(cell) {
             Some(Location { parent: None, .. }) => (Layout::Home, 0),
-            Some(Location { parent: Some(parent), .. }) => {
+            Some(Location {
+                parent: Some(parent),
+                ..
+            }) => {
                 self.parent_tables.push(parent.table.0.into());
                 self.parents.push(parent.row, names);
                 (Layout::Child, 0)
@@ -310,12 +373,24 @@ impl Column {
                 }
             },
         };
-        self.forms.push(Form { layout, age, erased: cell.erased, sealed: cell.seal.is_some(), tag }.to_number());
+        self.forms.push(
+            Form {
+                layout,
+                age,
+                erased: cell.erased,
+                sealed: cell.seal.is_some(),
+                tag,
+            }
+            .to_number(),
+        );
     }
 }
 
 /// The location that `cell` holds, if the cell can be rebuilt from that and its own scope.
 fn plain_location(cell: &Cell) -> Option<Location> {
-    let location = cell.column.is_location().then(|| Location::decode(&cell.value))??;
+    let location = cell
+        .column
+        .is_location()
+        .then(|| Location::decode(&cell.value))??;
     (location.scope == cell.scope && location.encode() == cell.value).then_some(location)
 }

@@ -18,7 +18,10 @@ struct Odds {
 }
 
 impl Odds {
-    const EVEN: Self = Self { yes: 1 << 15, seen: 0 };
+    const EVEN: Self = Self {
+        yes: 1 << 15,
+        seen: 0,
+    };
     /// How far each outcome moves the probability: a running mean at first, then a slowly forgetting one.
     const RATES: [u32; 256] = {
         let (mut rates, mut seen) = ([0; 256], 0);
@@ -31,8 +34,15 @@ impl Odds {
 
     #[inline(always)]
     fn learn(&mut self, yes: bool) {
-        let (rate, odds) = (Self::RATES[usize::from(self.seen as u8)], u32::from(self.yes));
-        self.yes = if yes { odds + (((0xffff - odds) * rate) >> 16) } else { odds - ((odds * rate) >> 16) } as u16;
+        let (rate, odds) = (
+            Self::RATES[usize::from(self.seen as u8)],
+            u32::from(self.yes),
+        );
+        self.yes = if yes {
+            odds + (((0xffff - odds) * rate) >> 16)
+        } else {
+            odds - ((odds * rate) >> 16)
+        } as u16;
         self.seen += u16::from(self.seen < 255);
     }
 }
@@ -49,7 +59,11 @@ impl Model {
     /// A model for numbers of at most `longest` bits.
     pub fn new(longest: u32) -> Self {
         let depth = bit_length(longest.min(64).into());
-        Self { depth, lengths: [Odds::EVEN; 128], leads: [Odds::EVEN; 256 + 128 * 8] }
+        Self {
+            depth,
+            lengths: [Odds::EVEN; 128],
+            leads: [Odds::EVEN; 256 + 128 * 8],
+        }
     }
 
     /// The tree for the bits after the leading one, and how many of them it covers: all of a byte, three of the rest.
@@ -73,7 +87,10 @@ struct Interval {
 }
 
 impl Interval {
-    const WHOLE: Self = Self { low: 0, high: u32::MAX };
+    const WHOLE: Self = Self {
+        low: 0,
+        high: u32::MAX,
+    };
 
     /// The last code that means yes.
     #[inline(always)]
@@ -83,7 +100,11 @@ impl Interval {
 
     #[inline(always)]
     fn narrow(&mut self, middle: u32, yes: bool) {
-        (self.low, self.high) = if yes { (self.low, middle) } else { (middle + 1, self.high) };
+        (self.low, self.high) = if yes {
+            (self.low, middle)
+        } else {
+            (middle + 1, self.high)
+        };
     }
 
     /// Takes off the top byte once all open codes share it.
@@ -107,7 +128,12 @@ pub(super) struct Encoder {
 
 impl Encoder {
     pub fn new() -> Self {
-        Self { interval: Interval::WHOLE, decisions: Vec::new(), noise: Vec::new(), pending: (0, 0) }
+        Self {
+            interval: Interval::WHOLE,
+            decisions: Vec::new(),
+            noise: Vec::new(),
+            pending: (0, 0),
+        }
     }
 
     #[inline]
@@ -138,7 +164,10 @@ impl Encoder {
 
     #[inline(always)]
     fn put_noise(&mut self, bits: u64, count: u32) {
-        let (mut pending, mut length) = (self.pending.0 | u128::from(bits) << self.pending.1, self.pending.1 + count);
+        let (mut pending, mut length) = (
+            self.pending.0 | u128::from(bits) << self.pending.1,
+            self.pending.1 + count,
+        );
         while length >= 8 {
             self.noise.push(pending as u8);
             (pending, length) = (pending >> 8, length - 8);
@@ -169,12 +198,19 @@ impl<'a> Decoder<'a> {
     pub fn new(reader: &mut Reader<'a>) -> Result<Self> {
         let (mut decisions, noise) = (reader.bytes()?, reader.bytes()?);
         let code = u32::from_be_bytes(std::array::from_fn(|_| next_byte(&mut decisions)));
-        Ok(Self { interval: Interval::WHOLE, code, decisions, noise, pending: (0, 0) })
+        Ok(Self {
+            interval: Interval::WHOLE,
+            code,
+            decisions,
+            noise,
+            pending: (0, 0),
+        })
     }
 
     #[inline]
     pub fn get(&mut self, model: &mut Model) -> u64 {
-        let length = (self.get_tree(&mut model.lengths, model.depth) as u32 - (1 << model.depth)).min(64);
+        let length =
+            (self.get_tree(&mut model.lengths, model.depth) as u32 - (1 << model.depth)).min(64);
         if length <= 1 {
             return length.into();
         }
@@ -204,7 +240,10 @@ impl<'a> Decoder<'a> {
     fn get_noise(&mut self, count: u32) -> u64 {
         let (mut pending, mut length) = self.pending;
         while length < count {
-            (pending, length) = (pending | u128::from(next_byte(&mut self.noise)) << length, length + 8);
+            (pending, length) = (
+                pending | u128::from(next_byte(&mut self.noise)) << length,
+                length + 8,
+            );
         }
         self.pending = (pending >> count, length - count);
         pending as u64 & ((1 << count) - 1)

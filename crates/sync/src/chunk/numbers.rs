@@ -34,7 +34,11 @@ pub(super) struct NumberWriter {
 
 impl NumberWriter {
     pub fn new() -> Self {
-        Self { encoder: Encoder::new(), loose: Model::new(64), forms: Model::new(2) }
+        Self {
+            encoder: Encoder::new(),
+            loose: Model::new(64),
+            forms: Model::new(2),
+        }
     }
 
     pub fn put(&mut self, number: u64) {
@@ -48,12 +52,24 @@ impl NumberWriter {
             return self.put_column(column);
         }
         let less = |reference: &[i64], length| {
-            Vec::from_iter(column.iter().zip(reference).take(length).map(|(one, other)| one.wrapping_sub(*other)))
+            Vec::from_iter(
+                column
+                    .iter()
+                    .zip(reference)
+                    .take(length)
+                    .map(|(one, other)| one.wrapping_sub(*other)),
+            )
         };
         let cost = |sample: &[i64]| Scale::of(sample).cheapest(sample).0;
         let alone = cost(&column[..column.len().min(REFERENCE_SAMPLE)]);
-        let costs = references.iter().map(|reference| cost(&less(reference, REFERENCE_SAMPLE)));
-        let best = costs.zip(0..).min().filter(|(cost, _)| cost + cost / 8 + 16 < alone).map(|(_, index)| index);
+        let costs = references
+            .iter()
+            .map(|reference| cost(&less(reference, REFERENCE_SAMPLE)));
+        let best = costs
+            .zip(0..)
+            .min()
+            .filter(|(cost, _)| cost + cost / 8 + 16 < alone)
+            .map(|(_, index)| index);
         self.put(best.map_or(0, |index| index as u64 + 1));
         match best {
             Some(index) => self.put_column(&less(references[index], usize::MAX)),
@@ -94,7 +110,9 @@ impl NumberWriter {
             self.put(scale.apply(column[0]));
             self.put_symbols(&Vec::from_iter(scale.deltas(column)));
         } else {
-            self.put_symbols(&Vec::from_iter(column.iter().map(|number| scale.apply(*number))));
+            self.put_symbols(&Vec::from_iter(
+                column.iter().map(|number| scale.apply(*number)),
+            ));
         }
     }
 
@@ -106,7 +124,9 @@ impl NumberWriter {
         let longest = bit_length(symbols.iter().fold(0, |all, symbol| all | symbol));
         self.put(longest.into());
         let mut model = Model::new(longest);
-        symbols.iter().for_each(|symbol| self.encoder.put(&mut model, *symbol));
+        symbols
+            .iter()
+            .for_each(|symbol| self.encoder.put(&mut model, *symbol));
     }
 
     pub fn finish(self, bytes: &mut Vec<u8>) {
@@ -124,7 +144,12 @@ pub(super) struct NumberReader<'a> {
 
 impl<'a> NumberReader<'a> {
     pub fn new(reader: &mut Reader<'a>, budget: usize) -> Result<Self> {
-        Ok(Self { decoder: Decoder::new(reader)?, loose: Model::new(64), forms: Model::new(2), budget })
+        Ok(Self {
+            decoder: Decoder::new(reader)?,
+            loose: Model::new(64),
+            forms: Model::new(2),
+            budget,
+        })
     }
 
     pub fn get(&mut self) -> u64 {
@@ -133,15 +158,25 @@ impl<'a> NumberReader<'a> {
 
     /// A number that must be at most `limit`.
     pub fn get_up_to(&mut self, limit: usize) -> Result<usize> {
-        usize::try_from(self.get()).ok().filter(|number| *number <= limit).ok_or(NONSENSE)
+        usize::try_from(self.get())
+            .ok()
+            .filter(|number| *number <= limit)
+            .ok_or(NONSENSE)
     }
 
     pub fn get_related(&mut self, length: usize, references: &[&[i64]]) -> Result<Vec<i64>> {
         let references = usable(references, length);
-        let choice = if references.is_empty() { 0 } else { self.get_up_to(references.len())? };
+        let choice = if references.is_empty() {
+            0
+        } else {
+            self.get_up_to(references.len())?
+        };
         let mut column = self.get_column(length)?;
         if let Some(index) = choice.checked_sub(1) {
-            column.iter_mut().zip(references[index]).for_each(|(one, other)| *one = one.wrapping_add(*other));
+            column
+                .iter_mut()
+                .zip(references[index])
+                .for_each(|(one, other)| *one = one.wrapping_add(*other));
         }
         Ok(column)
     }
@@ -157,7 +192,10 @@ impl<'a> NumberReader<'a> {
     }
 
     fn spend(&mut self, length: usize) -> Result<()> {
-        self.budget = self.budget.checked_sub(length).ok_or(Error::Malformed("it holds too many values"))?;
+        self.budget = self
+            .budget
+            .checked_sub(length)
+            .ok_or(Error::Malformed("it holds too many values"))?;
         Ok(())
     }
 
@@ -230,7 +268,11 @@ pub(super) fn look_up<T: Copy>(indexes: &[u64], firsts: &[T]) -> Result<Vec<T>> 
     let mut seen = 0;
     let value = |index: &u64| {
         seen += usize::from(*index == 0);
-        let number = if *index == 0 { seen } else { usize::try_from(*index).or(Err(NONSENSE))? };
+        let number = if *index == 0 {
+            seen
+        } else {
+            usize::try_from(*index).or(Err(NONSENSE))?
+        };
         firsts.get(number - 1).copied().ok_or(NONSENSE)
     };
     indexes.iter().map(value).collect()
@@ -259,22 +301,35 @@ impl Scale {
                 (step, rest) = (rest, step % rest);
             }
         }
-        Self { least, step, longest: bit_length(greatest.abs_diff(least) / step.max(1)) }
+        Self {
+            least,
+            step,
+            longest: bit_length(greatest.abs_diff(least) / step.max(1)),
+        }
     }
 
     fn apply(self, number: i64) -> u64 {
         let distance = number.abs_diff(self.least);
-        if self.step > 1 { distance / self.step } else { distance }
+        if self.step > 1 {
+            distance / self.step
+        } else {
+            distance
+        }
     }
 
     fn deltas(self, column: &[i64]) -> impl Iterator<Item = u64> {
-        column.windows(2).map(move |pair| zigzag(self.apply(pair[1]).wrapping_sub(self.apply(pair[0])) as i64))
+        column
+            .windows(2)
+            .map(move |pair| zigzag(self.apply(pair[1]).wrapping_sub(self.apply(pair[0])) as i64))
     }
 
     /// The bits that the cheaper of the plain and delta forms takes, and which that is.
     fn cheapest(self, sample: &[i64]) -> (u64, u64) {
         let plain = estimate(sample.iter().map(|number| self.apply(*number)));
-        (plain, PLAIN).min((estimate(self.deltas(sample)) + u64::from(self.longest), DELTA))
+        (plain, PLAIN).min((
+            estimate(self.deltas(sample)) + u64::from(self.longest),
+            DELTA,
+        ))
     }
 }
 
@@ -283,8 +338,12 @@ fn estimate(symbols: impl Iterator<Item = u64>) -> u64 {
     let mut counts = [0u32; 65];
     symbols.for_each(|symbol| counts[bit_length(symbol) as usize] += 1);
     let total = counts.iter().sum::<u32>() as f32;
-    let used = counts.into_iter().zip(0u8..).filter(|(count, _)| *count > 0);
-    let bits =
-        |(count, length): (u32, u8)| count as f32 * (f32::from(length.max(1) - 1) + (total / count as f32).log2());
+    let used = counts
+        .into_iter()
+        .zip(0u8..)
+        .filter(|(count, _)| *count > 0);
+    let bits = |(count, length): (u32, u8)| {
+        count as f32 * (f32::from(length.max(1) - 1) + (total / count as f32).log2())
+    };
     used.map(bits).sum::<f32>() as u64
 }

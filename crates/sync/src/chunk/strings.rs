@@ -42,12 +42,20 @@ impl Strings {
 
     pub fn slices(&self) -> Vec<&[u8]> {
         let starts = [&0].into_iter().chain(&self.ends);
-        starts.zip(&self.ends).map(|(start, end)| &self.bytes[*start..*end]).collect()
+        starts
+            .zip(&self.ends)
+            .map(|(start, end)| &self.bytes[*start..*end])
+            .collect()
     }
 
     fn is_text(&self) -> bool {
         let sample = &self.bytes[..self.bytes.len().min(512)];
-        sample.iter().filter(|byte| byte.is_ascii_graphic() || **byte == b' ').count() * 2 > sample.len()
+        sample
+            .iter()
+            .filter(|byte| byte.is_ascii_graphic() || **byte == b' ')
+            .count()
+            * 2
+            > sample.len()
     }
 }
 
@@ -57,16 +65,26 @@ impl Strings {
 pub(super) struct StringWriter(pub [Vec<Strings>; 2]);
 
 impl StringWriter {
-    pub fn put_column(&mut self, numbers: &mut NumberWriter, column: &Strings, references: &[&[i64]]) {
+    pub fn put_column(
+        &mut self,
+        numbers: &mut NumberWriter,
+        column: &Strings,
+        references: &[&[i64]],
+    ) {
         if column.ends.is_empty() {
             return;
         }
         let (strings, is_text) = (column.slices(), column.is_text());
-        let (patterns, holes) = (is_text && has_patterns(&strings)).then(|| take_numbers_out(&strings)).unzip();
+        let (patterns, holes) = (is_text && has_patterns(&strings))
+            .then(|| take_numbers_out(&strings))
+            .unzip();
         let (indexes, firsts) = index(&patterns.as_ref().map_or(strings, Strings::slices));
         numbers.put(u64::from(is_text) + u64::from(holes.is_some()));
         numbers.put_symbols(&indexes[1..]);
-        holes.iter().flatten().for_each(|column| numbers.put_related(column, references));
+        holes
+            .iter()
+            .flatten()
+            .for_each(|column| numbers.put_related(column, references));
         let mut new = Strings::default();
         firsts.into_iter().for_each(|string| new.push(string));
         self.0[usize::from(is_text)].push(new);
@@ -75,7 +93,9 @@ impl StringWriter {
 
 fn has_patterns(strings: &[&[u8]]) -> bool {
     let sample = &strings[..strings.len().min(SAMPLE)];
-    strings.iter().all(|string| string.len() <= MAX_PATTERN_BYTES)
+    strings
+        .iter()
+        .all(|string| string.len() <= MAX_PATTERN_BYTES)
         && 3 * index(&take_numbers_out(sample).0.slices()).1.len() <= index(sample).1.len()
 }
 
@@ -89,7 +109,9 @@ fn take_numbers_out(strings: &[&[u8]]) -> (Strings, [Vec<i64>; NUMBER_COLUMNS]) 
                 continue;
             }
             for digits in run.chunks(MAX_DIGITS) {
-                let number = digits.iter().fold(1, |number, digit| number * 10 + i64::from(digit - b'0'));
+                let number = digits
+                    .iter()
+                    .fold(1, |number, digit| number * 10 + i64::from(digit - b'0'));
                 columns[holes.min(NUMBER_COLUMNS - 1)].push(number);
                 patterns.bytes.push(HOLE);
                 holes += 1;
@@ -116,27 +138,43 @@ impl<'a> StringReader<'a> {
         length: usize,
         references: &[&[i64]],
     ) -> Result<StringColumn<'a>> {
-        let mut column = StringColumn { strings: IntoIter::default(), holes: Vec::new() };
+        let mut column = StringColumn {
+            strings: IntoIter::default(),
+            holes: Vec::new(),
+        };
         if length == 0 {
             return Ok(column);
         }
         let kind = numbers.get_up_to(2)?;
         let indexes = [vec![0], numbers.get_symbols(length - 1)?].concat();
-        let firsts = self.0[kind.min(1)].split_off(..count_firsts(&indexes)).ok_or(NONSENSE)?;
+        let firsts = self.0[kind.min(1)]
+            .split_off(..count_firsts(&indexes))
+            .ok_or(NONSENSE)?;
         column.strings = look_up(&indexes, firsts)?.into_iter();
         if kind == 2 {
-            if firsts.iter().any(|pattern| pattern.len() > MAX_PATTERN_BYTES) {
+            if firsts
+                .iter()
+                .any(|pattern| pattern.len() > MAX_PATTERN_BYTES)
+            {
                 return Err(NONSENSE);
             }
-            let holes =
-                Vec::from_iter(firsts.iter().map(|pattern| pattern.iter().filter(|byte| **byte == HOLE).count()));
+            let holes = Vec::from_iter(
+                firsts
+                    .iter()
+                    .map(|pattern| pattern.iter().filter(|byte| **byte == HOLE).count()),
+            );
             let mut lengths = [0; NUMBER_COLUMNS];
             for count in look_up(&indexes, &holes)? {
-                lengths.iter_mut().take(count).for_each(|length| *length += 1);
+                lengths
+                    .iter_mut()
+                    .take(count)
+                    .for_each(|length| *length += 1);
                 lengths[NUMBER_COLUMNS - 1] += count.saturating_sub(NUMBER_COLUMNS);
             }
             for length in lengths {
-                column.holes.push(numbers.get_related(length, references)?.into_iter());
+                column
+                    .holes
+                    .push(numbers.get_related(length, references)?.into_iter());
             }
         }
         Ok(column)
@@ -156,7 +194,9 @@ impl<'a> StringColumn<'a> {
         buffer.clear();
         for (index, between) in string.split(|byte| *byte == HOLE).enumerate() {
             if index > 0 {
-                let number = self.holes[(index - 1).min(NUMBER_COLUMNS - 1)].next().ok_or(NONSENSE)?;
+                let number = self.holes[(index - 1).min(NUMBER_COLUMNS - 1)]
+                    .next()
+                    .ok_or(NONSENSE)?;
                 buffer.extend_from_slice(&itoa::Buffer::new().format(number).as_bytes()[1..]);
             }
             buffer.extend_from_slice(between);

@@ -19,7 +19,10 @@ fn numbers() -> impl Strategy<Value = u64> + Clone {
 
 fn keys() -> impl Strategy<Value = RowKey> + Clone {
     (numbers(), numbers(), numbers()).prop_map(|(table, high, low)| {
-        RowKey::new(TableId(table as u32), RowId(u128::from(high) << 64 | u128::from(low)))
+        RowKey::new(
+            TableId(table as u32),
+            RowId(u128::from(high) << 64 | u128::from(low)),
+        )
     })
 }
 
@@ -29,26 +32,62 @@ fn values() -> impl Strategy<Value = CellValue> {
         View::Integer(tag, number as i64).write(&mut bytes);
         CellValue::from_vec(bytes)
     });
-    let location = (0..2u64, prop::option::of(keys()))
-        .prop_map(|(scope, parent)| Location { scope: ScopeId(scope), parent }.encode());
+    let location = (0..2u64, prop::option::of(keys())).prop_map(|(scope, parent)| {
+        Location {
+            scope: ScopeId(scope),
+            parent,
+        }
+        .encode()
+    });
     let text = "(rail|sleeper| ){0,30}".prop_map(|text| CellValue::from_slice(text.as_bytes()));
-    prop_oneof![integer, location, text, vec(any::<u8>(), 0..12).prop_map(CellValue::from_vec)]
+    prop_oneof![
+        integer,
+        location,
+        text,
+        vec(any::<u8>(), 0..12).prop_map(CellValue::from_vec)
+    ]
 }
 
 fn items() -> impl Strategy<Value = Vec<Item>> {
-    let version = (numbers(), numbers(), numbers())
-        .prop_map(|(era, micros, author)| Version { time: Time { era: era as u32, micros }, author: WriterId(author) });
-    let cells = btree_map(numbers().prop_map(|id| id as u32), (version, any::<[bool; 2]>(), values()), 1..5);
-    let item = |((scope, writer, position), (key, cells)): (_, (_, std::collections::BTreeMap<_, _>))| {
-        let (scope, place) = (ScopeId(scope), Place::new(WriterId(writer), position));
-        let cell = |(column, (version, [erased, sealed], value)): (_, (_, [bool; 2], _))| {
-            let seal = sealed.then(|| {
-                Arc::new(Seal { signer: NodeId([position as u8; 32]), signature: Signature::from_bytes([9; 64]) })
-            });
-            Cell { scope, column: ColumnId(column), version, place, erased, value, seal }
+    let version = (numbers(), numbers(), numbers()).prop_map(|(era, micros, author)| Version {
+        time: Time {
+            era: era as u32,
+            micros,
+        },
+        author: WriterId(author),
+    });
+    let cells = btree_map(
+        numbers().prop_map(|id| id as u32),
+        (version, any::<[bool; 2]>(), values()),
+        1..5,
+    );
+    let item =
+        |((scope, writer, position), (key, cells)): (_, (_, std::collections::BTreeMap<_, _>))| {
+            let (scope, place) = (ScopeId(scope), Place::new(WriterId(writer), position));
+            let cell = |(column, (version, [erased, sealed], value)): (_, (_, [bool; 2], _))| {
+                let seal = sealed.then(|| {
+                    Arc::new(Seal {
+                        signer: NodeId([position as u8; 32]),
+                        signature: Signature::from_bytes([9; 64]),
+                    })
+                });
+                Cell {
+                    scope,
+                    column: ColumnId(column),
+                    version,
+                    place,
+                    erased,
+                    value,
+                    seal,
+                }
+            };
+            Item {
+                key,
+                scope,
+                place,
+                cells: cells.into_iter().map(cell).collect(),
+            }
         };
-        Item { key, scope, place, cells: cells.into_iter().map(cell).collect() }
-    };
     btree_map((0..2u64, numbers(), numbers()), (keys(), cells), 1..80)
         .prop_map(move |items| items.into_iter().map(item).collect())
 }
@@ -74,7 +113,10 @@ fn round_trip(column: &[i64], reference: &[i64]) -> usize {
     writer.put_related(column, &[reference]);
     writer.finish(&mut bytes);
     let mut reader = NumberReader::new(&mut Reader::new(&bytes), column.len()).unwrap();
-    assert_eq!(reader.get_related(column.len(), &[reference]).unwrap(), column);
+    assert_eq!(
+        reader.get_related(column.len(), &[reference]).unwrap(),
+        column
+    );
     bytes.len()
 }
 
@@ -130,17 +172,41 @@ proptest! {
 
 fn single_cell(position: Position, column: ColumnId, value: &[u8]) -> Item {
     let (scope, place) = (ScopeId::GLOBAL, Place::new(WriterId(1), position));
-    let version = Version { time: Time::default(), author: place.writer };
-    let cell = Cell { scope, column, version, place, erased: false, value: value.into(), seal: None };
-    Item { key: RowKey::new(TableId::FIRST_USER, RowId(position.into())), scope, place, cells: vec![cell] }
+    let version = Version {
+        time: Time::default(),
+        author: place.writer,
+    };
+    let cell = Cell {
+        scope,
+        column,
+        version,
+        place,
+        erased: false,
+        value: value.into(),
+        seal: None,
+    };
+    Item {
+        key: RowKey::new(TableId::FIRST_USER, RowId(position.into())),
+        scope,
+        place,
+        cells: vec![cell],
+    }
 }
 
 #[test]
 fn each_pattern_costs_about_what_it_has_to() {
-    let noise = |index: i64| i64::from_le_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes().first_chunk().unwrap());
+    let noise = |index: i64| {
+        i64::from_le_bytes(
+            *blake3::hash(&index.to_le_bytes())
+                .as_bytes()
+                .first_chunk()
+                .unwrap(),
+        )
+    };
     let reference = Vec::from_iter((0..4000).map(noise));
-    let bits_each =
-        |value: &dyn Fn(i64) -> i64| round_trip(&Vec::from_iter((0..4000).map(value)), &reference) as f64 / 500.0;
+    let bits_each = |value: &dyn Fn(i64) -> i64| {
+        round_trip(&Vec::from_iter((0..4000).map(value)), &reference) as f64 / 500.0
+    };
     assert!(bits_each(&|_| 123_456_789) < 0.05);
     assert!(bits_each(&|index| 5_000_000 + index) < 0.1);
     assert!(bits_each(&|index| 800_000_000_000_000 + (noise(-index) & 1023) * 1_000_000) < 10.3);
@@ -159,5 +225,8 @@ fn a_builder_is_full_before_the_decoder_would_refuse() {
         builder.push(&item);
         pushed += 1;
     }
-    assert_eq!(decode_all(&builder.finish().unwrap()).unwrap().len() as u64, pushed);
+    assert_eq!(
+        decode_all(&builder.finish().unwrap()).unwrap().len() as u64,
+        pushed
+    );
 }

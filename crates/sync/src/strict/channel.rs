@@ -34,7 +34,12 @@ pub struct Channel {
 impl Channel {
     /// `wake` is called, from any thread, when there is a frame to send.
     pub fn new(clerk: Arc<Clerk>, peer: NodeId, wake: Box<dyn Fn() + Send + Sync>) -> Arc<Self> {
-        Arc::new(Self { clerk, peer, queue: Mutex::default(), wake })
+        Arc::new(Self {
+            clerk,
+            peer,
+            queue: Mutex::default(),
+            wake,
+        })
     }
 
     /// The next frame to send. It does not read the disk.
@@ -44,11 +49,23 @@ impl Channel {
         while let Some(outgoing) = queue.pop_front() {
             let (parts, sent, prepare) = match outgoing {
                 Outgoing::Message(message) => return Ok(Some(message.encode())),
-                Outgoing::Copy { parts, sent, prepare } => (parts, sent, prepare),
+                Outgoing::Copy {
+                    parts,
+                    sent,
+                    prepare,
+                } => (parts, sent, prepare),
             };
-            let Some(frames) = parts.upgrade() else { continue };
-            let Some(part) = frames.get(sent) else { return Ok(Some(prepare.encode())) };
-            queue.push_front(Outgoing::Copy { parts, sent: sent + 1, prepare });
+            let Some(frames) = parts.upgrade() else {
+                continue;
+            };
+            let Some(part) = frames.get(sent) else {
+                return Ok(Some(prepare.encode()));
+            };
+            queue.push_front(Outgoing::Copy {
+                parts,
+                sent: sent + 1,
+                prepare,
+            });
             return Ok(Some(part.clone()));
         }
         Ok(None)
@@ -58,8 +75,12 @@ impl Channel {
     pub fn receive(self: &Arc<Self>, frame: &[u8]) -> Result<Option<Request>> {
         self.check_queue()?;
         match postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))? {
-            Message::Stored { id } => self.clerk.note(id, |votes| _ = votes.stored.insert(self.peer)),
-            Message::Shown { id } => self.clerk.note(id, |votes| _ = votes.shown.insert(self.peer)),
+            Message::Stored { id } => self
+                .clerk
+                .note(id, |votes| _ = votes.stored.insert(self.peer)),
+            Message::Shown { id } => self
+                .clerk
+                .note(id, |votes| _ = votes.shown.insert(self.peer)),
             Message::Enquire { id } => self.clerk.answer_when_decided(id, self),
             request => return Ok(Some(Request(request))),
         }
@@ -71,7 +92,11 @@ impl Channel {
     }
 
     pub(super) fn send_copy(&self, parts: &Arc<[Bytes]>, prepare: Message) {
-        self.push(Outgoing::Copy { parts: Arc::downgrade(parts), sent: 0, prepare });
+        self.push(Outgoing::Copy {
+            parts: Arc::downgrade(parts),
+            sent: 0,
+            prepare,
+        });
     }
 
     fn push(&self, outgoing: Outgoing) {
@@ -99,7 +124,9 @@ pub(super) struct Channels(Vec<Weak<Channel>>);
 
 impl Channels {
     pub fn contains(&self, channel: &Arc<Channel>) -> bool {
-        self.0.iter().any(|known| known.as_ptr() == Arc::as_ptr(channel))
+        self.0
+            .iter()
+            .any(|known| known.as_ptr() == Arc::as_ptr(channel))
     }
 
     /// Tells whether it is new.

@@ -30,7 +30,10 @@ pub struct Strict {
 
 impl Default for Strict {
     fn default() -> Self {
-        Self { quorum: None, timeout: Duration::from_secs(5) }
+        Self {
+            quorum: None,
+            timeout: Duration::from_secs(5),
+        }
     }
 }
 
@@ -88,28 +91,69 @@ impl Commit {
         wake: Box<dyn Fn() + Send>,
         now: Instant,
     ) -> Result<Self> {
-        let ((parts, rows), id) = (encode_parts(proposal, clerk.replica.config().part_bytes())?, proposal.version);
+        let ((parts, rows), id) = (
+            encode_parts(proposal, clerk.replica.config().part_bytes())?,
+            proposal.version,
+        );
         let (stored, shown, enquirers, asked) = Default::default();
-        clerk.undecided.lock().insert(id, Votes { stored, shown, enquirers, wake });
-        let phase = Phase::Storing { parts, rows, before: clerk.replica.store.snapshot() };
-        let (scopes, deadline) = (proposal.scopes().clone(), now + strict.timeout.mul_f64(STORED_BY));
-        Ok(Self { clerk: clerk.clone(), strict, id, scopes, phase, started: now, deadline, asked })
+        clerk.undecided.lock().insert(
+            id,
+            Votes {
+                stored,
+                shown,
+                enquirers,
+                wake,
+            },
+        );
+        let phase = Phase::Storing {
+            parts,
+            rows,
+            before: clerk.replica.store.snapshot(),
+        };
+        let (scopes, deadline) = (
+            proposal.scopes().clone(),
+            now + strict.timeout.mul_f64(STORED_BY),
+        );
+        Ok(Self {
+            clerk: clerk.clone(),
+            strict,
+            id,
+            scopes,
+            phase,
+            started: now,
+            deadline,
+            asked,
+        })
     }
 
     /// Asks those of `peers` that have not been asked on their present connection, and counts the answers.
     pub fn poll(&mut self, peers: &[Required], now: Instant) -> Result<Count> {
         for peer in peers {
-            if let Some(channel) = peer.channel.as_ref().filter(|it| !self.asked.contains(it) && self.fits(it.peer)) {
+            if let Some(channel) = peer
+                .channel
+                .as_ref()
+                .filter(|it| !self.asked.contains(it) && self.fits(it.peer))
+            {
                 self.ask(channel, peer.peer_shows)?;
             }
         }
         let undecided = self.clerk.undecided.lock();
         let Votes { stored, shown, .. } = &undecided[&self.id];
-        let votes = if matches!(self.phase, Phase::Storing { .. }) { stored } else { shown };
+        let votes = if matches!(self.phase, Phase::Storing { .. }) {
+            stored
+        } else {
+            shown
+        };
         let vote_of = |peer: &Required| peer.node.filter(|node| votes.contains(node));
-        let missed = Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
+        let missed =
+            Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
         let distinct = BTreeSet::from_iter(peers.iter().filter_map(vote_of)).len();
-        let is_enough = self.strict.quorum.map_or(missed.is_empty() && distinct > 0, |quorum| distinct >= quorum);
+        let is_enough = self
+            .strict
+            .quorum
+            .map_or(missed.is_empty() && distinct > 0, |quorum| {
+                distinct >= quorum
+            });
         Ok(match is_enough {
             true => Count::Enough,
             false if now < self.deadline => Count::Waiting(self.deadline),
@@ -124,8 +168,12 @@ impl Commit {
 
     /// Takes in that the transaction is committed here.
     pub fn committed(&mut self, receipt: &Receipt, now: Instant) {
-        self.phase = Phase::Confirming { reach: receipt.reach.clone() };
-        self.asked.iter().for_each(|channel| self.confirm(&channel, &receipt.reach));
+        self.phase = Phase::Confirming {
+            reach: receipt.reach.clone(),
+        };
+        self.asked
+            .iter()
+            .for_each(|channel| self.confirm(&channel, &receipt.reach));
         // A commit that was slow here must still leave the peers their share of the time.
         let share = |share| self.strict.timeout.mul_f64(share);
         self.deadline = (self.started + share(SHOWN_BY)).max(now + share(SHOWN_BY - STORED_BY));
@@ -139,9 +187,22 @@ impl Commit {
 
     fn ask(&mut self, channel: &Arc<Channel>, peer_shows: Option<u64>) -> Result<()> {
         match &self.phase {
-            Phase::Storing { parts, rows, before } => {
-                let Some(after) = self.conditions(channel.peer, peer_shows, before)? else { return Ok(()) };
-                channel.send_copy(parts, Message::Prepare { id: self.id, rows: *rows, after });
+            Phase::Storing {
+                parts,
+                rows,
+                before,
+            } => {
+                let Some(after) = self.conditions(channel.peer, peer_shows, before)? else {
+                    return Ok(());
+                };
+                channel.send_copy(
+                    parts,
+                    Message::Prepare {
+                        id: self.id,
+                        rows: *rows,
+                        after,
+                    },
+                );
             }
             Phase::Confirming { reach } => self.confirm(channel, reach),
         }
@@ -152,24 +213,48 @@ impl Commit {
     fn confirm(&self, channel: &Channel, reach: &[Need]) {
         let rights = self.clerk.replica.authority.rights(&channel.peer);
         let is_wanted = |need: &&Need| {
-            self.scopes.contains(&need.scope) || rights.as_ref().is_none_or(|it| it.read.contains(need.scope))
+            self.scopes.contains(&need.scope)
+                || rights
+                    .as_ref()
+                    .is_none_or(|it| it.read.contains(need.scope))
         };
-        channel.send(Message::Confirm { id: self.id, reach: reach.iter().filter(is_wanted).copied().collect() });
+        channel.send(Message::Confirm {
+            id: self.id,
+            reach: reach.iter().filter(is_wanted).copied().collect(),
+        });
     }
 
     /// What the peer must come to show, to show all of `before`. `None` while that cannot be told.
-    fn conditions(&self, peer: NodeId, peer_shows: Option<u64>, before: &Snapshot) -> Result<Option<Vec<Need>>> {
+    fn conditions(
+        &self,
+        peer: NodeId,
+        peer_shows: Option<u64>,
+        before: &Snapshot,
+    ) -> Result<Option<Vec<Need>>> {
         let replica = &self.clerk.replica;
-        let Some((shown, rights)) = peer_shows.zip(replica.authority.rights(&peer)) else { return Ok(None) };
+        let Some((shown, rights)) = peer_shows.zip(replica.authority.rights(&peer)) else {
+            return Ok(None);
+        };
         if shown >= before.sequence() {
             return Ok(Some(Vec::new()));
         }
-        let Some(changed) = replica.store.changed_heads(shown).filter(|heads| heads.len() <= MOST_CONDITIONS) else {
+        let Some(changed) = replica
+            .store
+            .changed_heads(shown)
+            .filter(|heads| heads.len() <= MOST_CONDITIONS)
+        else {
             return Ok(None);
         };
         let mut needs = Vec::new();
-        for (scope, writer) in changed.into_iter().filter(|(scope, _)| rights.read.contains(*scope)) {
-            needs.extend(before.head(scope, writer)?.map(|head| Need { scope, writer, position: head.position }));
+        for (scope, writer) in changed
+            .into_iter()
+            .filter(|(scope, _)| rights.read.contains(*scope))
+        {
+            needs.extend(before.head(scope, writer)?.map(|head| Need {
+                scope,
+                writer,
+                position: head.position,
+            }));
         }
         Ok(Some(needs))
     }
@@ -179,9 +264,14 @@ impl Drop for Commit {
     fn drop(&mut self) {
         let (id, votes) = (self.id, self.clerk.undecided.lock().remove(&self.id));
         if let Phase::Storing { .. } = self.phase {
-            self.asked.iter().for_each(|channel| channel.send(Message::Discard { id }));
+            self.asked
+                .iter()
+                .for_each(|channel| channel.send(Message::Discard { id }));
         }
-        votes.iter().flat_map(|votes| votes.enquirers.iter()).for_each(|channel| channel.send(Message::Decided { id }));
+        votes
+            .iter()
+            .flat_map(|votes| votes.enquirers.iter())
+            .for_each(|channel| channel.send(Message::Decided { id }));
     }
 }
 
@@ -189,8 +279,16 @@ impl Drop for Commit {
 fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>, u64)> {
     let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
     let (mut bytes, mut closed_bytes) = (0, 0);
-    let mut close =
-        |rows| parts.push(Message::Part { id: proposal.version, number: parts.len() as u32, rows }.encode());
+    let mut close = |rows| {
+        parts.push(
+            Message::Part {
+                id: proposal.version,
+                number: parts.len() as u32,
+                rows,
+            }
+            .encode(),
+        )
+    };
     proposal.rows(|key, change| {
         if bytes - closed_bytes >= part_bytes {
             close(std::mem::take(&mut open));
@@ -201,7 +299,9 @@ fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>,
         (bytes, count) = (bytes + encoded.len(), count + 1);
         open.push((key, encoded));
         match bytes > LARGEST_TRANSACTION {
-            true => Err(Error::Refused("strict mode takes transactions of up to 1 GB; split this one".to_owned())),
+            true => Err(Error::Refused(
+                "strict mode takes transactions of up to 1 GB; split this one".to_owned(),
+            )),
             false => Ok(()),
         }
     })?;

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_store::{Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store};
+use siding_store::{
+    Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store,
+};
 use siding_store::{Time, Version, WriterId};
 
 use super::{Clerk, Rows, malformed};
@@ -48,10 +50,20 @@ impl Header {
     ) -> Result<Self> {
         let mut floors = Vec::new();
         for &scope in scopes {
-            let position = snapshot.head(scope, id.author)?.map_or(0, |head| head.position);
-            floors.push(Need { scope, writer: id.author, position });
+            let position = snapshot
+                .head(scope, id.author)?
+                .map_or(0, |head| head.position);
+            floors.push(Need {
+                scope,
+                writer: id.author,
+                position,
+            });
         }
-        Ok(Self { rows, after, floors })
+        Ok(Self {
+            rows,
+            after,
+            floors,
+        })
     }
 }
 
@@ -65,7 +77,14 @@ impl CopyKey {
     /// Also the prefix of the keys of its parts.
     pub fn header(self) -> Vec<u8> {
         let Version { time, author } = self.id;
-        [DOUBT, &self.writer.0, &time.era.to_be_bytes(), &time.micros.to_be_bytes(), &author.0.to_be_bytes()].concat()
+        [
+            DOUBT,
+            &self.writer.0,
+            &time.era.to_be_bytes(),
+            &time.micros.to_be_bytes(),
+            &author.0.to_be_bytes(),
+        ]
+        .concat()
     }
 
     pub fn part(self, number: u32) -> Vec<u8> {
@@ -79,9 +98,21 @@ impl CopyKey {
             let (era, rest) = rest.split_first_chunk()?;
             let (micros, rest) = rest.split_first_chunk()?;
             let (author, part) = rest.split_first_chunk()?;
-            let time = Time { era: u32::from_be_bytes(*era), micros: u64::from_be_bytes(*micros) };
-            let id = Version { time, author: WriterId(u64::from_be_bytes(*author)) };
-            Some((Self { writer: NodeId(*writer), id }, part.is_empty()))
+            let time = Time {
+                era: u32::from_be_bytes(*era),
+                micros: u64::from_be_bytes(*micros),
+            };
+            let id = Version {
+                time,
+                author: WriterId(u64::from_be_bytes(*author)),
+            };
+            Some((
+                Self {
+                    writer: NodeId(*writer),
+                    id,
+                },
+                part.is_empty(),
+            ))
         };
         parse().ok_or_else(damaged)
     }
@@ -98,7 +129,11 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> siding_store::Result<T> {
 /// Whether `snapshot` shows all that `needs` names.
 pub(super) fn is_met(snapshot: &Snapshot, needs: &[Need]) -> Result<bool> {
     for need in needs {
-        if snapshot.head(need.scope, need.writer)?.map_or(0, |head| head.position) < need.position {
+        if snapshot
+            .head(need.scope, need.writer)?
+            .map_or(0, |head| head.position)
+            < need.position
+        {
             return Ok(false);
         }
     }
@@ -107,7 +142,10 @@ pub(super) fn is_met(snapshot: &Snapshot, needs: &[Need]) -> Result<bool> {
 
 /// The bytes of each of `writer`'s copies, whole or not.
 pub(super) fn sizes(snapshot: &Snapshot, writer: NodeId) -> Result<BTreeMap<Version, u64>> {
-    let (mut sizes, mut cursor) = (BTreeMap::new(), snapshot.locals(&[DOUBT, &writer.0].concat()));
+    let (mut sizes, mut cursor) = (
+        BTreeMap::new(),
+        snapshot.locals(&[DOUBT, &writer.0].concat()),
+    );
     while let Some((key, value)) = cursor.advance()? {
         *sizes.entry(CopyKey::parse(key)?.0.id).or_default() += value.len() as u64;
     }
@@ -128,12 +166,20 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
 }
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name. Returns their scopes.
-pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<BTreeSet<ScopeId>> {
+pub(super) fn check_rows(
+    replica: &Replica,
+    writer: NodeId,
+    rows: &Rows,
+) -> Result<BTreeSet<ScopeId>> {
     let mut scopes = BTreeSet::new();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
-    let rights = authority.rights(&writer).ok_or_else(|| malformed("its writer is unknown"))?;
+    let rights = authority
+        .rights(&writer)
+        .ok_or_else(|| malformed("its writer is unknown"))?;
     for (key, encoded) in rows {
-        let cells = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?.into_cells();
+        let cells = Document::decode(encoded)
+            .map_err(|_| malformed("a row cannot be read"))?
+            .into_cells();
         for cell in &cells {
             if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
@@ -141,14 +187,24 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             let is_located = !cell.column.is_location() || Location::decode(&cell.value).is_some();
             let is_signed = !key.table.is_catalog() || cell.verified_signer(fleet, *key).is_some();
             if cell.version.time.micros == 0 || !is_located || !is_signed {
-                return Err(malformed("a cell lacks its time, its location or its signature"));
+                return Err(malformed(
+                    "a cell lacks its time, its location or its signature",
+                ));
             }
         }
         scopes.extend(cells.iter().map(|cell| cell.scope));
         if key.table.is_catalog() {
-            let item = Item { key: *key, scope: ScopeId::GLOBAL, place: Place::MIN, cells };
+            let item = Item {
+                key: *key,
+                scope: ScopeId::GLOBAL,
+                place: Place::MIN,
+                cells,
+            };
             // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
-            let verdict = authority.review(&[]).check_item(&item).and_then(|()| authority.check_sender(&writer, &item));
+            let verdict = authority
+                .review(&[])
+                .check_item(&item)
+                .and_then(|()| authority.check_sender(&writer, &item));
             verdict.map_err(|why| malformed(&why))?;
         }
     }
@@ -158,9 +214,16 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
 /// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
 /// everywhere, so it would get past the store's own guard against invented moves.
 fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool {
-    let locations = change.cells().iter().filter(|cell| cell.column.is_location());
+    let locations = change
+        .cells()
+        .iter()
+        .filter(|cell| cell.column.is_location());
     let mut destinations = locations.filter_map(|cell| Location::decode(&cell.value));
-    (stored.is_empty() || stored.cells().iter().any(|cell| scopes.contains(cell.scope)))
+    (stored.is_empty()
+        || stored
+            .cells()
+            .iter()
+            .any(|cell| scopes.contains(cell.scope)))
         && destinations.all(|location| scopes.contains(location.scope))
 }
 
@@ -174,28 +237,68 @@ impl Clerk {
         while let Some((key, value)) = cursor.advance()? {
             let (name @ CopyKey { writer, id }, is_header) = CopyKey::parse(key)?;
             if is_header {
-                let Header { rows, after, floors } = decode(value)?;
-                copies.push((KeptCopy { writer, id, rows, after, floors }, Some(0)));
-            } else if let Some((_, next)) = copies.last_mut().filter(|(copy, _)| (copy.writer, copy.id) == (writer, id))
+                let Header {
+                    rows,
+                    after,
+                    floors,
+                } = decode(value)?;
+                copies.push((
+                    KeptCopy {
+                        writer,
+                        id,
+                        rows,
+                        after,
+                        floors,
+                    },
+                    Some(0),
+                ));
+            } else if let Some((_, next)) = copies
+                .last_mut()
+                .filter(|(copy, _)| (copy.writer, copy.id) == (writer, id))
             {
-                *next = next.filter(|number| key == name.part(*number)).and_then(|number| number.checked_add(1));
+                *next = next
+                    .filter(|number| key == name.part(*number))
+                    .and_then(|number| number.checked_add(1));
             }
         }
-        Ok(copies.into_iter().filter(|(_, next)| *next > Some(0)).map(|(copy, _)| copy).collect())
+        Ok(copies
+            .into_iter()
+            .filter(|(_, next)| *next > Some(0))
+            .map(|(copy, _)| copy)
+            .collect())
     }
 
     /// Commits a copy in its writer's stead, or says why that cannot be done. `writable` are the writer's scopes.
-    pub fn commit_copy(&self, copy: &KeptCopy, writable: &Holdings) -> Result<Result<(), &'static str>> {
+    pub fn commit_copy(
+        &self,
+        copy: &KeptCopy,
+        writable: &Holdings,
+    ) -> Result<Result<(), &'static str>> {
         let (store, snapshot) = (&self.replica.store, self.replica.store.snapshot());
         if !is_met(&snapshot, &copy.after)? {
-            return Ok(Err("this node lacks writes that came before it, so it never acknowledged it"));
+            return Ok(Err(
+                "this node lacks writes that came before it, so it never acknowledged it",
+            ));
         }
         let mut may_be_collected = false;
-        for Need { scope, writer, position } in &copy.floors {
-            may_be_collected |= snapshot.head(*scope, *writer)?.is_some_and(|head| head.horizon.position > *position);
+        for Need {
+            scope,
+            writer,
+            position,
+        } in &copy.floors
+        {
+            may_be_collected |= snapshot
+                .head(*scope, *writer)?
+                .is_some_and(|head| head.horizon.position > *position);
         }
         let (mut draft, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
-        let mut parts = snapshot.locals(&CopyKey { writer: copy.writer, id: copy.id }.header());
+        let mut parts = snapshot.locals(
+            &CopyKey {
+                writer: copy.writer,
+                id: copy.id,
+            }
+            .header(),
+        );
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
             for (key, change) in decode::<Rows>(part)? {
@@ -207,7 +310,9 @@ impl Clerk {
                 }
                 would_revive |= may_be_collected && change.has_root() && !stored.has_root();
                 if !stays_within(writable, &stored, &change) {
-                    return Ok(Err("it reaches a row outside its writer's scopes, so it is forged"));
+                    return Ok(Err(
+                        "it reaches a row outside its writer's scopes, so it is forged",
+                    ));
                 }
                 draft.adopt(key, change)?;
                 rows += 1;
@@ -217,7 +322,9 @@ impl Clerk {
             return Ok(Err("this node lacks some of its rows"));
         }
         if would_revive {
-            return Ok(Err("it may have come already, and its rows have been deleted since"));
+            return Ok(Err(
+                "it may have come already, and its rows have been deleted since",
+            ));
         }
         // The writer may well be one of this node's own required peers.
         draft.skip_gate();

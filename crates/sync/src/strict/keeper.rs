@@ -48,19 +48,34 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(channel: Arc<Channel>) -> Self {
-        Self { channel, open: BTreeMap::new(), adopted_at: None }
+        Self {
+            channel,
+            open: BTreeMap::new(),
+            adopted_at: None,
+        }
     }
 
     /// Whether a step may do something without any request, once the store or the session has moved on.
     pub fn is_waiting(&self) -> bool {
-        self.adopted_at != Some(self.desertions()) || self.open.values().any(|open| !matches!(open.wait, Wait::Writer))
+        self.adopted_at != Some(self.desertions())
+            || self
+                .open
+                .values()
+                .any(|open| !matches!(open.wait, Wait::Writer))
     }
 
     /// Takes in all that has arrived, with one fsync, and answers whatever can be answered. A node that is catching up may
     /// not answer. Tells whether `session` was given something to say.
-    pub fn step(&mut self, requests: Vec<Request>, session: &Session, may_answer: bool) -> Result<bool> {
+    pub fn step(
+        &mut self,
+        requests: Vec<Request>,
+        session: &Session,
+        may_answer: bool,
+    ) -> Result<bool> {
         self.adopt()?;
-        let has_asked = requests.iter().any(|request| matches!(request.0, Message::Decided { .. }));
+        let has_asked = requests
+            .iter()
+            .any(|request| matches!(request.0, Message::Decided { .. }));
         let store = self.replica().store.clone();
         let (mut draft, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         for Request(request) in requests {
@@ -93,7 +108,10 @@ impl Keeper {
         for (id, bytes) in copies::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
             self.open.entry(id).or_insert_with(|| {
                 self.channel.send(Message::Enquire { id });
-                Open { bytes, ..Open::default() }
+                Open {
+                    bytes,
+                    ..Open::default()
+                }
             });
         }
         Ok(())
@@ -117,13 +135,24 @@ impl Keeper {
             }
             Message::Prepare { id, rows, after } => {
                 let scopes = self.open.get(&id).map_or(&scopes, |open| &open.scopes);
-                let encoded = encode(&Header::new(&self.replica().store.snapshot(), id, rows, after.clone(), scopes)?);
+                let encoded = encode(&Header::new(
+                    &self.replica().store.snapshot(),
+                    id,
+                    rows,
+                    after.clone(),
+                    scopes,
+                )?);
                 draft.put_local(&CopyKey { writer, id }.header(), &encoded);
                 (id, encoded.len(), Wait::Before(after))
             }
             Message::Confirm { id, reach } => (id, 0, Wait::Reach(reach)),
             // A confirmation that is under way will remove the copy itself.
-            Message::Decided { id } if self.open.get(&id).is_some_and(|open| matches!(open.wait, Wait::Writer)) => {
+            Message::Decided { id }
+                if self
+                    .open
+                    .get(&id)
+                    .is_some_and(|open| matches!(open.wait, Wait::Writer)) =>
+            {
                 (id, 0, Wait::Sync(session.ask()))
             }
             Message::Decided { .. } => return Ok(()),
@@ -157,10 +186,14 @@ impl Keeper {
     }
 
     fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {
-        let Replica { store, authority, .. } = self.replica();
+        let Replica {
+            store, authority, ..
+        } = self.replica();
         let (snapshot, rights) = (store.snapshot(), authority.rights(&store.node()));
         let is_lost = |need: &Need| {
-            rights.as_ref().is_some_and(|it| it.write.contains(need.scope) && !it.read.contains(need.scope))
+            rights
+                .as_ref()
+                .is_some_and(|it| it.write.contains(need.scope) && !it.read.contains(need.scope))
         };
         for (&id, open) in &mut self.open {
             match &open.wait {

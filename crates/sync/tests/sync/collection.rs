@@ -14,7 +14,11 @@ fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
     fleet.pass(Duration::from_millis(1));
     let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
     let mut draft = store.draft(&snapshot);
-    keys.iter().for_each(|key| draft.delete(*key, &snapshot.document(*key).unwrap(), &[VALUE]).unwrap());
+    keys.iter().for_each(|key| {
+        draft
+            .delete(*key, &snapshot.document(*key).unwrap(), &[VALUE])
+            .unwrap()
+    });
     store.commit(draft).unwrap();
 }
 
@@ -22,7 +26,14 @@ fn relocate(fleet: &mut Fleet, node: usize, key: RowKey, to: char) {
     fleet.pass(Duration::from_millis(1));
     let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
     let mut draft = store.draft(&snapshot);
-    draft.update(key, &snapshot.document(key).unwrap(), Location::of(scope(to)), [(VALUE, b""); 0]).unwrap();
+    draft
+        .update(
+            key,
+            &snapshot.document(key).unwrap(),
+            Location::of(scope(to)),
+            [(VALUE, b""); 0],
+        )
+        .unwrap();
     store.commit(draft).unwrap();
 }
 
@@ -31,14 +42,20 @@ fn collect(fleet: &mut Fleet, pause: Duration) {
     for _ in 0..10 {
         fleet.pass(pause);
         fleet.settle();
-        fleet.nodes.values().for_each(|node| _ = node.replica.collect(INTERVAL).unwrap());
+        fleet
+            .nodes
+            .values()
+            .for_each(|node| _ = node.replica.collect(INTERVAL).unwrap());
     }
     fleet.settle();
 }
 
 /// As a node would if every answer to its roll call were a lie.
 fn collect_hastily(fleet: &Fleet, node: usize) {
-    fleet.store(node).collect(&fleet.store(node).snapshot().cutoffs().unwrap()).unwrap();
+    fleet
+        .store(node)
+        .collect(&fleet.store(node).snapshot().cutoffs().unwrap())
+        .unwrap();
 }
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -52,7 +69,11 @@ fn no_age_is_enough_without_an_answer_and_the_silent_node_is_named() {
     delete(&mut fleet, 0, &keys);
     collect(&mut fleet, 365 * 86_400 * SECOND);
     let collections = fleet.nodes[&0].replica.collections().unwrap();
-    let collections = Vec::from_iter(collections.into_iter().map(|it| (it.scope, it.tombstones, it.waiting_for)));
+    let collections = Vec::from_iter(
+        collections
+            .into_iter()
+            .map(|it| (it.scope, it.tombstones, it.waiting_for)),
+    );
     assert_eq!(collections, [(scope('a'), 10, vec![fleet.id(2)])]);
 
     // It answers through a mate.
@@ -78,7 +99,10 @@ fn tablets_that_come_one_at_a_time_to_depots_that_restart_are_enough() {
 
 #[test]
 fn in_whatever_order_tablets_come_none_misses_a_tombstone() {
-    let (mut fleet, mut random) = (Fleet::new(Tuning::REAL, &["all", "a", "a"]), StdRng::seed_from_u64(1));
+    let (mut fleet, mut random) = (
+        Fleet::new(Tuning::REAL, &["all", "a", "a"]),
+        StdRng::seed_from_u64(1),
+    );
     let mut collected = 0;
     for _ in 0..400 {
         let node = random.random_range(0..3);
@@ -89,7 +113,12 @@ fn in_whatever_order_tablets_come_none_misses_a_tombstone() {
         let keys = fleet.insert(node, "a", 1);
         delete(&mut fleet, node, &keys);
         collected += fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
-        (0..3).for_each(|other| assert_covers_horizons(&fleet.store(other).snapshot(), &fleet.store(node).snapshot()));
+        (0..3).for_each(|other| {
+            assert_covers_horizons(
+                &fleet.store(other).snapshot(),
+                &fleet.store(node).snapshot(),
+            )
+        });
     }
     assert!(collected > 300, "{collected}");
 }
@@ -108,13 +137,26 @@ fn a_late_write_that_only_one_node_can_tell_to_have_lost_is_repaired_away() {
     // The third node delivers its write, and is lost before it takes anything in.
     fleet.connect(2, 0);
     while fleet.exchange().unwrap() {}
-    fleet.nodes[&0].replica.next_publication(fleet.now).unwrap().run().unwrap();
+    fleet.nodes[&0]
+        .replica
+        .next_publication(fleet.now)
+        .unwrap()
+        .run()
+        .unwrap();
     fleet.stop(2);
     assert!(!fleet.agree(0, 1, "a"));
 
     fleet.sync(1, 0);
     assert!(fleet.agree(0, 1, "a"));
-    assert!(fleet.store(0).snapshot().document(keys[0]).unwrap().columns().all(|cell| cell.erased));
+    assert!(
+        fleet
+            .store(0)
+            .snapshot()
+            .document(keys[0])
+            .unwrap()
+            .columns()
+            .all(|cell| cell.erased)
+    );
 }
 
 #[test]
@@ -132,7 +174,13 @@ fn a_tablet_pays_the_same_few_bytes_however_many_others_there_are_and_nothing_af
 
     let sequence = fleet.store(1).snapshot().sequence();
     collect(&mut fleet, Duration::from_millis(10));
-    assert_eq!((fleet.link(link).bytes(), fleet.store(1).snapshot().sequence()), (after, sequence));
+    assert_eq!(
+        (
+            fleet.link(link).bytes(),
+            fleet.store(1).snapshot().sequence()
+        ),
+        (after, sequence)
+    );
 }
 
 #[test]
@@ -170,7 +218,15 @@ fn nodes_that_have_each_collected_what_the_other_missed_agree() {
     }
     fleet.sync(1, 0);
     assert!(fleet.agree(0, 1, "a") && fleet.rows(0) == 3);
-    let late = |key: &RowKey| fleet.store(0).snapshot().document(*key).unwrap().value(VALUE) == Some(b"late");
+    let late = |key: &RowKey| {
+        fleet
+            .store(0)
+            .snapshot()
+            .document(*key)
+            .unwrap()
+            .value(VALUE)
+            == Some(b"late")
+    };
     assert!(keys[..4].iter().all(late));
 }
 
@@ -186,7 +242,9 @@ fn a_repair_that_is_overtaken_by_a_collection_brings_no_row_back() {
         let publication = fleet.nodes[&1].replica.next_publication(fleet.now);
         match publication {
             Some(publication) if fleet.status(link, 1).rows_received > 0 => break publication,
-            other => other.into_iter().for_each(|publication| publication.run().unwrap()),
+            other => other
+                .into_iter()
+                .for_each(|publication| publication.run().unwrap()),
         }
     };
     fleet.links.clear();
@@ -221,7 +279,10 @@ fn a_row_whose_insert_was_lost_for_good_can_move_back_to_its_first_scope() {
     fleet.sync(2, 1);
     fleet.connect(2, 0);
     fleet.settle();
-    release(fleet.store(0), &fleet.nodes[&0].replica.awaited(&fleet.id(2)));
+    release(
+        fleet.store(0),
+        &fleet.nodes[&0].replica.awaited(&fleet.id(2)),
+    );
     fleet.settle();
     assert_eq!(fleet.rows(0), 1);
     relocate(&mut fleet, 0, key, 'a');
@@ -245,5 +306,8 @@ fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
     fleet.settle();
     assert_eq!((fleet.rows(0), fleet.rows(1)), (1, 0));
     let remains = fleet.store(1).snapshot().document(keys[0]).unwrap();
-    assert!(remains.was_seen_by_delete(remains.cell(VALUE).unwrap()), "what the move only copied would be listed");
+    assert!(
+        remains.was_seen_by_delete(remains.cell(VALUE).unwrap()),
+        "what the move only copied would be listed"
+    );
 }

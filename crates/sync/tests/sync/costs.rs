@@ -20,18 +20,33 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
             origin,
             signature: None,
         };
-        ((scope(if nonce % 4 == 0 { '*' } else { 'a' }), origin.writer()), head)
+        (
+            (
+                scope(if nonce % 4 == 0 { '*' } else { 'a' }),
+                origin.writer(),
+            ),
+            head,
+        )
     };
     let heads = Heads::from_iter((0..count).map(head));
-    (0..2).for_each(|index| fleet.store(index).publish(Publication::new(Vec::new(), heads.clone())).unwrap());
+    (0..2).for_each(|index| {
+        fleet
+            .store(index)
+            .publish(Publication::new(Vec::new(), heads.clone()))
+            .unwrap()
+    });
 }
 
 #[test]
-fn nodes_that_agree_or_differ_by_a_row_need_few_bytes_and_flights_however_many_writers_there_were() {
+fn nodes_that_agree_or_differ_by_a_row_need_few_bytes_and_flights_however_many_writers_there_were()
+{
     let mut fleet = Fleet::new(Tuning::REAL, &["a", "all"]);
     add_past_writers(&fleet, 20_000);
     let link = fleet.connect(0, 1);
-    assert_eq!(fleet.flights_until(|fleet| fleet.status(link, 0).caught_up), 2);
+    assert_eq!(
+        fleet.flights_until(|fleet| fleet.status(link, 0).caught_up),
+        2
+    );
     fleet.settle();
     assert!(fleet.status(link, 0).in_sync && fleet.status(link, 1).in_sync);
     assert!(fleet.links.remove(&link).unwrap().bytes() < 1000);
@@ -40,7 +55,10 @@ fn nodes_that_agree_or_differ_by_a_row_need_few_bytes_and_flights_however_many_w
     for (writer, flights) in [(0, 3), (1, 4), (0, 3), (1, 2)] {
         fleet.insert(writer, "a", 1);
         let link = fleet.connect(0, 1);
-        assert_eq!(fleet.flights_until(|fleet| fleet.rows(0) == fleet.rows(1)), flights);
+        assert_eq!(
+            fleet.flights_until(|fleet| fleet.rows(0) == fleet.rows(1)),
+            flights
+        );
         fleet.settle();
         assert!(fleet.links.remove(&link).unwrap().bytes() < 2000);
     }
@@ -66,9 +84,22 @@ fn a_commit_crosses_a_live_link_in_one_flight_and_is_not_echoed() {
     assert_eq!(fleet.flights_until(|fleet| fleet.rows(1) == 1), 1);
     assert_eq!(fleet.flights_until(|fleet| fleet.rows(2) == 1), 1);
     fleet.settle();
-    assert!(fleet.link(near).bytes() - before < 260, "{}", fleet.link(near).bytes() - before);
-    assert_eq!((fleet.status(near, 1).rows_sent, fleet.status(far, 0).rows_sent), (0, 0));
-    assert_eq!(fleet.status(near, 0).peer_shows, Some(fleet.store(0).snapshot().sequence()));
+    assert!(
+        fleet.link(near).bytes() - before < 260,
+        "{}",
+        fleet.link(near).bytes() - before
+    );
+    assert_eq!(
+        (
+            fleet.status(near, 1).rows_sent,
+            fleet.status(far, 0).rows_sent
+        ),
+        (0, 0)
+    );
+    assert_eq!(
+        fleet.status(near, 0).peer_shows,
+        Some(fleet.store(0).snapshot().sequence())
+    );
     assert_eq!(fleet.staging_files(1), [] as [std::path::PathBuf; 0]);
 }
 
@@ -92,13 +123,22 @@ fn rows_that_are_lost_behind_the_heads_are_mended_unasked_at_a_cost_that_follows
     fleet.settle();
     let before = fleet.link(link).bytes();
     for node in 0..2 {
-        fleet.store(node).lose_rows(BTreeSet::from_iter(keys.iter().copied().skip(node * 77).step_by(1000))).unwrap();
+        fleet
+            .store(node)
+            .lose_rows(BTreeSet::from_iter(
+                keys.iter().copied().skip(node * 77).step_by(1000),
+            ))
+            .unwrap();
     }
     fleet.pass(Duration::from_secs(15));
     fleet.settle();
     assert_eq!((fleet.rows(0), fleet.rows(1)), (20_000, 20_000));
     assert!(fleet.agree(0, 1, "*a") && fleet.status(link, 0).in_sync);
-    assert!(fleet.link(link).bytes() - before < 40 * 700, "{}", fleet.link(link).bytes() - before);
+    assert!(
+        fleet.link(link).bytes() - before < 40 * 700,
+        "{}",
+        fleet.link(link).bytes() - before
+    );
 }
 
 #[test]
@@ -107,7 +147,10 @@ fn a_quiet_scope_is_mended_while_another_never_rests() {
     let keys = fleet.insert(0, "a", 100);
     fleet.connect(0, 1);
     fleet.settle();
-    fleet.store(1).lose_rows(BTreeSet::from([keys[40]])).unwrap();
+    fleet
+        .store(1)
+        .lose_rows(BTreeSet::from([keys[40]]))
+        .unwrap();
     for _ in 0..10 {
         fleet.pass(Duration::from_secs(15));
         for _ in 0..12 {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Derived, Document, FleetId, Holdings, Location, NodeId, Options, Place, RowKey, Schema, ScopeId, Store,
-    TableId,
+    ColumnId, Derived, Document, FleetId, Holdings, Location, NodeId, Options, Place, RowKey,
+    Schema, ScopeId, Store, TableId,
 };
 use siding_store::{Position, WriterId};
 use siding_sync::strict::{Channel, Clerk};
@@ -25,12 +25,20 @@ pub const VALUE: ColumnId = ColumnId::FIRST_USER;
 
 /// Scopes are named by a letter, and `*` is the global one.
 pub fn scope(name: char) -> ScopeId {
-    if name == '*' { ScopeId::GLOBAL } else { ScopeId::named(&name.to_string()) }
+    if name == '*' {
+        ScopeId::GLOBAL
+    } else {
+        ScopeId::named(&name.to_string())
+    }
 }
 
 /// The scopes that `names` spells, or everything for "all".
 pub fn holdings(names: &str) -> Holdings {
-    if names == "all" { Holdings::Everything } else { Holdings::only(names.chars().map(scope)) }
+    if names == "all" {
+        Holdings::Everything
+    } else {
+        Holdings::only(names.chars().map(scope))
+    }
 }
 
 pub type Positions = BTreeMap<(ScopeId, WriterId), Position>;
@@ -79,7 +87,10 @@ impl Tuning {
         daily_bytes_per_scope: 1 << 30,
     };
     /// Makes a thousand rows a large transfer.
-    pub const SMALL: Self = Self { chunk_positions: 64, ..Self::REAL };
+    pub const SMALL: Self = Self {
+        chunk_positions: 64,
+        ..Self::REAL
+    };
 }
 
 pub struct Fleet {
@@ -101,15 +112,31 @@ impl Fleet {
 
     pub fn seeded(seed: u64, tuning: Tuning, scopes: &[&str]) -> Self {
         // No test here cuts the power, so where there is a disk in memory it saves waiting for fsync.
-        let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let folder = TempDir::new_in("/dev/shm")
+            .or_else(|_| TempDir::new())
+            .unwrap();
         let (links, nodes, roll) = Default::default();
         let wall_clock = Arc::new(AtomicU64::new(1_800_000_000_000_000));
-        let mut fleet =
-            Self { links, nodes, roll, now: Instant::now(), tuning, wall_clock, serial: seed << 20, folder };
+        let mut fleet = Self {
+            links,
+            nodes,
+            roll,
+            now: Instant::now(),
+            tuning,
+            wall_clock,
+            serial: seed << 20,
+            folder,
+        };
         for (index, names) in scopes.iter().enumerate() {
             fleet.start(index);
             fleet.store(index).enrol(FLEET, holdings(names)).unwrap();
-            fleet.roll.insert(fleet.id(index), Rights { read: holdings(names), write: holdings(names) });
+            fleet.roll.insert(
+                fleet.id(index),
+                Rights {
+                    read: holdings(names),
+                    write: holdings(names),
+                },
+            );
         }
         (0..scopes.len()).for_each(|index| fleet.inform(index));
         fleet
@@ -128,19 +155,37 @@ impl Fleet {
     }
 
     pub fn staging_files(&self, node: usize) -> Vec<PathBuf> {
-        std::fs::read_dir(self.folder(node).join("staging")).unwrap().map(|entry| entry.unwrap().path()).collect()
+        std::fs::read_dir(self.folder(node).join("staging"))
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+            .collect()
     }
 
     pub fn start(&mut self, node: usize) {
         self.serial += 1;
         let wall_clock = self.wall_clock.clone();
-        let Tuning { chunk_positions, small_rows, staging_bytes_per_peer, daily_bytes_per_scope } = self.tuning;
+        let Tuning {
+            chunk_positions,
+            small_rows,
+            staging_bytes_per_peer,
+            daily_bytes_per_scope,
+        } = self.tuning;
         // Clocks are wrong by up to a few seconds.
-        let clock = Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
-        let options =
-            Options { cache_bytes: 16 << 20, threads: 1, small_rows, clock, seed: Some(self.serial), key: None };
+        let clock =
+            Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
+        let options = Options {
+            cache_bytes: 16 << 20,
+            threads: 1,
+            small_rows,
+            clock,
+            seed: Some(self.serial),
+            key: None,
+        };
         let store = Arc::new(Store::open(&self.folder(node), options, Arc::new(Keyed)).unwrap());
-        let membership = Arc::new(Membership { store: Arc::downgrade(&store), roll: Mutex::new(self.roll.clone()) });
+        let membership = Arc::new(Membership {
+            store: Arc::downgrade(&store),
+            roll: Mutex::new(self.roll.clone()),
+        });
         let staging_folder = self.folder(node).join("staging");
         let config = Config {
             staging_bytes_per_peer,
@@ -149,10 +194,23 @@ impl Fleet {
             daily_bytes_per_scope,
             staging_folder,
         };
-        let replica = Replica::open(store.clone(), membership.clone(), config, Box::new(|| {}), self.now).unwrap();
+        let replica = Replica::open(
+            store.clone(),
+            membership.clone(),
+            config,
+            Box::new(|| {}),
+            self.now,
+        )
+        .unwrap();
         self.nodes.insert(
             node,
-            Node { publications: Vec::new(), clerk: Clerk::new(replica.clone()), replica, membership, store },
+            Node {
+                publications: Vec::new(),
+                clerk: Clerk::new(replica.clone()),
+                replica,
+                membership,
+                store,
+            },
         );
         self.inform(node);
     }
@@ -169,11 +227,19 @@ impl Fleet {
     }
 
     pub fn back_up(&mut self, node: usize) {
-        self.copy_folder(node, &self.folder(node), &self.folder(node).with_extension("backup"));
+        self.copy_folder(
+            node,
+            &self.folder(node),
+            &self.folder(node).with_extension("backup"),
+        );
     }
 
     pub fn restore(&mut self, node: usize) {
-        self.copy_folder(node, &self.folder(node).with_extension("backup"), &self.folder(node));
+        self.copy_folder(
+            node,
+            &self.folder(node).with_extension("backup"),
+            &self.folder(node),
+        );
     }
 
     fn copy_folder(&mut self, node: usize, from: &Path, to: &Path) {
@@ -188,29 +254,50 @@ impl Fleet {
     /// Changes a node's scopes. Nobody knows until they are informed.
     pub fn set_scopes(&mut self, node: usize, names: &str) {
         let rights = self.roll.get_mut(&self.id(node)).unwrap();
-        *rights = Rights { read: holdings(names), write: rights.write.union(&holdings(names)) };
+        *rights = Rights {
+            read: holdings(names),
+            write: rights.write.union(&holdings(names)),
+        };
     }
 
     /// Tells a node everybody's present rights.
     pub fn inform(&self, node: usize) {
         *self.nodes[&node].membership.roll.lock() = self.roll.clone();
-        self.roll.get(&self.id(node)).into_iter().for_each(|rights| self.store(node).set_writable(rights.read.clone()));
+        self.roll
+            .get(&self.id(node))
+            .into_iter()
+            .for_each(|rights| self.store(node).set_writable(rights.read.clone()));
     }
 
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
-        self.wall_clock.fetch_add(time.as_micros() as u64, Ordering::Relaxed);
+        self.wall_clock
+            .fetch_add(time.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub fn connect(&mut self, dialler: usize, listener: usize) -> usize {
         let end = |node, peer, role| {
             let Node { replica, clerk, .. } = &self.nodes[&node];
             let channel = Channel::new(clerk.clone(), self.id(peer), Box::new(|| {}));
-            End::new(node, Session::new(replica.clone(), self.id(peer), role), channel)
+            End::new(
+                node,
+                Session::new(replica.clone(), self.id(peer), role),
+                channel,
+            )
         };
-        let ends = [end(dialler, listener, Role::Dialler), end(listener, dialler, Role::Listener)];
+        let ends = [
+            end(dialler, listener, Role::Dialler),
+            end(listener, dialler, Role::Listener),
+        ];
         self.serial += 1;
-        self.links.insert(self.serial as usize, Link { ends, is_silent: false, has_hung_up: false });
+        self.links.insert(
+            self.serial as usize,
+            Link {
+                ends,
+                is_silent: false,
+                has_hung_up: false,
+            },
+        );
         self.serial as usize
     }
 
@@ -226,7 +313,10 @@ impl Fleet {
     /// Runs one publication of each node that has any.
     pub fn publish(&mut self) -> bool {
         self.nodes.values_mut().fold(false, |has_moved, node| {
-            let publication = node.publications.pop().or_else(|| node.replica.next_publication(self.now));
+            let publication = node
+                .publications
+                .pop()
+                .or_else(|| node.replica.next_publication(self.now));
             // A failure reaches the session concerned, which is where tests look for it.
             publication.map(Publication::run).is_some() | has_moved
         })
@@ -270,7 +360,10 @@ impl Fleet {
     pub fn flights_until(&mut self, is_done: impl Fn(&Self) -> bool) -> usize {
         let mut flights = 0;
         while !is_done(self) {
-            assert!(self.flight().unwrap() || is_done(self), "the nodes stopped talking too soon");
+            assert!(
+                self.flight().unwrap() || is_done(self),
+                "the nodes stopped talking too soon"
+            );
             flights += 1;
         }
         flights
@@ -288,10 +381,19 @@ impl Fleet {
         self.pass(Duration::from_millis(1));
         let store = self.store(node);
         let (mut draft, mut keys) = (store.draft(&store.snapshot()), Vec::new());
-        for name in names.chars().flat_map(|name| std::iter::repeat_n(name, count)) {
+        for name in names
+            .chars()
+            .flat_map(|name| std::iter::repeat_n(name, count))
+        {
             let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
             let value = blake3::hash(&key.to_bytes());
-            draft.insert(key, Location::of(scope(name)), [(VALUE, &value.as_bytes()[..16])]).unwrap();
+            draft
+                .insert(
+                    key,
+                    Location::of(scope(name)),
+                    [(VALUE, &value.as_bytes()[..16])],
+                )
+                .unwrap();
             keys.push(key);
         }
         store.commit(draft).unwrap();
@@ -304,17 +406,24 @@ impl Fleet {
         let mut draft = store.draft(&snapshot);
         for key in keys {
             let seen = snapshot.document(*key).unwrap();
-            draft.update(*key, &seen, seen.location().unwrap(), [(VALUE, value)]).unwrap();
+            draft
+                .update(*key, &seen, seen.location().unwrap(), [(VALUE, value)])
+                .unwrap();
         }
         store.commit(draft).unwrap();
     }
 
     pub fn heads(&self, node: usize) -> Positions {
         let snapshot = self.store(node).snapshot();
-        let of_scope =
-            |scope| snapshot.heads(scope, WriterId::MIN..=WriterId::MAX).map(move |head| (scope, head.unwrap()));
+        let of_scope = |scope| {
+            snapshot
+                .heads(scope, WriterId::MIN..=WriterId::MAX)
+                .map(move |head| (scope, head.unwrap()))
+        };
         let heads = snapshot.scopes().unwrap().into_iter().flat_map(of_scope);
-        heads.map(|(scope, (writer, head))| ((scope, writer), head.position)).collect()
+        heads
+            .map(|(scope, (writer, head))| ((scope, writer), head.position))
+            .collect()
     }
 
     pub fn rows(&self, node: usize) -> u64 {
@@ -323,14 +432,24 @@ impl Fleet {
 
     /// Whether two nodes have the same items in the scopes that `names` spells.
     pub fn agree(&self, one: usize, other: usize, names: &str) -> bool {
-        let summary = |node, name| self.store(node).snapshot().summary(scope(name), Place::MIN..=Place::MAX).unwrap();
-        names.chars().all(|name| summary(one, name) == summary(other, name))
+        let summary = |node, name| {
+            self.store(node)
+                .snapshot()
+                .summary(scope(name), Place::MIN..=Place::MAX)
+                .unwrap()
+        };
+        names
+            .chars()
+            .all(|name| summary(one, name) == summary(other, name))
     }
 }
 
 fn copy_tree(from: &Path, to: &Path) {
     std::fs::create_dir(to).unwrap();
-    for entry in std::fs::read_dir(from).unwrap().map(std::result::Result::unwrap) {
+    for entry in std::fs::read_dir(from)
+        .unwrap()
+        .map(std::result::Result::unwrap)
+    {
         match entry.file_type().unwrap().is_dir() {
             true => copy_tree(&entry.path(), &to.join(entry.file_name())),
             false => _ = std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),

@@ -20,13 +20,26 @@ fn fleet_with_a_move() -> (Fleet, Vec<RowKey>) {
     fleet.pass(Duration::from_secs(5));
     let (store, nothing): (_, [(ColumnId, &[u8]); 0]) = (fleet.store(MOVER), []);
     let mut draft = store.draft(&store.snapshot());
-    draft.update(keys[0], &store.snapshot().document(keys[0]).unwrap(), Location::of(scope('b')), nothing).unwrap();
+    draft
+        .update(
+            keys[0],
+            &store.snapshot().document(keys[0]).unwrap(),
+            Location::of(scope('b')),
+            nothing,
+        )
+        .unwrap();
     store.commit(draft).unwrap();
     (fleet, keys)
 }
 
 fn shows(fleet: &Fleet, node: usize, key: RowKey, value: &[u8]) -> bool {
-    fleet.store(node).snapshot().document(key).unwrap().value(VALUE) == Some(value)
+    fleet
+        .store(node)
+        .snapshot()
+        .document(key)
+        .unwrap()
+        .value(VALUE)
+        == Some(value)
 }
 
 #[test]
@@ -34,9 +47,14 @@ fn a_forwarded_edit_waits_for_its_transaction_and_not_for_the_depot() {
     let (mut fleet, keys) = fleet_with_a_move();
     fleet.update(IN_A, &keys, b"late");
     fleet.back_up(IN_A);
-    [(MOVER, FIRST), (MOVER, SECOND), (IN_A, FIRST), (IN_B, FIRST)]
-        .into_iter()
-        .for_each(|(from, to)| _ = fleet.sync(from, to));
+    [
+        (MOVER, FIRST),
+        (MOVER, SECOND),
+        (IN_A, FIRST),
+        (IN_B, FIRST),
+    ]
+    .into_iter()
+    .for_each(|(from, to)| _ = fleet.sync(from, to));
     fleet.sync(IN_B, SECOND);
     assert!(shows(&fleet, IN_B, keys[0], b"late") && !shows(&fleet, SECOND, keys[0], b"late"));
 
@@ -50,8 +68,20 @@ fn a_forwarded_edit_waits_for_its_transaction_and_not_for_the_depot() {
 fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
     let (mut fleet, keys) = fleet_with_a_move();
     let store = fleet.store(IN_A);
-    let (child, mut draft) = (RowKey::new(TABLE, store.new_row_id(TABLE, scope('a'))), store.draft(&store.snapshot()));
-    draft.insert(child, Location { scope: scope('a'), parent: Some(keys[0]) }, [(VALUE, b"new")]).unwrap();
+    let (child, mut draft) = (
+        RowKey::new(TABLE, store.new_row_id(TABLE, scope('a'))),
+        store.draft(&store.snapshot()),
+    );
+    draft
+        .insert(
+            child,
+            Location {
+                scope: scope('a'),
+                parent: Some(keys[0]),
+            },
+            [(VALUE, b"new")],
+        )
+        .unwrap();
     store.commit(draft).unwrap();
     [(IN_A, SECOND), (MOVER, FIRST), (IN_A, FIRST), (IN_B, FIRST)]
         .into_iter()
@@ -61,7 +91,10 @@ fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
     for from in [IN_B, MOVER, IN_A] {
         fleet.connect(from, SECOND);
         while fleet.flight().unwrap() {
-            assert_eq!(shows(&fleet, SECOND, keys[0], b"both"), shows(&fleet, SECOND, child, b"both"));
+            assert_eq!(
+                shows(&fleet, SECOND, keys[0], b"both"),
+                shows(&fleet, SECOND, child, b"both")
+            );
         }
         assert_eq!(shows(&fleet, SECOND, child, b"both"), from == IN_A);
     }
@@ -77,11 +110,19 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
     let (store, nothing): (_, [(ColumnId, &[u8]); 0]) = (fleet.store(FIRST), []);
     let mut draft = store.draft(&store.snapshot());
     for (key, next) in keys.iter().zip(names.iter().cycle().skip(1)) {
-        draft.update(*key, &store.snapshot().document(*key).unwrap(), Location::of(scope(*next)), nothing).unwrap();
+        draft
+            .update(
+                *key,
+                &store.snapshot().document(*key).unwrap(),
+                Location::of(scope(*next)),
+                nothing,
+            )
+            .unwrap();
     }
     store.commit(draft).unwrap();
     fleet.sync(SECOND, FIRST);
-    keys.chunks(100).for_each(|some| fleet.update(IN_B, some, b"late"));
+    keys.chunks(100)
+        .for_each(|some| fleet.update(IN_B, some, b"late"));
     fleet.sync(IN_B, FIRST);
 
     fleet.sync(IN_A, FIRST);

@@ -74,7 +74,9 @@ fn a_sender_whose_window_is_full_of_held_batches_has_a_deadline_only_for_rows() 
     fleet.pass(Duration::from_secs(2));
     let (now, session) = (fleet.now, &fleet.links[&link].ends[0].session);
     while session.next_control(now).unwrap().is_some() {}
-    assert!(session.deadline().is_none_or(|due| due > now) && session.bulk_deadline().unwrap() <= now);
+    assert!(
+        session.deadline().is_none_or(|due| due > now) && session.bulk_deadline().unwrap() <= now
+    );
     assert!(session.next_bulk(now).unwrap().is_some() && session.bulk_deadline().is_none());
 }
 
@@ -103,9 +105,15 @@ fn a_new_scope_waits_until_it_has_the_rest_of_what_is_already_shown() {
     fleet.set_scopes(1, "ab");
     (0..3).for_each(|node| fleet.inform(node));
     fleet.sync(1, 2);
-    assert_eq!((fleet.rows(1), fleet.store(1).snapshot().holdings()), (1, &holdings("a")));
+    assert_eq!(
+        (fleet.rows(1), fleet.store(1).snapshot().holdings()),
+        (1, &holdings("a"))
+    );
     fleet.sync(1, 0);
-    assert_eq!((fleet.rows(1), fleet.store(1).snapshot().holdings()), (3, &holdings("ab")));
+    assert_eq!(
+        (fleet.rows(1), fleet.store(1).snapshot().holdings()),
+        (3, &holdings("ab"))
+    );
 }
 
 #[test]
@@ -130,13 +138,25 @@ fn a_scope_is_not_dropped_while_the_peer_lacks_rows_behind_its_heads() {
         let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
         let keys = fleet.insert(1, "b", 2000);
         fleet.sync(1, 0);
-        fleet.store(0).lose_rows([keys[0], keys[700], keys[1999]].into()).unwrap();
+        fleet
+            .store(0)
+            .lose_rows([keys[0], keys[700], keys[1999]].into())
+            .unwrap();
         fleet.update(0, &keys[300..301], b"newer");
         fleet.set_scopes(1, "a");
         (0..2).for_each(|node| fleet.inform(node));
         let link = fleet.sync(dialler, 1 - dialler);
         assert_eq!((fleet.rows(0), fleet.rows(1)), (2000, 0));
-        assert_eq!(fleet.store(0).snapshot().document(keys[300]).unwrap().value(VALUE).unwrap(), b"newer");
+        assert_eq!(
+            fleet
+                .store(0)
+                .snapshot()
+                .document(keys[300])
+                .unwrap()
+                .value(VALUE)
+                .unwrap(),
+            b"newer"
+        );
         let tablet = link.ends[1 - dialler].session.status();
         assert!(tablet.in_sync && tablet.rows_received == 0 && tablet.rows_sent <= 4 * 256);
     }
@@ -150,11 +170,21 @@ fn a_delete_that_a_relay_kept_back_is_handed_over_too() {
     fleet.sync(1, 0);
     let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
     let mut draft = store.draft(&snapshot);
-    draft.delete(keys[0], &snapshot.document(keys[0]).unwrap(), &[]).unwrap();
+    draft
+        .delete(keys[0], &snapshot.document(keys[0]).unwrap(), &[])
+        .unwrap();
     store.commit(draft).unwrap();
-    let heads = store.snapshot().heads(scope('b'), WriterId::MIN..=WriterId::MAX).map(Result::unwrap);
-    let heads = heads.map(|(writer, head)| ((scope('b'), writer), head)).collect();
-    fleet.store(0).publish(Publication::new(Vec::new(), heads)).unwrap();
+    let heads = store
+        .snapshot()
+        .heads(scope('b'), WriterId::MIN..=WriterId::MAX)
+        .map(Result::unwrap);
+    let heads = heads
+        .map(|(writer, head)| ((scope('b'), writer), head))
+        .collect();
+    fleet
+        .store(0)
+        .publish(Publication::new(Vec::new(), heads))
+        .unwrap();
     fleet.set_scopes(1, "a");
     (0..2).for_each(|node| fleet.inform(node));
     fleet.sync(1, 0);
@@ -167,7 +197,11 @@ fn a_hand_over_goes_on_from_where_its_link_broke() {
     let keys = fleet.insert(1, "b", 40_000);
     fleet.sync(1, 0);
     // The depot's copy of most blocks then differs for good, so a hand-over that began again would never end.
-    fleet.update(0, &Vec::from_iter(keys.iter().copied().step_by(200)), b"newer");
+    fleet.update(
+        0,
+        &Vec::from_iter(keys.iter().copied().step_by(200)),
+        b"newer",
+    );
     fleet.store(0).lose_rows([keys[39_999]].into()).unwrap();
     fleet.set_scopes(1, "a");
     (0..2).for_each(|node| fleet.inform(node));
@@ -198,10 +232,16 @@ fn a_restored_node_learns_that_its_peer_has_writes_of_its_own() {
     fleet.back_up(0);
     fleet.insert(0, "a", 1);
     fleet.insert(1, "a", 1);
-    assert_eq!(fleet.sync(0, 1).ends[0].session.status().returns_own_writes, Some(false));
+    assert_eq!(
+        fleet.sync(0, 1).ends[0].session.status().returns_own_writes,
+        Some(false)
+    );
     fleet.restore(0);
     fleet.insert(0, "a", 1);
-    assert_eq!(fleet.sync(0, 1).ends[0].session.status().returns_own_writes, Some(true));
+    assert_eq!(
+        fleet.sync(0, 1).ends[0].session.status().returns_own_writes,
+        Some(true)
+    );
     assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 3));
 }
 

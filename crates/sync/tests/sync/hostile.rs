@@ -14,15 +14,28 @@ use crate::membership::{RELEASES, release};
 
 /// Has `node` believe that `of` may do everything.
 fn delude(fleet: &Fleet, node: usize, of: usize) {
-    let rights = Rights { read: Holdings::Everything, write: Holdings::Everything };
-    fleet.nodes[&node].membership.roll.lock().insert(fleet.id(of), rights);
+    let rights = Rights {
+        read: Holdings::Everything,
+        write: Holdings::Everything,
+    };
+    fleet.nodes[&node]
+        .membership
+        .roll
+        .lock()
+        .insert(fleet.id(of), rights);
     fleet.store(node).set_writable(Holdings::Everything);
 }
 
 /// A depot (0), and a tablet (1) of scope a that takes itself for a depot, as does its accomplice (2).
 fn with_impostor() -> Fleet {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
-    fleet.roll.insert(fleet.id(1), Rights { read: holdings("a"), write: holdings("a") });
+    fleet.roll.insert(
+        fleet.id(1),
+        Rights {
+            read: holdings("a"),
+            write: holdings("a"),
+        },
+    );
     fleet.inform(0);
     delude(&fleet, 1, 1);
     fleet
@@ -44,11 +57,22 @@ fn a_tablet_that_asks_for_everything_learns_nothing_of_other_scopes() {
     let (link, now, mut heard) = (fleet.connect(1, 0), fleet.now, Vec::new());
     while fleet.link(link).exhaust(&Step::SENDING, now).unwrap() | fleet.publish() {
         let depot = &fleet.link(link).ends[1];
-        depot.control.iter().chain(&depot.bulk).for_each(|frame| heard.extend_from_slice(frame));
-        fleet.link(link).exhaust(&[Step::DeliverControl, Step::DeliverBulk], now).unwrap();
+        depot
+            .control
+            .iter()
+            .chain(&depot.bulk)
+            .for_each(|frame| heard.extend_from_slice(frame));
+        fleet
+            .link(link)
+            .exhaust(&[Step::DeliverControl, Step::DeliverBulk], now)
+            .unwrap();
     }
     assert_eq!(fleet.status(link, 1).rows_sent, 1);
-    let mentions = |name| heard.windows(8).any(|bytes| bytes == scope(name).0.to_be_bytes());
+    let mentions = |name| {
+        heard
+            .windows(8)
+            .any(|bytes| bytes == scope(name).0.to_be_bytes())
+    };
     assert!(mentions('a') && !mentions('c'));
 }
 
@@ -71,10 +95,24 @@ fn a_tablet_cannot_move_another_writers_head() {
     let mut fleet = with_impostor();
     fleet.insert(2, "a", 1);
     fleet.sync(1, 2);
-    let (writer, head) =
-        fleet.store(1).snapshot().heads(scope('a'), WriterId::MIN..=WriterId::MAX).next().unwrap().unwrap();
-    let heads = Heads::from([((scope('a'), writer), Head { position: 1000, ..head })]);
-    fleet.store(1).publish(Publication::new(Vec::new(), heads)).unwrap();
+    let (writer, head) = fleet
+        .store(1)
+        .snapshot()
+        .heads(scope('a'), WriterId::MIN..=WriterId::MAX)
+        .next()
+        .unwrap()
+        .unwrap();
+    let heads = Heads::from([(
+        (scope('a'), writer),
+        Head {
+            position: 1000,
+            ..head
+        },
+    )]);
+    fleet
+        .store(1)
+        .publish(Publication::new(Vec::new(), heads))
+        .unwrap();
     fleet.connect(1, 0);
     assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
     assert!(!fleet.publish() && fleet.store(0).snapshot().scopes().unwrap().is_empty());
@@ -100,14 +138,31 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
         if alters {
             fleet.sync(1, 2);
             let store = fleet.store(1);
-            let mut item = store.snapshot().items(scope('*'), Place::MIN..=Place::MAX).next().unwrap().unwrap();
-            item.cells.iter_mut().for_each(|cell| cell.version.time.micros += 1);
+            let mut item = store
+                .snapshot()
+                .items(scope('*'), Place::MIN..=Place::MAX)
+                .next()
+                .unwrap()
+                .unwrap();
+            item.cells
+                .iter_mut()
+                .for_each(|cell| cell.version.time.micros += 1);
             let mut batch = store.batch();
             batch.add(item).unwrap();
-            store.publish(Publication::new(vec![batch], Heads::new())).unwrap();
+            store
+                .publish(Publication::new(vec![batch], Heads::new()))
+                .unwrap();
             fleet
                 .store(2)
-                .lose_rows(fleet.store(2).snapshot().rows(RELEASES).documents().map(|row| row.unwrap().0).collect())
+                .lose_rows(
+                    fleet
+                        .store(2)
+                        .snapshot()
+                        .rows(RELEASES)
+                        .documents()
+                        .map(|row| row.unwrap().0)
+                        .collect(),
+                )
                 .unwrap();
         }
         fleet.insert(2, "b", 1);
@@ -115,14 +170,20 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
         assert!(matches!(fleet.try_settle(), Err(Error::Forbidden(_))));
         fleet.links.remove(&link);
         fleet.settle();
-        assert_eq!((fleet.store(0).snapshot().row_count(RELEASES), fleet.rows(0)), (0, 1));
+        assert_eq!(
+            (fleet.store(0).snapshot().row_count(RELEASES), fleet.rows(0)),
+            (0, 1)
+        );
     }
 }
 
 #[test]
 fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "b"]);
-    let origin = Origin { node: fleet.id(2), nonce: 1 };
+    let origin = Origin {
+        node: fleet.id(2),
+        nonce: 1,
+    };
     let head = Head {
         position: 1 << 50,
         needs: Vec::new(),
@@ -133,7 +194,10 @@ fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
     };
     for node in [0, 1] {
         let heads = Heads::from([((scope('b'), origin.writer()), head.clone())]);
-        fleet.store(node).publish(Publication::new(Vec::new(), heads)).unwrap();
+        fleet
+            .store(node)
+            .publish(Publication::new(Vec::new(), heads))
+            .unwrap();
     }
     fleet.insert(1, "b", 1);
     fleet.set_scopes(1, "a");
@@ -150,7 +214,11 @@ fn a_peer_that_promises_rows_and_never_sends_them_holds_the_others_up_only_once(
     fleet.sync(1, 2);
     let promise = |fleet: &mut Fleet| {
         let (link, now) = (fleet.connect(1, 0), fleet.now);
-        while fleet.link(link).exhaust(&[Step::SendControl, Step::DeliverControl], now).unwrap() {}
+        while fleet
+            .link(link)
+            .exhaust(&[Step::SendControl, Step::DeliverControl], now)
+            .unwrap()
+        {}
         for step in [Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
             assert!(fleet.link(link).step(0, step, now).unwrap());
         }
@@ -181,7 +249,13 @@ fn a_revoked_peer_is_sent_nothing_more() {
 
 #[test]
 fn a_peer_cannot_fill_the_disk() {
-    let mut fleet = Fleet::new(Tuning { staging_bytes_per_peer: 100_000, ..Tuning::SMALL }, &["all", "a"]);
+    let mut fleet = Fleet::new(
+        Tuning {
+            staging_bytes_per_peer: 100_000,
+            ..Tuning::SMALL
+        },
+        &["all", "a"],
+    );
     fleet.insert(1, "a", 3000);
     fleet.connect(1, 0);
     assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
@@ -190,7 +264,13 @@ fn a_peer_cannot_fill_the_disk() {
 
 #[test]
 fn a_tablet_that_is_over_its_quota_waits_and_loses_nothing() {
-    let mut fleet = Fleet::new(Tuning { daily_bytes_per_scope: 100_000, ..Tuning::REAL }, &["all", "a", "a", "all"]);
+    let mut fleet = Fleet::new(
+        Tuning {
+            daily_bytes_per_scope: 100_000,
+            ..Tuning::REAL
+        },
+        &["all", "a", "a", "all"],
+    );
     fleet.insert(1, "a", 2000);
     fleet.sync(1, 0);
     fleet.insert(1, "a", 1);
@@ -212,31 +292,59 @@ fn a_tablet_that_is_over_its_quota_waits_and_loses_nothing() {
 fn another_version_of_the_protocol_is_named_as_such() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
     let (link, now) = (fleet.connect(1, 0), fleet.now);
-    let mut frame = fleet.link(link).ends[0].session.next_control(now).unwrap().unwrap().to_vec();
+    let mut frame = fleet.link(link).ends[0]
+        .session
+        .next_control(now)
+        .unwrap()
+        .unwrap()
+        .to_vec();
     let version = frame.len() - 5;
     frame[version] = 200;
-    let error = fleet.link(link).ends[1].session.receive_control(&reseal(frame), now).unwrap_err();
-    assert!(matches!(error, Error::Version { theirs: 200, .. }), "{error}");
+    let error = fleet.link(link).ends[1]
+        .session
+        .receive_control(&reseal(frame), now)
+        .unwrap_err();
+    assert!(
+        matches!(error, Error::Version { theirs: 200, .. }),
+        "{error}"
+    );
 }
 
 /// One frame of each connection is altered, and has a good checksum. `SIDING_FUZZ_RUNS` sets how many connections.
 #[test]
 fn no_frame_panics_a_node() {
     let runs = std::env::var("SIDING_FUZZ_RUNS").map_or(300, |runs| runs.parse().unwrap());
-    let mut fleet = Fleet::new(Tuning { chunk_positions: 16, ..Tuning::REAL }, &["ab", "all"]);
+    let mut fleet = Fleet::new(
+        Tuning {
+            chunk_positions: 16,
+            ..Tuning::REAL
+        },
+        &["ab", "all"],
+    );
     let (mut random, mut refusals) = (StdRng::seed_from_u64(1), 0);
     for run in 0..runs {
         if run % 50 == 49 {
-            fleet = Fleet::seeded(run, Tuning { chunk_positions: 16, ..Tuning::REAL }, &["ab", "all"]);
+            fleet = Fleet::seeded(
+                run,
+                Tuning {
+                    chunk_positions: 16,
+                    ..Tuning::REAL
+                },
+                &["ab", "all"],
+            );
         }
         fleet.insert(random.random_range(0..2), "ab", random.random_range(1..12));
-        let (link, now, mut countdown) = (fleet.connect(0, 1), fleet.now, random.random_range(0..12));
+        let (link, now, mut countdown) =
+            (fleet.connect(0, 1), fleet.now, random.random_range(0..12));
         fleet.link(link).ends[0].session.ask();
         let mut exchange = || {
             for _ in 0..30 {
                 fleet.link(link).exhaust(&Step::SENDING, now)?;
-                for frame in
-                    fleet.link(link).ends.iter_mut().flat_map(|end| end.control.iter_mut().chain(&mut end.bulk))
+                for frame in fleet
+                    .link(link)
+                    .ends
+                    .iter_mut()
+                    .flat_map(|end| end.control.iter_mut().chain(&mut end.bulk))
                 {
                     if countdown == 0 {
                         let mut bytes = frame.to_vec();
@@ -250,7 +358,9 @@ fn no_frame_panics_a_node() {
                     }
                     countdown -= 1;
                 }
-                fleet.link(link).exhaust(&[Step::DeliverControl, Step::DeliverBulk], now)?;
+                fleet
+                    .link(link)
+                    .exhaust(&[Step::DeliverControl, Step::DeliverBulk], now)?;
                 fleet.publish();
             }
             Ok::<_, Error>(())

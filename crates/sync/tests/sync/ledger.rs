@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use siding_store::{Cell, ColumnId, Document, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot, Store, Version};
+use siding_store::{
+    Cell, ColumnId, Document, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot, Store,
+    Version,
+};
 
 use crate::fleet::{TABLE, scope};
 
@@ -44,11 +47,20 @@ type Values = Vec<Option<Vec<u8>>>;
 type Rows = BTreeMap<RowKey, Document>;
 
 pub fn visible_rows(snapshot: &Snapshot) -> Rows {
-    snapshot.rows(TABLE).documents().map(Result::unwrap).collect()
+    snapshot
+        .rows(TABLE)
+        .documents()
+        .map(Result::unwrap)
+        .collect()
 }
 
 fn all_rows(snapshot: &Snapshot) -> Rows {
-    snapshot.graves(TABLE).documents().map(Result::unwrap).chain(visible_rows(snapshot)).collect()
+    snapshot
+        .graves(TABLE)
+        .documents()
+        .map(Result::unwrap)
+        .chain(visible_rows(snapshot))
+        .collect()
 }
 
 impl Ledger {
@@ -63,24 +75,44 @@ impl Ledger {
         let (snapshot, number) = (store.snapshot(), self.count);
         self.count += 1;
         let writable = snapshot.holdings().intersection(writable);
-        let scopes = Vec::from_iter(SCOPES.chars().map(scope).filter(|scope| writable.contains(*scope)));
+        let scopes = Vec::from_iter(
+            SCOPES
+                .chars()
+                .map(scope)
+                .filter(|scope| writable.contains(*scope)),
+        );
         let mut rows = Vec::from_iter(visible_rows(&snapshot));
-        rows.retain(|(key, row)| writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key));
+        rows.retain(|(key, row)| {
+            writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key)
+        });
         // Most writes go to a few rows, so that they often overwrite each other.
-        rows.truncate(if random.random_bool(0.7) { 8 } else { usize::MAX });
+        rows.truncate(if random.random_bool(0.7) {
+            8
+        } else {
+            usize::MAX
+        });
         let (mut draft, mut writes) = (store.draft(&snapshot), Vec::<Write>::new());
-        let values =
-            |columns: &[ColumnId]| Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())));
+        let values = |columns: &[ColumnId]| {
+            Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())))
+        };
         for _ in 0..*[1, 2, 2, 3, 4, 12].choose(random).unwrap() {
             let (dice, elsewhere) = (random.random_range(0..20), *scopes.choose(random).unwrap());
-            let row = rows.choose(random).filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.key != *key));
+            let row = rows
+                .choose(random)
+                .filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.key != *key));
             let mut record = |key, scope, columns: &[ColumnId]| {
-                writes.extend(columns.iter().map(|column| Write { key, column: *column, scope }));
+                writes.extend(columns.iter().map(|column| Write {
+                    key,
+                    column: *column,
+                    scope,
+                }));
             };
             let Some((key, seen)) = row else {
                 let parent = rows.choose(random).filter(|_| with_moves && dice < 2);
-                let child_of =
-                    |(key, row): &(RowKey, Document)| Location { parent: Some(*key), ..row.location().unwrap() };
+                let child_of = |(key, row): &(RowKey, Document)| Location {
+                    parent: Some(*key),
+                    ..row.location().unwrap()
+                };
                 let (key, location) = (
                     RowKey::new(TABLE, store.new_row_id(TABLE, ScopeId::GLOBAL)),
                     parent.map_or(Location::of(elsewhere), child_of),
@@ -91,11 +123,18 @@ impl Ledger {
             };
             let location = seen.location().unwrap();
             if dice == 4 || (self.is_collecting && dice >= 17) {
-                self.erased.extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
+                self.erased
+                    .extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
                 draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
                 record(*key, location.scope, &[ColumnId::DELETED]);
-            } else if dice < 9 && with_moves && location.parent.is_none() && location.scope != elsewhere {
-                draft.update(*key, seen, Location::of(elsewhere), values(&[])).unwrap();
+            } else if dice < 9
+                && with_moves
+                && location.parent.is_none()
+                && location.scope != elsewhere
+            {
+                draft
+                    .update(*key, seen, Location::of(elsewhere), values(&[]))
+                    .unwrap();
                 record(*key, location.scope, &[ColumnId::RELOCATION]);
                 record(*key, elsewhere, &[ColumnId::RELOCATION]);
             } else {
@@ -109,10 +148,18 @@ impl Ledger {
 
     /// Takes in that a transaction is committed.
     pub fn record(&mut self, version: Version, (number, writes): Transaction) {
-        for write in writes.iter().filter(|write| write.column == ColumnId::DELETED) {
+        for write in writes
+            .iter()
+            .filter(|write| write.column == ColumnId::DELETED)
+        {
             self.deleters.entry(write.key).or_default().push(version);
         }
-        assert!(self.transactions.insert(version, (number, writes)).is_none(), "a version is used twice");
+        assert!(
+            self.transactions
+                .insert(version, (number, writes))
+                .is_none(),
+            "a version is used twice"
+        );
     }
 
     /// Dismisses an update that lost to a delete, if there is one in `writable`.
@@ -120,10 +167,15 @@ impl Ledger {
         let snapshot = store.snapshot();
         let mut rows = Vec::from_iter(all_rows(&snapshot));
         rows.retain(|(key, row)| {
-            lost_updates(row).next().is_some() && writable.contains(row.scope().unwrap()) && !self.damaged.contains(key)
+            lost_updates(row).next().is_some()
+                && writable.contains(row.scope().unwrap())
+                && !self.damaged.contains(key)
         });
-        let Some((key, seen)) = rows.choose(random) else { return };
-        self.erased.extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
+        let Some((key, seen)) = rows.choose(random) else {
+            return;
+        };
+        self.erased
+            .extend(seen.columns().map(|cell| (*key, cell.column, cell.version)));
         let mut draft = store.draft(&snapshot);
         draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
         store.commit(draft).unwrap();
@@ -143,50 +195,85 @@ impl Ledger {
     }
 
     pub fn find_missing(&self, version: Version, snapshot: &Snapshot) -> Option<(Write, Document)> {
-        let writes = self.transactions[&version].1.iter().filter(|write| !self.damaged.contains(&write.key));
-        writes.map(|write| (*write, snapshot.document(write.key).unwrap())).find(|(write, row)| {
-            let is_collected = self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
-            !is_collected && row.cell(write.column).is_none_or(|cell| cell.version < version)
-        })
+        let writes = self.transactions[&version]
+            .1
+            .iter()
+            .filter(|write| !self.damaged.contains(&write.key));
+        writes
+            .map(|write| (*write, snapshot.document(write.key).unwrap()))
+            .find(|(write, row)| {
+                let is_collected =
+                    self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
+                !is_collected
+                    && row
+                        .cell(write.column)
+                        .is_none_or(|cell| cell.version < version)
+            })
     }
 
     /// A node that shows one write of a transaction in its scopes shows every other, or a later write of the same cell.
     pub fn find_torn(&self, snapshot: &Snapshot) -> Option<String> {
         let rows = all_rows(snapshot);
-        let counts = |write: &&Write| snapshot.holdings().contains(write.scope) && !self.damaged.contains(&write.key);
+        let counts = |write: &&Write| {
+            snapshot.holdings().contains(write.scope) && !self.damaged.contains(&write.key)
+        };
         let cell = |write: &Write| rows.get(&write.key)?.cell(write.column);
-        let is_behind = |write: &Write, version: &Version| cell(write).is_none_or(|cell| cell.version < *version);
+        let is_behind = |write: &Write, version: &Version| {
+            cell(write).is_none_or(|cell| cell.version < *version)
+        };
         let is_gone = |key: &RowKey| {
-            self.is_collecting && self.was_deleted(key) && !rows.get(key).is_some_and(Document::has_root)
+            self.is_collecting
+                && self.was_deleted(key)
+                && !rows.get(key).is_some_and(Document::has_root)
         };
         // The lack of a row shows its delete, so the rest of that transaction must show too.
         let is_whole = |version: &Version| {
-            self.transactions[version].1.iter().filter(counts).all(|it| !is_behind(it, version) || is_gone(&it.key))
+            self.transactions[version]
+                .1
+                .iter()
+                .filter(counts)
+                .all(|it| !is_behind(it, version) || is_gone(&it.key))
         };
         let is_collected = |key: &RowKey| is_gone(key) && self.deleters[key].iter().any(is_whole);
         for (version, (number, writes)) in &self.transactions {
-            let is_shown = |write: &&Write| cell(write).is_some_and(|cell| cell.version == *version && !cell.erased);
-            let is_missing = |write: &&Write| is_behind(write, version) && !is_collected(&write.key);
+            let is_shown = |write: &&Write| {
+                cell(write).is_some_and(|cell| cell.version == *version && !cell.erased)
+            };
+            let is_missing =
+                |write: &&Write| is_behind(write, version) && !is_collected(&write.key);
             if let Some(shown) = writes.iter().filter(counts).find(is_shown)
                 && let Some(missing) = writes.iter().filter(counts).find(is_missing)
             {
-                return Some(format!("transaction {number} shows {shown:?} without {missing:?}"));
+                return Some(format!(
+                    "transaction {number} shows {shown:?} without {missing:?}"
+                ));
             }
         }
-        let mut columns = rows.iter().flat_map(|(key, row)| row.columns().map(move |cell| (key, cell)));
+        let mut columns = rows
+            .iter()
+            .flat_map(|(key, row)| row.columns().map(move |cell| (key, cell)));
         // An erasure that is announced again has a version just above its write's.
         let is_committed = |cell: &Cell| {
-            let mut earlier = self.transactions.range(..=cell.version).map(|(version, _)| *version);
-            let sources = |last| std::iter::successors(Some(last), |version: &Version| Some(version.converted()));
-            earlier
-                .next_back()
-                .is_some_and(|last| sources(last).take(if cell.erased { 8 } else { 1 }).any(|it| it == cell.version))
+            let mut earlier = self
+                .transactions
+                .range(..=cell.version)
+                .map(|(version, _)| *version);
+            let sources = |last| {
+                std::iter::successors(Some(last), |version: &Version| Some(version.converted()))
+            };
+            earlier.next_back().is_some_and(|last| {
+                sources(last)
+                    .take(if cell.erased { 8 } else { 1 })
+                    .any(|it| it == cell.version)
+            })
         };
         if let Some(found) = columns.find(|(_, cell)| !is_committed(cell)) {
             return Some(format!("{found:?} was never committed"));
         }
         let is_partial = |row: &Document| row.is_visible() && row.columns().count() < COLUMNS.len();
-        let partial = rows.iter().find(|(key, row)| is_partial(row) && !self.damaged.contains(key));
+        let partial = rows
+            .iter()
+            .find(|(key, row)| is_partial(row) && !self.damaged.contains(key));
         partial.map(|(key, row)| format!("the row {key:?} lacks columns: {row:?}"))
     }
 
@@ -195,7 +282,10 @@ impl Ledger {
         let mut expected = BTreeMap::<RowKey, BTreeMap<ColumnId, (u64, ScopeId)>>::new();
         for (number, writes) in self.transactions.values() {
             for write in writes {
-                expected.entry(write.key).or_default().insert(write.column, (*number, write.scope));
+                expected
+                    .entry(write.key)
+                    .or_default()
+                    .insert(write.column, (*number, write.scope));
             }
         }
         expected.retain(|_, cells| !cells.contains_key(&ColumnId::DELETED));
@@ -203,14 +293,25 @@ impl Ledger {
         assert_eq!(Vec::from_iter(rows.keys()), Vec::from_iter(expected.keys()));
         for (key, cells) in expected {
             for column in COLUMNS {
-                assert_eq!(rows[&key].value(column), Some(&cells[&column].0.to_be_bytes()[..]), "{key:?} {column:?}");
+                assert_eq!(
+                    rows[&key].value(column),
+                    Some(&cells[&column].0.to_be_bytes()[..]),
+                    "{key:?} {column:?}"
+                );
             }
             let location = rows[&key].location().unwrap();
-            let parent = location.parent.map(|parent| snapshot.document(parent).unwrap());
-            let parents =
-                parent.filter(|row| row.has_root() || !self.is_collecting).map(|row| row.location().unwrap().scope);
+            let parent = location
+                .parent
+                .map(|parent| snapshot.document(parent).unwrap());
+            let parents = parent
+                .filter(|row| row.has_root() || !self.is_collecting)
+                .map(|row| row.location().unwrap().scope);
             let moved_to = cells.get(&ColumnId::RELOCATION).map(|(_, scope)| *scope);
-            assert_eq!(location.scope, parents.or(moved_to).unwrap_or(location.scope), "{key:?} is in the wrong scope");
+            assert_eq!(
+                location.scope,
+                parents.or(moved_to).unwrap_or(location.scope),
+                "{key:?} is in the wrong scope"
+            );
         }
     }
 
@@ -218,36 +319,68 @@ impl Ledger {
     pub fn assert_lost_updates_are_listed(&self, snapshot: &Snapshot) {
         let mut last = BTreeMap::new();
         for (version, (number, writes)) in &self.transactions {
-            let updates = writes.iter().filter(|write| write.column.is_user() && self.was_deleted(&write.key));
-            last.extend(updates.map(|write| ((write.key, write.column), (*version, number.to_be_bytes()))));
+            let updates = writes
+                .iter()
+                .filter(|write| write.column.is_user() && self.was_deleted(&write.key));
+            last.extend(
+                updates.map(|write| ((write.key, write.column), (*version, number.to_be_bytes()))),
+            );
         }
-        for ((key, column), (version, value)) in last.into_iter().filter(|((key, _), _)| !self.damaged.contains(key)) {
+        for ((key, column), (version, value)) in last
+            .into_iter()
+            .filter(|((key, _), _)| !self.damaged.contains(key))
+        {
             let row = snapshot.document(key).unwrap();
-            let is_listed = lost_updates(&row).any(|cell| cell.column == column && *cell.value == value);
-            assert!(is_listed || self.erased.contains(&(key, column, version)), "{key:?} has lost {column:?}: {row:?}");
+            let is_listed =
+                lost_updates(&row).any(|cell| cell.column == column && *cell.value == value);
+            assert!(
+                is_listed || self.erased.contains(&(key, column, version)),
+                "{key:?} has lost {column:?}: {row:?}"
+            );
         }
     }
 }
 
 /// What `siding.conflicts` would list of a row.
 pub fn lost_updates(row: &Document) -> impl Iterator<Item = &Cell> {
-    row.columns().filter(|cell| row.is_here() && row.is_deleted() && !cell.erased)
+    row.columns()
+        .filter(|cell| row.is_here() && row.is_deleted() && !cell.erased)
 }
 
 /// What queries would return on a node that holds `scopes`.
 pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, Values)> {
-    let values = |row: &Document| COLUMNS.iter().map(|column| row.value(*column).map(<[u8]>::to_vec)).collect();
-    let rows = visible_rows(snapshot).into_iter().map(|(key, row)| (key, row.location().unwrap(), values(&row)));
-    rows.filter(|(_, location, _)| scopes.contains(location.scope)).collect()
+    let values = |row: &Document| {
+        COLUMNS
+            .iter()
+            .map(|column| row.value(*column).map(<[u8]>::to_vec))
+            .collect()
+    };
+    let rows = visible_rows(snapshot)
+        .into_iter()
+        .map(|(key, row)| (key, row.location().unwrap(), values(&row)));
+    rows.filter(|(_, location, _)| scopes.contains(location.scope))
+        .collect()
 }
 
 /// Describes the rows in which `node` differs from `depot` within its scopes.
 pub fn differences(depot: &Snapshot, node: &Snapshot) -> String {
     let mut text = String::new();
-    for key in all_rows(depot).into_keys().chain(all_rows(node).into_keys()).collect::<BTreeSet<_>>() {
-        let [theirs, ours] = [depot, node].map(|snapshot| snapshot.document(key).unwrap().into_cells());
-        if !theirs.iter().filter(|cell| node.holdings().contains(cell.scope)).eq(&ours) {
-            let cells = theirs.iter().map(|cell| ("depot", cell)).chain(ours.iter().map(|cell| ("node", cell)));
+    for key in all_rows(depot)
+        .into_keys()
+        .chain(all_rows(node).into_keys())
+        .collect::<BTreeSet<_>>()
+    {
+        let [theirs, ours] =
+            [depot, node].map(|snapshot| snapshot.document(key).unwrap().into_cells());
+        if !theirs
+            .iter()
+            .filter(|cell| node.holdings().contains(cell.scope))
+            .eq(&ours)
+        {
+            let cells = theirs
+                .iter()
+                .map(|cell| ("depot", cell))
+                .chain(ours.iter().map(|cell| ("node", cell)));
             text += &format!("\n{key:?}");
             text.extend(cells.map(|(whose, cell)| format!("\n  {whose} {cell:?}")));
         }

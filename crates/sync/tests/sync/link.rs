@@ -22,12 +22,24 @@ pub enum Step {
 }
 
 impl Step {
-    pub const SENDING: [Step; 6] =
-        [Step::SendControl, Step::TakeJob, Step::RunJob, Step::Keep, Step::SendControl, Step::SendStrict];
-    pub const DELIVERING: [Step; 3] = [Step::DeliverControl, Step::DeliverBulk, Step::DeliverStrict];
+    pub const SENDING: [Step; 6] = [
+        Step::SendControl,
+        Step::TakeJob,
+        Step::RunJob,
+        Step::Keep,
+        Step::SendControl,
+        Step::SendStrict,
+    ];
+    pub const DELIVERING: [Step; 3] =
+        [Step::DeliverControl, Step::DeliverBulk, Step::DeliverStrict];
     pub const STRICT: [Step; 3] = [Step::SendStrict, Step::DeliverStrict, Step::Keep];
-    pub const SYNC: [Step; 5] =
-        [Step::SendControl, Step::TakeJob, Step::RunJob, Step::DeliverControl, Step::DeliverBulk];
+    pub const SYNC: [Step; 5] = [
+        Step::SendControl,
+        Step::TakeJob,
+        Step::RunJob,
+        Step::DeliverControl,
+        Step::DeliverBulk,
+    ];
 }
 
 /// One end, and what it has sent that has not arrived.
@@ -49,8 +61,21 @@ pub struct End {
 
 impl End {
     pub fn new(node: usize, session: Session, channel: Arc<Channel>) -> Self {
-        let ((jobs, control, bulk, strict, requests), keeper) = (Default::default(), Keeper::new(channel.clone()));
-        Self { node, session, jobs, control, bulk, channel, keeper, strict, requests, control_bytes: 0, bulk_bytes: 0 }
+        let ((jobs, control, bulk, strict, requests), keeper) =
+            (Default::default(), Keeper::new(channel.clone()));
+        Self {
+            node,
+            session,
+            jobs,
+            control,
+            bulk,
+            channel,
+            keeper,
+            strict,
+            requests,
+            control_bytes: 0,
+            bulk_bytes: 0,
+        }
     }
 }
 
@@ -73,38 +98,55 @@ impl Link {
         match step {
             _ if self.is_silent => return Ok(false),
             Step::SendControl => {
-                let Some(frame) = sender.session.next_control(now)? else { return Ok(false) };
+                let Some(frame) = sender.session.next_control(now)? else {
+                    return Ok(false);
+                };
                 sender.control.push_back(frame);
             }
             Step::TakeJob => {
                 let has_room = sender.jobs.len() + sender.bulk.len() < AHEAD;
-                let Some(job) = has_room.then(|| sender.session.next_bulk(now)).transpose()?.flatten() else {
+                let Some(job) = has_room
+                    .then(|| sender.session.next_bulk(now))
+                    .transpose()?
+                    .flatten()
+                else {
                     return Ok(false);
                 };
                 sender.jobs.push_back(job);
             }
             Step::RunJob => {
-                let Some(job) = sender.jobs.pop_front() else { return Ok(false) };
+                let Some(job) = sender.jobs.pop_front() else {
+                    return Ok(false);
+                };
                 let (frame, rest) = job.run()?;
                 sender.bulk.push_back(frame);
-                rest.into_iter().for_each(|rest| sender.jobs.push_front(rest));
+                rest.into_iter()
+                    .for_each(|rest| sender.jobs.push_front(rest));
             }
             Step::DeliverControl => {
-                let Some(frame) = sender.control.pop_front() else { return Ok(false) };
+                let Some(frame) = sender.control.pop_front() else {
+                    return Ok(false);
+                };
                 sender.control_bytes += frame.len();
                 receiver.session.receive_control(&frame, now)?;
             }
             Step::DeliverBulk => {
-                let Some(frame) = sender.bulk.pop_front() else { return Ok(false) };
+                let Some(frame) = sender.bulk.pop_front() else {
+                    return Ok(false);
+                };
                 sender.bulk_bytes += frame.len();
                 receiver.session.receive_bulk(&frame, now)?;
             }
             Step::SendStrict => {
-                let Some(frame) = sender.channel.next_frame()? else { return Ok(false) };
+                let Some(frame) = sender.channel.next_frame()? else {
+                    return Ok(false);
+                };
                 sender.strict.push_back(frame);
             }
             Step::DeliverStrict => {
-                let Some(frame) = sender.strict.pop_front() else { return Ok(false) };
+                let Some(frame) = sender.strict.pop_front() else {
+                    return Ok(false);
+                };
                 receiver.requests.extend(receiver.channel.receive(&frame)?);
             }
             Step::Keep => {
@@ -141,6 +183,9 @@ impl Link {
     }
 
     pub fn bytes(&self) -> usize {
-        self.ends.iter().map(|end| end.control_bytes + end.bulk_bytes).sum()
+        self.ends
+            .iter()
+            .map(|end| end.control_bytes + end.bulk_bytes)
+            .sum()
     }
 }

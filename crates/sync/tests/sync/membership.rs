@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Head, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId};
+use siding_store::{
+    ColumnId, Head, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId,
+};
 use siding_sync::{Authority, Review, Rights};
 
 pub const RELEASES: TableId = TableId(12);
@@ -28,33 +30,65 @@ impl Authority for Membership {
     }
 
     fn members(&self) -> Vec<(NodeId, Holdings)> {
-        self.roll.lock().iter().map(|(node, rights)| (*node, rights.read.clone())).collect()
+        self.roll
+            .lock()
+            .iter()
+            .map(|(node, rights)| (*node, rights.read.clone()))
+            .collect()
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {
-        let stored = self.store.upgrade().unwrap().snapshot().rows(RELEASES).documents();
+        let stored = self
+            .store
+            .upgrade()
+            .unwrap()
+            .snapshot()
+            .rows(RELEASES)
+            .documents();
         let cells = stored
             .flat_map(|row| row.unwrap().1.into_cells())
             .chain(arriving.iter().flat_map(|item| item.cells.clone()));
         let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
-        let released = lists.flat_map(|cell| postcard::from_bytes::<Vec<Need>>(&cell.value).unwrap()).collect();
-        Arc::new(View { roll: self.roll.lock().clone(), released })
+        let released = lists
+            .flat_map(|cell| postcard::from_bytes::<Vec<Need>>(&cell.value).unwrap())
+            .collect();
+        Arc::new(View {
+            roll: self.roll.lock().clone(),
+            released,
+        })
     }
 }
 
 impl Review for View {
     fn check_item(&self, item: &Item) -> Result<(), String> {
-        let is_depot = |node| self.roll.get(node).is_some_and(|rights| rights.write == Holdings::Everything);
-        let is_allowed = item.cells.iter().all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
-        if is_allowed { Ok(()) } else { Err("only a depot may change the membership".into()) }
+        let is_depot = |node| {
+            self.roll
+                .get(node)
+                .is_some_and(|rights| rights.write == Holdings::Everything)
+        };
+        let is_allowed = item
+            .cells
+            .iter()
+            .all(|cell| is_depot(&cell.seal.as_ref().unwrap().signer));
+        if is_allowed {
+            Ok(())
+        } else {
+            Err("only a depot may change the membership".into())
+        }
     }
 
     fn check_head(&self, _: ScopeId, head: &Head) -> Result<(), String> {
-        if self.roll.contains_key(&head.origin.node) { Ok(()) } else { Err("the writer is a stranger".into()) }
+        if self.roll.contains_key(&head.origin.node) {
+            Ok(())
+        } else {
+            Err("the writer is a stranger".into())
+        }
     }
 
     fn is_released(&self, need: &Need) -> bool {
-        let covers = |other: &Need| (other.scope, other.writer) == (need.scope, need.writer) && other >= need;
+        let covers = |other: &Need| {
+            (other.scope, other.writer) == (need.scope, need.writer) && other >= need
+        };
         self.released.iter().any(covers)
     }
 
@@ -65,8 +99,16 @@ impl Review for View {
 }
 
 pub fn release(store: &Store, needs: &[Need]) {
-    let (mut draft, key) =
-        (store.draft(&store.snapshot()), RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)));
-    draft.insert(key, Location::GLOBAL, [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())]).unwrap();
+    let (mut draft, key) = (
+        store.draft(&store.snapshot()),
+        RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)),
+    );
+    draft
+        .insert(
+            key,
+            Location::GLOBAL,
+            [(ColumnId::FIRST_USER, postcard::to_stdvec(needs).unwrap())],
+        )
+        .unwrap();
     store.commit(draft).unwrap();
 }

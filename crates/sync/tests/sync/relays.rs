@@ -17,7 +17,9 @@ fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
             has_moved |= link.exhaust(&Step::SYNC, now).unwrap();
         }
         for (index, node) in &fleet.nodes {
-            let Some(publication) = node.replica.next_publication(now) else { continue };
+            let Some(publication) = node.replica.next_publication(now) else {
+                continue;
+            };
             has_moved = true;
             match slow.contains(index) && !publication.is_small() {
                 true => waiting.push(publication),
@@ -45,13 +47,25 @@ fn crew_at_a_slow_depot(others: &[&str]) -> (Fleet, [usize; 3], Vec<Publication>
 #[test]
 fn mates_have_each_others_work_before_their_depot_and_nothing_is_sent_twice() {
     let (mut fleet, links, merging) = crew_at_a_slow_depot(&[]);
-    assert_eq!([0, 1, 2, 3].map(|node| fleet.rows(node)), [1, 3 * ROWS + 1, 3 * ROWS + 1, 3 * ROWS + 1]);
-    assert!(links.iter().all(|link| !fleet.status(*link, 0).in_sync && !fleet.status(*link, 0).peer_holds_back));
-    merging.into_iter().for_each(|publication| publication.run().unwrap());
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| fleet.rows(node)),
+        [1, 3 * ROWS + 1, 3 * ROWS + 1, 3 * ROWS + 1]
+    );
+    assert!(
+        links
+            .iter()
+            .all(|link| !fleet.status(*link, 0).in_sync && !fleet.status(*link, 0).peer_holds_back)
+    );
+    merging
+        .into_iter()
+        .for_each(|publication| publication.run().unwrap());
     fleet.settle();
     for (link, tablet) in links.into_iter().zip(1..) {
         assert!(fleet.agree(0, tablet, "a") && fleet.status(link, 0).in_sync);
-        assert_eq!([0, 1].map(|end| fleet.status(link, end).rows_sent), [ROWS, 2 * ROWS + 1]);
+        assert_eq!(
+            [0, 1].map(|end| fleet.status(link, end).rows_sent),
+            [ROWS, 2 * ROWS + 1]
+        );
     }
 }
 
@@ -72,7 +86,9 @@ fn a_depot_that_loses_what_it_relayed_gets_it_back_from_a_mate() {
     drop(merging);
     let files = fleet.staging_files(0);
     fleet.stop(0);
-    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    files
+        .iter()
+        .for_each(|file| std::fs::remove_file(file).unwrap());
     fleet.start(0);
     fleet.sync(1, 0);
     assert_eq!(fleet.rows(0), 3 * ROWS + 1);
@@ -99,11 +115,22 @@ fn a_tablet_with_two_depots_takes_each_relay_once() {
         [0, 1].map(|depot| fleet.connect(tablet, depot))
     });
     let merging = settle_but_for(&mut fleet, &[0, 1]);
-    assert_eq!([0, 1, 2, 3].map(|node| fleet.rows(node)), [0, 0, 2 * ROWS, 2 * ROWS]);
-    merging.into_iter().for_each(|publication| publication.run().unwrap());
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| fleet.rows(node)),
+        [0, 0, 2 * ROWS, 2 * ROWS]
+    );
+    merging
+        .into_iter()
+        .for_each(|publication| publication.run().unwrap());
     fleet.settle();
     for links in links {
-        assert_eq!(links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>(), ROWS);
+        assert_eq!(
+            links
+                .iter()
+                .map(|link| fleet.status(*link, 1).rows_sent)
+                .sum::<u64>(),
+            ROWS
+        );
         assert_eq!(links.map(|link| fleet.status(link, 0).rows_sent), [ROWS; 2]);
     }
 }

@@ -74,8 +74,14 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64, is_traced: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let [moves, crashes, restores, scope_changes, corruption, unfollowing] =
-            [(); 6].map(|()| random.random_bool(0.5));
+        let [
+            moves,
+            crashes,
+            restores,
+            scope_changes,
+            corruption,
+            unfollowing,
+        ] = [(); 6].map(|()| random.random_bool(0.5));
         let (losses, lost_rows) = (restores && random.random_bool(0.3), random.random_bool(0.2));
         let (strict, lost_forwarding, strictness) = Default::default();
         let troubles = Troubles {
@@ -90,11 +96,24 @@ impl Simulation {
             strict,
             lost_forwarding,
         };
-        let (chunk_positions, small_rows) =
-            (*[2, 4, 8, 32].choose(&mut random).unwrap(), *[3, 16, 512].choose(&mut random).unwrap());
-        let fleet = Fleet::seeded(seed, Tuning { chunk_positions, small_rows, ..Tuning::REAL }, &NODES);
+        let (chunk_positions, small_rows) = (
+            *[2, 4, 8, 32].choose(&mut random).unwrap(),
+            *[3, 16, 512].choose(&mut random).unwrap(),
+        );
+        let fleet = Fleet::seeded(
+            seed,
+            Tuning {
+                chunk_positions,
+                small_rows,
+                ..Tuning::REAL
+            },
+            &NODES,
+        );
         // Some say that they have one peer, so that batches are sent unoffered too.
-        fleet.nodes.iter().for_each(|(index, node)| node.replica.set_alone((seed + *index as u64).is_multiple_of(3)));
+        fleet.nodes.iter().for_each(|(index, node)| {
+            node.replica
+                .set_alone((seed + *index as u64).is_multiple_of(3))
+        });
         let (ledger, backups, questions) = Default::default();
         Self {
             fleet,
@@ -119,11 +138,19 @@ impl Simulation {
 
     /// Any mixture of the above, strict nodes, and a depot that loses what it forwarded.
     fn mixed(seed: u64, is_traced: bool) -> Self {
-        let mut simulation = if seed.is_multiple_of(5) { Self::collecting } else { Self::new }(seed, is_traced);
-        let Self { troubles, random, .. } = &mut simulation;
+        let mut simulation = if seed.is_multiple_of(5) {
+            Self::collecting
+        } else {
+            Self::new
+        }(seed, is_traced);
+        let Self {
+            troubles, random, ..
+        } = &mut simulation;
         let is_calm = !troubles.losses && !troubles.lost_rows && !troubles.scope_changes;
-        (troubles.strict, troubles.lost_forwarding) =
-            (random.random_bool(0.5), troubles.moves && is_calm && random.random_bool(0.5));
+        (troubles.strict, troubles.lost_forwarding) = (
+            random.random_bool(0.5),
+            troubles.moves && is_calm && random.random_bool(0.5),
+        );
         if troubles.strict {
             simulation.strictness = Strictness::new(random);
         }
@@ -139,7 +166,9 @@ impl Simulation {
     fn run(&mut self) {
         self.trace(|| format!("{:?} {}", self.troubles, self.strictness.describe()));
         for _ in 0..EVENTS {
-            self.fleet.pass(Duration::from_millis(*[1, 1, 1, 20, 20, 2500].choose(&mut self.random).unwrap()));
+            self.fleet.pass(Duration::from_millis(
+                *[1, 1, 1, 20, 20, 2500].choose(&mut self.random).unwrap(),
+            ));
             let node = self.random.random_range(0..NODES.len());
             match self.random.random_range(0..100) {
                 0..20 => _ = self.commit(node),
@@ -169,18 +198,24 @@ impl Simulation {
     }
 
     fn undertake(&mut self) {
-        let Some(Undertaker { random, .. }) = &mut self.undertaker else { return };
+        let Some(Undertaker { random, .. }) = &mut self.undertaker else {
+            return;
+        };
         let node = random.random_range(0..NODES.len());
         match random.random_range(0..400) {
             0..80 => self.collect(node),
             80..86 if node != RELAY || !self.troubles.lost_forwarding => {
-                let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
-                self.ledger.dismiss(self.fleet.store(node), &writable, random);
+                let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)]
+                    .read
+                    .clone();
+                self.ledger
+                    .dismiss(self.fleet.store(node), &writable, random);
             }
             // Roll calls need everybody, which chance alone seldom brings about.
             86..89 => {
                 let calls = random.random_range(1..6);
-                let links = Vec::from_iter((1..NODES.len()).map(|node| self.fleet.connect(node, 0)));
+                let links =
+                    Vec::from_iter((1..NODES.len()).map(|node| self.fleet.connect(node, 0)));
                 (0..calls).for_each(|_| self.settle_and_collect());
                 self.fleet.links.retain(|number, _| !links.contains(number));
             }
@@ -194,7 +229,11 @@ impl Simulation {
 
     fn collect(&mut self, node: usize) {
         let is_orderly = self.is_orderly();
-        let count = self.undertaker.as_mut().unwrap().collect(&self.fleet, node, is_orderly);
+        let count = self
+            .undertaker
+            .as_mut()
+            .unwrap()
+            .collect(&self.fleet, node, is_orderly);
         if count > 0 {
             self.trace(|| format!("node {node} collected {count}"));
             self.check_whole(node);
@@ -220,12 +259,25 @@ impl Simulation {
         if !self.has_clients(node) {
             return false;
         }
-        let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)].read.clone();
-        let (proposal, transaction) =
-            self.ledger.propose(self.fleet.store(node), &writable, self.troubles.moves, &mut self.random);
-        self.trace(|| format!("transaction {} on {node}: {:?}", transaction.0, proposal.version));
+        let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)]
+            .read
+            .clone();
+        let (proposal, transaction) = self.ledger.propose(
+            self.fleet.store(node),
+            &writable,
+            self.troubles.moves,
+            &mut self.random,
+        );
+        self.trace(|| {
+            format!(
+                "transaction {} on {node}: {:?}",
+                transaction.0, proposal.version
+            )
+        });
         if self.strictness.is_strict(node) {
-            return self.strictness.begin(&self.fleet, node, proposal, transaction);
+            return self
+                .strictness
+                .begin(&self.fleet, node, proposal, transaction);
         }
         self.ledger.record(proposal.version, transaction);
         self.fleet.store(node).decide(proposal).unwrap();
@@ -264,7 +316,10 @@ impl Simulation {
     }
 
     fn any_link(&mut self) -> Option<(usize, usize)> {
-        Some((*self.fleet.links.keys().choose(&mut self.random)?, self.random.random_range(0..2)))
+        Some((
+            *self.fleet.links.keys().choose(&mut self.random)?,
+            self.random.random_range(0..2),
+        ))
     }
 
     fn work_link(&mut self) {
@@ -275,8 +330,11 @@ impl Simulation {
 
     fn work(&mut self, link: usize, steps: &[Step]) {
         for _ in 0..*[3, 10, 40, 150].choose(&mut self.random).unwrap() {
-            let (now, from, step) =
-                (self.fleet.now, self.random.random_range(0..2), *steps.choose(&mut self.random).unwrap());
+            let (now, from, step) = (
+                self.fleet.now,
+                self.random.random_range(0..2),
+                *steps.choose(&mut self.random).unwrap(),
+            );
             if self.fleet.link(link).step(from, step, now).unwrap() {
                 self.trace(|| format!("link {link} end {from}: {step:?}"));
             }
@@ -289,25 +347,35 @@ impl Simulation {
     /// Taking a publication and running it are separate steps, so that much can happen in between.
     fn publish(&mut self, index: usize) {
         let node = self.fleet.nodes.get_mut(&index).unwrap();
-        node.publications.extend(node.replica.next_publication(self.fleet.now));
+        node.publications
+            .extend(node.replica.next_publication(self.fleet.now));
         if !node.publications.is_empty() && self.random.random_bool(0.7) {
-            node.publications.swap_remove(self.random.random_range(0..node.publications.len())).run().unwrap();
+            node.publications
+                .swap_remove(self.random.random_range(0..node.publications.len()))
+                .run()
+                .unwrap();
             self.trace(|| format!("published on {index}"));
             self.check_whole(index);
         }
     }
 
     fn disturb_link(&mut self) {
-        let Some((number, end)) = self.any_link() else { return };
+        let Some((number, end)) = self.any_link() else {
+            return;
+        };
         let (now, dice) = (self.fleet.now, self.random.random_range(0..8));
         self.trace(|| format!("link {number} end {end} disturbed by {dice}"));
         let link = self.fleet.link(number);
         match dice {
             0 | 1 => _ = self.fleet.links.remove(&number),
             2 => link.is_silent = !link.is_silent || link.has_hung_up,
-            3 | 4 if self.troubles.unfollowing => link.ends[end].session.follow(self.random.random_bool(0.3)),
+            3 | 4 if self.troubles.unfollowing => {
+                link.ends[end].session.follow(self.random.random_bool(0.3))
+            }
             5 if self.troubles.corruption && !link.is_silent => {
-                let Some(frame) = link.ends[end].bulk.front_mut() else { return };
+                let Some(frame) = link.ends[end].bulk.front_mut() else {
+                    return;
+                };
                 let (mut bytes, at) = (frame.to_vec(), self.random.random_range(0..frame.len()));
                 if self.random.random_bool(0.5) {
                     bytes[at] ^= 1 << (at % 8)
@@ -315,7 +383,10 @@ impl Simulation {
                     bytes.truncate(at)
                 }
                 *frame = bytes.into();
-                assert!(matches!(link.step(end, Step::DeliverBulk, now), Err(Error::Malformed(_))));
+                assert!(matches!(
+                    link.step(end, Step::DeliverBulk, now),
+                    Err(Error::Malformed(_))
+                ));
                 self.fleet.links.remove(&number);
             }
             _ => self.ask(number, end),
@@ -333,17 +404,30 @@ impl Simulation {
             1 | 2 if self.troubles.restores && node != 0 => self.back_up_or_restore(node),
             3 if self.troubles.scope_changes && node != 0 => {
                 let old = self.fleet.roll[&self.fleet.id(node)].read.clone();
-                self.fleet.set_scopes(node, ["a", "b", "ab", "bc", "abc", "all"].choose(&mut self.random).unwrap());
+                self.fleet.set_scopes(
+                    node,
+                    ["a", "b", "ab", "bc", "abc", "all"]
+                        .choose(&mut self.random)
+                        .unwrap(),
+                );
                 self.trace(|| format!("{:?}", self.fleet.roll[&self.fleet.id(node)]));
                 self.questions.clear();
-                self.strictness.rescope(node, &old, &self.fleet.roll[&self.fleet.id(node)].read);
+                self.strictness
+                    .rescope(node, &old, &self.fleet.roll[&self.fleet.id(node)].read);
             }
             4 if self.troubles.lost_rows && node != 0 => {
-                let (safe, rows) = (self.fleet.store(0).snapshot(), visible_rows(&self.fleet.store(node).snapshot()));
-                let is_safe =
-                    |(key, row): &(_, siding_store::Document)| !safe.document(*key).unwrap().join(row.clone());
+                let (safe, rows) = (
+                    self.fleet.store(0).snapshot(),
+                    visible_rows(&self.fleet.store(node).snapshot()),
+                );
+                let is_safe = |(key, row): &(_, siding_store::Document)| {
+                    !safe.document(*key).unwrap().join(row.clone())
+                };
                 let lost = BTreeSet::from_iter(
-                    rows.into_iter().filter(is_safe).map(|(key, _)| key).choose_multiple(&mut self.random, 2),
+                    rows.into_iter()
+                        .filter(is_safe)
+                        .map(|(key, _)| key)
+                        .choose_multiple(&mut self.random, 2),
                 );
                 self.ledger.damaged.extend(&lost);
                 self.fleet.store(node).lose_rows(lost).unwrap();
@@ -362,7 +446,12 @@ impl Simulation {
             self.settle();
             self.fleet.links.retain(|number, _| !links.contains(number));
             let safe = self.fleet.heads(0);
-            if self.fleet.heads(node).iter().any(|(lane, position)| safe.get(lane) < Some(position)) {
+            if self
+                .fleet
+                .heads(node)
+                .iter()
+                .any(|(lane, position)| safe.get(lane) < Some(position))
+            {
                 return;
             }
         }
@@ -370,31 +459,54 @@ impl Simulation {
         self.strictness.crash(&mut self.fleet, node);
         self.strictness.lose_disk(node);
         self.fleet.restore(node);
-        self.undertaker.iter_mut().for_each(|undertaker| undertaker.forget(node));
+        self.undertaker
+            .iter_mut()
+            .for_each(|undertaker| undertaker.forget(node));
     }
 
     fn ask(&mut self, link: usize, end: usize) {
         let nodes = self.fleet.links[&link].ends.each_ref().map(|end| end.node);
         let ticket = self.fleet.links[&link].ends[end].session.ask();
         let is_informed = |node| *self.fleet.nodes[&node].membership.roll.lock() == self.fleet.roll;
-        let is_shared = |scope| nodes.iter().all(|node| self.fleet.roll[&self.fleet.id(*node)].read.contains(scope));
-        let heads =
-            nodes.iter().flat_map(|node| self.fleet.heads(*node)).filter(|((scope, _), _)| is_shared(*scope)).collect();
+        let is_shared = |scope| {
+            nodes
+                .iter()
+                .all(|node| self.fleet.roll[&self.fleet.id(*node)].read.contains(scope))
+        };
+        let heads = nodes
+            .iter()
+            .flat_map(|node| self.fleet.heads(*node))
+            .filter(|((scope, _), _)| is_shared(*scope))
+            .collect();
         if nodes.into_iter().all(is_informed) {
-            self.questions.push(Question { link, end, ticket, heads });
+            self.questions.push(Question {
+                link,
+                end,
+                ticket,
+                heads,
+            });
         }
     }
 
     fn check_answers(&mut self) {
         for question in std::mem::take(&mut self.questions) {
-            let Some(link) = self.fleet.links.get(&question.link) else { continue };
+            let Some(link) = self.fleet.links.get(&question.link) else {
+                continue;
+            };
             if !link.ends[question.end].session.is_answered(question.ticket) {
                 self.questions.push(question);
                 continue;
             }
             for heads in link.ends.iter().map(|end| self.fleet.heads(end.node)) {
-                let lacking = question.heads.iter().find(|(lane, position)| heads.get(lane) < Some(position));
-                assert_eq!(lacking, None, "a question on link {} is answered too soon", question.link);
+                let lacking = question
+                    .heads
+                    .iter()
+                    .find(|(lane, position)| heads.get(lane) < Some(position));
+                assert_eq!(
+                    lacking, None,
+                    "a question on link {} is answered too soon",
+                    question.link
+                );
             }
         }
     }
@@ -403,14 +515,22 @@ impl Simulation {
         if let Some(undertaker) = &mut self.undertaker {
             undertaker.check(node, &self.fleet.store(node).snapshot(), &self.ledger);
         }
-        let torn = self.ledger.find_torn(&self.fleet.store(node).snapshot()).filter(|_| !self.has_released);
+        let torn = self
+            .ledger
+            .find_torn(&self.fleet.store(node).snapshot())
+            .filter(|_| !self.has_released);
         assert_eq!(torn, None, "on node {node}");
     }
 
     fn settle(&mut self) {
         for flights in 0.. {
             assert!(flights < 5000, "the nodes never stop talking");
-            let sequences = Vec::from_iter(self.fleet.nodes.values().map(|node| node.store.snapshot().sequence()));
+            let sequences = Vec::from_iter(
+                self.fleet
+                    .nodes
+                    .values()
+                    .map(|node| node.store.snapshot().sequence()),
+            );
             let has_moved = self.fleet.flight().unwrap();
             for (node, sequence) in sequences.into_iter().enumerate() {
                 if self.fleet.store(node).snapshot().sequence() != sequence {
@@ -430,12 +550,29 @@ impl Simulation {
     fn heal(&mut self) {
         self.trace(|| "healing".into());
         self.fleet.links.retain(|_, link| !link.is_silent);
-        self.fleet.links.values().flat_map(|link| &link.ends).for_each(|end| end.session.follow(true));
+        self.fleet
+            .links
+            .values()
+            .flat_map(|link| &link.ends)
+            .for_each(|end| end.session.follow(true));
         (0..NODES.len()).for_each(|node| self.fleet.inform(node));
-        let mut pairs = Vec::from_iter((1..NODES.len()).map(|node| (node, 0)).chain(self.strictness.pairs()));
-        pairs.extend((2..NODES.len()).map(|node| (node, RELAY)).filter(|_| self.troubles.lost_forwarding));
+        let mut pairs = Vec::from_iter(
+            (1..NODES.len())
+                .map(|node| (node, 0))
+                .chain(self.strictness.pairs()),
+        );
+        pairs.extend(
+            (2..NODES.len())
+                .map(|node| (node, RELAY))
+                .filter(|_| self.troubles.lost_forwarding),
+        );
         for (node, peer) in pairs {
-            if !self.fleet.links.values().any(|link| link.has(node) && link.has(peer)) {
+            if !self
+                .fleet
+                .links
+                .values()
+                .any(|link| link.has(node) && link.has(peer))
+            {
                 self.fleet.connect(node, peer);
             }
         }
@@ -451,7 +588,10 @@ impl Simulation {
 
     fn release_all(&mut self) {
         let ids = Vec::from_iter(self.fleet.roll.keys());
-        let awaited = Vec::from_iter(ids.iter().flat_map(|id| self.fleet.nodes[&0].replica.awaited(id)));
+        let awaited = Vec::from_iter(
+            ids.iter()
+                .flat_map(|id| self.fleet.nodes[&0].replica.awaited(id)),
+        );
         if !awaited.is_empty() {
             self.trace(|| format!("releasing {awaited:?}"));
             self.has_released = true;
@@ -460,30 +600,63 @@ impl Simulation {
     }
 
     fn assert_converged(&mut self) {
-        for end in
-            self.fleet.links.values().flat_map(|link| [(&link.ends[0], &link.ends[1]), (&link.ends[1], &link.ends[0])])
-        {
-            let awaited = self.fleet.nodes[&end.0.node].replica.awaited(&self.fleet.id(end.1.node));
+        for end in self.fleet.links.values().flat_map(|link| {
+            [
+                (&link.ends[0], &link.ends[1]),
+                (&link.ends[1], &link.ends[0]),
+            ]
+        }) {
+            let awaited = self.fleet.nodes[&end.0.node]
+                .replica
+                .awaited(&self.fleet.id(end.1.node));
             self.trace(|| {
-                format!("{} of {}: {:?}, awaiting {awaited:?}", end.0.node, end.1.node, end.0.session.status())
+                format!(
+                    "{} of {}: {:?}, awaiting {awaited:?}",
+                    end.0.node,
+                    end.1.node,
+                    end.0.session.status()
+                )
             });
         }
         let depot = self.fleet.store(0).snapshot();
         for node in 0..NODES.len() {
-            let (store, scopes) = (self.fleet.store(node), &self.fleet.roll[&self.fleet.id(node)].read);
-            assert_eq!(store.snapshot().holdings(), scopes, "node {node} has the wrong scopes");
-            let names = String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
+            let (store, scopes) = (
+                self.fleet.store(node),
+                &self.fleet.roll[&self.fleet.id(node)].read,
+            );
+            assert_eq!(
+                store.snapshot().holdings(),
+                scopes,
+                "node {node} has the wrong scopes"
+            );
+            let names =
+                String::from_iter(SCOPES.chars().filter(|name| scopes.contains(scope(*name))));
             let differences = || differences(&depot, &store.snapshot());
-            assert!(self.fleet.agree(0, node, &names), "node {node} differs: {}", differences());
-            assert_eq!(query(&store.snapshot(), store.snapshot().holdings()), query(&depot, scopes), "on node {node}");
-            store.check(&store.snapshot(), |found| panic!("node {node} disagrees with itself: {found:?}")).unwrap();
+            assert!(
+                self.fleet.agree(0, node, &names),
+                "node {node} differs: {}",
+                differences()
+            );
+            assert_eq!(
+                query(&store.snapshot(), store.snapshot().holdings()),
+                query(&depot, scopes),
+                "on node {node}"
+            );
+            store
+                .check(&store.snapshot(), |found| {
+                    panic!("node {node} disagrees with itself: {found:?}")
+                })
+                .unwrap();
         }
         if !self.troubles.losses {
             self.ledger.assert_complete(&depot);
             self.ledger.assert_lost_updates_are_listed(&depot);
         }
         for (number, link) in &self.fleet.links {
-            assert!(link.ends.iter().all(|end| end.session.status().in_sync), "link {number} is not in sync");
+            assert!(
+                link.ends.iter().all(|end| end.session.status().in_sync),
+                "link {number} is not in sync"
+            );
         }
         assert!(self.questions.is_empty(), "a question is never answered");
     }
@@ -491,13 +664,17 @@ impl Simulation {
 
 /// Each of these once failed.
 const OLD_FAILURES: [u64; 23] = [
-    205, 345, 478, 529, 617, 644, 690, 727, 850, 944, 981, 1326, 1755, 1901, 2818, 6596, 7741, 8150, 13409, 15508,
-    17125, 17648, 32561,
+    205, 345, 478, 529, 617, 644, 690, 727, 850, 944, 981, 1326, 1755, 1901, 2818, 6596, 7741,
+    8150, 13409, 15508, 17125, 17648, 32561,
 ];
 
 fn seeds() -> Vec<u64> {
-    let Ok(range) = std::env::var("SIDING_SEEDS") else { return (0..48).chain(OLD_FAILURES).collect() };
-    let (first, end) = range.split_once("..").expect("SIDING_SEEDS is a range, such as 100..200");
+    let Ok(range) = std::env::var("SIDING_SEEDS") else {
+        return (0..48).chain(OLD_FAILURES).collect();
+    };
+    let (first, end) = range
+        .split_once("..")
+        .expect("SIDING_SEEDS is a range, such as 100..200");
     (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
@@ -522,13 +699,21 @@ fn a_seed_replays_its_run() {
         let mut simulation = Simulation::mixed(seed, false);
         simulation.run();
         let bytes = Vec::from_iter(simulation.fleet.links.values().map(Link::bytes));
-        (simulation.fleet.heads(0), bytes, simulation.random.random::<u64>())
+        (
+            simulation.fleet.heads(0),
+            bytes,
+            simulation.random.random::<u64>(),
+        )
     };
     (0..3).for_each(|seed| assert_eq!(outcome(seed), outcome(seed), "seed {seed}"));
 }
 
 fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
-    let (count, seeds, failed) = (seeds().len(), Mutex::new(seeds().into_iter()), Mutex::new(Vec::new()));
+    let (count, seeds, failed) = (
+        seeds().len(),
+        Mutex::new(seeds().into_iter()),
+        Mutex::new(Vec::new()),
+    );
     let totals = Mutex::new((0, 0, Outcomes::default()));
     let run = |seed| {
         let mut simulation = simulation(seed, count == 1);
@@ -537,7 +722,9 @@ fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
         (*runs, *commits) = (*runs + 1, *commits + simulation.ledger.committed());
         *outcomes += simulation.strictness.outcomes;
         if *runs % 1000 == 0 || *runs == count {
-            println!("{runs} of {count} seeds have passed, with {commits} commits. Strict: {outcomes:?}");
+            println!(
+                "{runs} of {count} seeds have passed, with {commits} commits. Strict: {outcomes:?}"
+            );
         }
     };
     let work = || {
@@ -548,7 +735,9 @@ fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
             }
         }
     };
-    let threads = std::thread::available_parallelism().map_or(2, usize::from).min(16);
+    let threads = std::thread::available_parallelism()
+        .map_or(2, usize::from)
+        .min(16);
     std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
     assert_eq!(failed.into_inner(), [], "these seeds fail");
 }

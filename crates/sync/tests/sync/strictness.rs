@@ -78,16 +78,24 @@ impl Strictness {
         let writer = |(node, peers): (usize, &[usize])| {
             let count = random.random_range(1..=peers.len());
             let peers = Vec::from_iter(peers.choose_multiple(random, count).copied());
-            let quorum = random.random_bool(0.6).then(|| random.random_range(1..=count));
+            let quorum = random
+                .random_bool(0.6)
+                .then(|| random.random_range(1..=count));
             (
                 node,
                 Writer {
                     peers,
-                    strict: Strict { quorum, timeout: Duration::from_secs(*[5, 20, 60].choose(random).unwrap()) },
+                    strict: Strict {
+                        quorum,
+                        timeout: Duration::from_secs(*[5, 20, 60].choose(random).unwrap()),
+                    },
                 },
             )
         };
-        Self { writers: WRITERS.map(writer).into(), ..Self::default() }
+        Self {
+            writers: WRITERS.map(writer).into(),
+            ..Self::default()
+        }
     }
 
     pub fn describe(&self) -> String {
@@ -100,21 +108,53 @@ impl Strictness {
 
     /// Each writer with each of its peers.
     pub fn pairs(&self) -> Vec<(usize, usize)> {
-        self.writers.iter().flat_map(|(node, writer)| writer.peers.iter().map(|peer| (*node, *peer))).collect()
+        self.writers
+            .iter()
+            .flat_map(|(node, writer)| writer.peers.iter().map(|peer| (*node, *peer)))
+            .collect()
     }
 
     /// Tells whether it must succeed if nothing goes wrong from now on.
-    pub fn begin(&mut self, fleet: &Fleet, node: usize, proposal: Proposal, transaction: Transaction) -> bool {
+    pub fn begin(
+        &mut self,
+        fleet: &Fleet,
+        node: usize,
+        proposal: Proposal,
+        transaction: Transaction,
+    ) -> bool {
         let (writer, version) = (&self.writers[&node], proposal.version);
-        let fits =
-            |peer: &&usize| proposal.scopes().iter().all(|scope| fleet.roll[&fleet.id(**peer)].read.contains(*scope));
+        let fits = |peer: &&usize| {
+            proposal
+                .scopes()
+                .iter()
+                .all(|scope| fleet.roll[&fleet.id(**peer)].read.contains(*scope))
+        };
         let should_succeed = writer.peers.iter().filter(fits).count() >= writer.quorum();
-        let commit =
-            Commit::begin(&fleet.nodes[&node].clerk, writer.strict, &proposal, Box::new(|| {}), fleet.now).unwrap();
+        let commit = Commit::begin(
+            &fleet.nodes[&node].clerk,
+            writer.strict,
+            &proposal,
+            Box::new(|| {}),
+            fleet.now,
+        )
+        .unwrap();
         let answer_by = fleet.now + writer.strict.timeout;
-        self.clients.push(Client { node, version, commit, undecided: Some((proposal, transaction)), answer_by });
-        self.promises
-            .insert(version, Promise { node, seen: fleet.heads(node), is_committed: false, excused: BTreeSet::new() });
+        self.clients.push(Client {
+            node,
+            version,
+            commit,
+            undecided: Some((proposal, transaction)),
+            answer_by,
+        });
+        self.promises.insert(
+            version,
+            Promise {
+                node,
+                seen: fleet.heads(node),
+                is_committed: false,
+                excused: BTreeSet::new(),
+            },
+        );
         should_succeed
     }
 
@@ -127,25 +167,35 @@ impl Strictness {
         let client = &mut self.clients[index];
         let (node, version, writer) = (client.node, client.version, &self.writers[&client.node]);
         let peers = Vec::from_iter(writer.peers.iter().map(|peer| required(fleet, node, *peer)));
-        match (client.commit.poll(&peers, fleet.now).unwrap(), client.undecided.take()) {
+        match (
+            client.commit.poll(&peers, fleet.now).unwrap(),
+            client.undecided.take(),
+        ) {
             (Count::Waiting(deadline), undecided) => {
-                assert!(fleet.now < deadline && deadline <= client.answer_by, "a client is kept waiting");
+                assert!(
+                    fleet.now < deadline && deadline <= client.answer_by,
+                    "a client is kept waiting"
+                );
                 client.undecided = undecided;
                 return node;
             }
-            (Count::Enough, Some((proposal, transaction))) => match fleet.store(node).decide(proposal) {
-                Ok(receipt) => {
-                    ledger.record(version, transaction);
-                    self.promises.get_mut(&version).unwrap().is_committed = true;
-                    client.commit.committed(&receipt, fleet.now);
-                    client.answer_by = client.answer_by.max(fleet.now + writer.strict.timeout / 2);
-                    return node;
+            (Count::Enough, Some((proposal, transaction))) => {
+                match fleet.store(node).decide(proposal) {
+                    Ok(receipt) => {
+                        ledger.record(version, transaction);
+                        self.promises.get_mut(&version).unwrap().is_committed = true;
+                        client.commit.committed(&receipt, fleet.now);
+                        client.answer_by =
+                            client.answer_by.max(fleet.now + writer.strict.timeout / 2);
+                        return node;
+                    }
+                    Err(error) => assert!(self.rescoped.contains(&node), "{error}"),
                 }
-                Err(error) => assert!(self.rescoped.contains(&node), "{error}"),
-            },
+            }
             (Count::Enough, None) => {
                 let shows = |peer: &&usize| {
-                    self.is_excused(version, **peer) || ledger.shows(version, &fleet.store(**peer).snapshot())
+                    self.is_excused(version, **peer)
+                        || ledger.shows(version, &fleet.store(**peer).snapshot())
                 };
                 assert!(
                     writer.peers.iter().filter(shows).count() >= writer.quorum(),
@@ -162,55 +212,94 @@ impl Strictness {
 
     /// Enough peers have each committed transaction, as a copy or for good, until they all show it.
     pub fn check(&mut self, fleet: &Fleet, ledger: &Ledger) {
-        let is_due = |promise: &Promise| promise.is_committed && !promise.excused.contains(&promise.node);
-        for version in
-            Vec::from_iter(self.promises.iter().filter(|(_, promise)| is_due(promise)).map(|(version, _)| *version))
-        {
+        let is_due =
+            |promise: &Promise| promise.is_committed && !promise.excused.contains(&promise.node);
+        for version in Vec::from_iter(
+            self.promises
+                .iter()
+                .filter(|(_, promise)| is_due(promise))
+                .map(|(version, _)| *version),
+        ) {
             let writer = &self.writers[&self.promises[&version].node];
             let mut keepers = 0;
             for &peer in &writer.peers {
                 if self.is_excused(version, peer) {
                     keepers += 1;
                 } else if ledger.shows(version, &fleet.store(peer).snapshot()) {
-                    self.promises.get_mut(&version).unwrap().excused.insert(peer);
+                    self.promises
+                        .get_mut(&version)
+                        .unwrap()
+                        .excused
+                        .insert(peer);
                     keepers += 1;
                 } else {
-                    keepers +=
-                        usize::from(fleet.nodes[&peer].clerk.copies().unwrap().iter().any(|copy| copy.id == version));
+                    keepers += usize::from(
+                        fleet.nodes[&peer]
+                            .clerk
+                            .copies()
+                            .unwrap()
+                            .iter()
+                            .any(|copy| copy.id == version),
+                    );
                 }
             }
             let missing = || {
                 Vec::from_iter(
-                    writer.peers.iter().map(|peer| ledger.find_missing(version, &fleet.store(*peer).snapshot())),
+                    writer
+                        .peers
+                        .iter()
+                        .map(|peer| ledger.find_missing(version, &fleet.store(*peer).snapshot())),
                 )
             };
-            assert!(keepers >= writer.quorum(), "{version:?} would be lost with its writer: {:?}", missing());
+            assert!(
+                keepers >= writer.quorum(),
+                "{version:?} would be lost with its writer: {:?}",
+                missing()
+            );
         }
     }
 
     /// An administrator commits the copy of a transaction that was committed, as if its writer were lost.
     pub fn settle(&mut self, fleet: &Fleet, node: usize, ledger: &Ledger, random: &mut StdRng) {
-        let (clerk, holdings) = (&fleet.nodes[&node].clerk, fleet.store(node).snapshot().holdings().clone());
-        let copies = clerk.copies().unwrap().into_iter().filter(|copy| self.promises[&copy.id].is_committed);
-        let Some(copy) = copies.choose(random).filter(|_| !self.rescoped.contains(&node)) else { return };
+        let (clerk, holdings) = (
+            &fleet.nodes[&node].clerk,
+            fleet.store(node).snapshot().holdings().clone(),
+        );
+        let copies = clerk
+            .copies()
+            .unwrap()
+            .into_iter()
+            .filter(|copy| self.promises[&copy.id].is_committed);
+        let Some(copy) = copies
+            .choose(random)
+            .filter(|_| !self.rescoped.contains(&node))
+        else {
+            return;
+        };
         let heads = fleet.heads(node);
         if let Err(reason) = clerk.commit_copy(&copy, &Holdings::Everything).unwrap() {
             return assert!(
-                reason.contains("came before") || (reason.contains("deleted since") && ledger.is_collecting),
+                reason.contains("came before")
+                    || (reason.contains("deleted since") && ledger.is_collecting),
                 "a copy is listed, and cannot be committed: {reason}"
             );
         }
         clerk.discard_copy(&copy).unwrap();
-        let Promise { node: writer, seen, .. } = &self.promises[&copy.id];
-        let mut seen = seen
-            .iter()
-            .filter(|((scope, _), _)| holdings.contains(*scope) && !self.given_up.contains(&(*writer, *scope)));
+        let Promise {
+            node: writer, seen, ..
+        } = &self.promises[&copy.id];
+        let mut seen = seen.iter().filter(|((scope, _), _)| {
+            holdings.contains(*scope) && !self.given_up.contains(&(*writer, *scope))
+        });
         let lacking = seen.find(|(lane, position)| heads.get(lane) < Some(position));
         assert!(
             lacking.is_none() || self.is_excused(copy.id, node),
             "a copy is shown without {lacking:?}, which it saw"
         );
-        assert!(ledger.shows(copy.id, &fleet.store(node).snapshot()), "a settled copy is not shown");
+        assert!(
+            ledger.shows(copy.id, &fleet.store(node).snapshot()),
+            "a settled copy is not shown"
+        );
         self.outcomes.settled += 1;
     }
 
@@ -221,19 +310,28 @@ impl Strictness {
     }
 
     pub fn lose_disk(&mut self, node: usize) {
-        self.promises.values_mut().for_each(|promise| _ = promise.excused.insert(node));
+        self.promises
+            .values_mut()
+            .for_each(|promise| _ = promise.excused.insert(node));
     }
 
     pub fn rescope(&mut self, node: usize, old: &Holdings, new: &Holdings) {
         self.rescoped.insert(node);
-        let lost = SCOPES.chars().map(scope).filter(|scope| old.contains(*scope) && !new.contains(*scope));
+        let lost = SCOPES
+            .chars()
+            .map(scope)
+            .filter(|scope| old.contains(*scope) && !new.contains(*scope));
         self.given_up.extend(lost.map(|scope| (node, scope)));
     }
 
     pub fn assert_nothing_is_in_doubt(&self, fleet: &Fleet) {
         assert_eq!(self.waiting(), 0, "a client is never answered");
         for (index, node) in &fleet.nodes {
-            assert_eq!(node.clerk.copies().unwrap().len(), 0, "node {index} keeps a copy for ever");
+            assert_eq!(
+                node.clerk.copies().unwrap().len(),
+                0,
+                "node {index} keeps a copy for ever"
+            );
         }
     }
 
@@ -249,22 +347,41 @@ impl Writer {
 }
 
 fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
-    let newest = fleet.links.values().rfind(|link| link.has(node) && link.has(peer));
+    let newest = fleet
+        .links
+        .values()
+        .rfind(|link| link.has(node) && link.has(peer));
     let end = newest.and_then(|link| link.ends.iter().find(|end| end.node == node));
-    let (channel, peer_shows) =
-        (end.map(|end| end.channel.clone()), end.and_then(|end| end.session.status().peer_shows));
-    Required { node: Some(fleet.id(peer)), channel, peer_shows }
+    let (channel, peer_shows) = (
+        end.map(|end| end.channel.clone()),
+        end.and_then(|end| end.session.status().peer_shows),
+    );
+    Required {
+        node: Some(fleet.id(peer)),
+        channel,
+        peer_shows,
+    }
 }
 
 /// Chance seldom brings this about.
 #[test]
 fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
-    let (mut fleet, mut random) = (Fleet::new(Tuning::REAL, &["a", "all"]), StdRng::seed_from_u64(0));
+    let (mut fleet, mut random) = (
+        Fleet::new(Tuning::REAL, &["a", "all"]),
+        StdRng::seed_from_u64(0),
+    );
     let old = fleet.connect(0, 1);
     fleet.settle();
-    let (proposal, _) = Ledger::default().propose(fleet.store(0), &Holdings::Everything, false, &mut random);
-    let mut commit =
-        Commit::begin(&fleet.nodes[&0].clerk, Strict::default(), &proposal, Box::new(|| {}), fleet.now).unwrap();
+    let (proposal, _) =
+        Ledger::default().propose(fleet.store(0), &Holdings::Everything, false, &mut random);
+    let mut commit = Commit::begin(
+        &fleet.nodes[&0].clerk,
+        Strict::default(),
+        &proposal,
+        Box::new(|| {}),
+        fleet.now,
+    )
+    .unwrap();
     commit.poll(&[required(&fleet, 0, 1)], fleet.now).unwrap();
     fleet.link(old).is_silent = true;
     fleet.connect(0, 1);

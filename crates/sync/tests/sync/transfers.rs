@@ -23,7 +23,10 @@ fn fetch_half(fleet: &mut Fleet, depot: usize) -> (usize, u64) {
     let link = fleet.connect(0, depot);
     fleet.flights_until(|fleet| fleet.status(link, 0).rows_received >= ROWS / 2);
     assert_eq!(fleet.rows(0), 0);
-    let (progress, received) = (fleet.status(link, 0).receiving.unwrap(), fleet.status(link, 0).rows_received);
+    let (progress, received) = (
+        fleet.status(link, 0).receiving.unwrap(),
+        fleet.status(link, 0).rows_received,
+    );
     assert_eq!((progress.done, progress.total), (received, ROWS));
     (link, received)
 }
@@ -91,7 +94,10 @@ fn two_depots_do_not_both_send_everything() {
     let links = [1, 2].map(|depot| fleet.connect(0, depot));
     fleet.settle();
     assert_eq!(fleet.rows(0), ROWS + 1);
-    let sent: u64 = links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum();
+    let sent: u64 = links
+        .iter()
+        .map(|link| fleet.status(*link, 1).rows_sent)
+        .sum();
     assert_eq!(sent, ROWS + 1);
     assert!(links.iter().all(|link| fleet.status(*link, 0).in_sync));
 }
@@ -106,13 +112,21 @@ fn peers_whose_backlogs_overlap_in_part_send_each_row_once() {
     let links = [1, 2, 3, 4].map(|peer| fleet.connect(0, peer));
     fleet.flights_until(|fleet| {
         assert!(
-            links.iter().all(|link| !fleet.status(*link, 0).holding_back),
+            links
+                .iter()
+                .all(|link| !fleet.status(*link, 0).holding_back),
             "waiting for a transfer is no hold-back"
         );
         fleet.rows(0) == 900
     });
     fleet.settle();
-    assert_eq!(links.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>(), 900);
+    assert_eq!(
+        links
+            .iter()
+            .map(|link| fleet.status(*link, 1).rows_sent)
+            .sum::<u64>(),
+        900
+    );
     assert!(links.iter().all(|link| fleet.status(*link, 0).in_sync));
 }
 
@@ -126,7 +140,12 @@ fn one_peer_of_many_takes_over_from_one_whose_connection_ends_or_stalls() {
         fleet.link(first).is_silent = true;
         let others = [2, 3, 4].map(|depot| fleet.connect(0, depot));
         fleet.settle();
-        let sent = |fleet: &Fleet| others.iter().map(|link| fleet.status(*link, 1).rows_sent).sum::<u64>();
+        let sent = |fleet: &Fleet| {
+            others
+                .iter()
+                .map(|link| fleet.status(*link, 1).rows_sent)
+                .sum::<u64>()
+        };
         assert_eq!(sent(&fleet), 0);
         match has_ended {
             true => _ = fleet.links.remove(&first),
@@ -145,7 +164,9 @@ fn the_second_depot_takes_over_at_once_from_one_that_is_silent_unless_it_is_sile
     fleet.link(first).is_silent = true;
     let (second, now) = (fleet.connect(0, 2), fleet.now);
     fleet.settle();
-    [second, first].into_iter().for_each(|link| fleet.link(link).ends[0].session.set_silent(true, now));
+    [second, first]
+        .into_iter()
+        .for_each(|link| fleet.link(link).ends[0].session.set_silent(true, now));
     fleet.settle();
     assert_eq!(fleet.status(second, 1).rows_sent, 0);
     fleet.link(second).ends[0].session.set_silent(false, now);
@@ -159,7 +180,12 @@ fn a_transfer_that_was_trimmed_goes_on_after_a_crash() {
     let mut fleet = owed_tablet(Tuning::SMALL);
     fleet.insert(2, "a", ROWS as usize);
     let links = [1, 2].map(|depot| fleet.connect(0, depot));
-    let received = |fleet: &Fleet| links.iter().map(|link| fleet.status(*link, 0).rows_received).sum::<u64>();
+    let received = |fleet: &Fleet| {
+        links
+            .iter()
+            .map(|link| fleet.status(*link, 0).rows_received)
+            .sum::<u64>()
+    };
     fleet.flights_until(|fleet| received(fleet) >= ROWS);
     let received = received(&fleet);
     fleet.restart(0);
@@ -183,7 +209,13 @@ fn the_second_depot_takes_over_from_one_that_has_died() {
 
 #[test]
 fn the_second_depot_takes_over_from_one_that_crawls() {
-    let mut fleet = Fleet::new(Tuning { chunk_positions: 8, ..Tuning::REAL }, &["a", "all", "all"]);
+    let mut fleet = Fleet::new(
+        Tuning {
+            chunk_positions: 8,
+            ..Tuning::REAL
+        },
+        &["a", "all", "all"],
+    );
     fleet.insert(1, "a", ROWS as usize);
     fleet.sync(2, 1);
     let [slow, _] = [1, 2].map(|depot| fleet.connect(0, depot));
@@ -197,7 +229,11 @@ fn the_second_depot_takes_over_from_one_that_crawls() {
         }
     }
     // Alone, the slow one would take 165 s and the quick one 8 s.
-    assert!(fleet.now - started < Duration::from_secs(25), "{:?}", fleet.now - started);
+    assert!(
+        fleet.now - started < Duration::from_secs(25),
+        "{:?}",
+        fleet.now - started
+    );
     assert!(fleet.status(slow, 1).rows_sent < SLACK);
 }
 
@@ -235,7 +271,10 @@ fn rows_of_megabytes_go_in_frames_of_their_own() {
     fleet.update(0, &keys, &vec![1; 3 << 20]);
     fleet.sync(0, 1);
     assert!(fleet.agree(0, 1, "a"));
-    fleet.store(1).lose_rows(keys.into_iter().collect()).unwrap();
+    fleet
+        .store(1)
+        .lose_rows(keys.into_iter().collect())
+        .unwrap();
     fleet.sync(0, 1);
     assert!(fleet.agree(0, 1, "a"));
 }
@@ -267,16 +306,28 @@ fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
     fleet.nodes[&0].replica.set_alone(true);
     let (link, now) = (fleet.connect(0, 1), fleet.now);
     fleet.link(link).ends[0].session.follow(false);
-    for (from, step) in [(0, Step::SendControl), (0, Step::DeliverControl), (1, Step::SendControl)] {
+    for (from, step) in [
+        (0, Step::SendControl),
+        (0, Step::DeliverControl),
+        (1, Step::SendControl),
+    ] {
         assert!(fleet.link(link).step(from, step, now).unwrap());
     }
-    for step in [Step::DeliverControl, Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+    for step in [
+        Step::DeliverControl,
+        Step::TakeJob,
+        Step::RunJob,
+        Step::DeliverBulk,
+    ] {
         assert!(fleet.link(link).step(1, step, now).unwrap());
     }
     fleet.link(link).is_silent = true;
     fleet.sync(0, 2);
     fleet.link(link).is_silent = false;
-    fleet.link(link).exhaust(&[Step::SendControl, Step::DeliverControl], now).unwrap();
+    fleet
+        .link(link)
+        .exhaust(&[Step::SendControl, Step::DeliverControl], now)
+        .unwrap();
     fleet.settle();
     assert!(fleet.rows(0) == 60 && fleet.status(link, 1).rows_sent < 60);
 
@@ -289,7 +340,14 @@ fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
 #[test]
 fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
     let scopes = ["all", "a", "a", "a", "b", "b", "c"];
-    let mut fleet = Fleet::new(Tuning { chunk_positions: 16, small_rows: 16, ..Tuning::REAL }, &scopes);
+    let mut fleet = Fleet::new(
+        Tuning {
+            chunk_positions: 16,
+            small_rows: 16,
+            ..Tuning::REAL
+        },
+        &scopes,
+    );
     for (tablet, scope) in scopes.into_iter().enumerate().skip(1) {
         fleet.insert(tablet, scope, 300);
         let (link, now) = (fleet.connect(tablet, 0), fleet.now);
@@ -297,6 +355,9 @@ fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
     }
     for expected in [[300, 300, 0], [600, 300, 300], [900, 600, 300]] {
         fleet.publish();
-        assert_eq!(["a", "b", "c"].map(|name| query(&fleet.store(0).snapshot(), &holdings(name)).len()), expected);
+        assert_eq!(
+            ["a", "b", "c"].map(|name| query(&fleet.store(0).snapshot(), &holdings(name)).len()),
+            expected
+        );
     }
 }

@@ -31,7 +31,11 @@ impl Undertaker {
     /// is false where rows are lost.
     pub fn new(seed: u64, may_lie: bool) -> Self {
         let mut random = StdRng::seed_from_u64(!seed);
-        Self { is_hasty: random.random_bool(0.7) && may_lie, random, memories: BTreeMap::new() }
+        Self {
+            is_hasty: random.random_bool(0.7) && may_lie,
+            random,
+            memories: BTreeMap::new(),
+        }
     }
 
     /// `is_orderly` says that no node goes back in time or changes its scopes, so that roll calls are exact.
@@ -54,36 +58,77 @@ impl Undertaker {
 
     /// A row that a node has shown as deleted never shows there again, and no other row vanishes.
     pub fn check(&mut self, node: usize, snapshot: &Snapshot, ledger: &Ledger) {
-        let fresh = || Memory { holdings: snapshot.holdings().clone(), alive: BTreeSet::new(), dead: BTreeSet::new() };
+        let fresh = || Memory {
+            holdings: snapshot.holdings().clone(),
+            alive: BTreeSet::new(),
+            dead: BTreeSet::new(),
+        };
         let memory = self.memories.entry(node).or_insert_with(fresh);
         if memory.holdings != *snapshot.holdings() {
             *memory = fresh();
         }
         let alive = BTreeSet::from_iter(visible_rows(snapshot).into_keys());
-        for key in memory.alive.difference(&alive).filter(|key| !snapshot.document(**key).unwrap().has_root()) {
-            assert!(ledger.was_deleted(key) || ledger.damaged.contains(key), "{key:?} has vanished from node {node}");
+        for key in memory
+            .alive
+            .difference(&alive)
+            .filter(|key| !snapshot.document(**key).unwrap().has_root())
+        {
+            assert!(
+                ledger.was_deleted(key) || ledger.damaged.contains(key),
+                "{key:?} has vanished from node {node}"
+            );
             memory.dead.insert(*key);
         }
         let graves = snapshot.graves(TABLE).documents().map(Result::unwrap);
-        memory.dead.extend(graves.filter(|(_, row)| row.cell(ColumnId::DELETED).is_some()).map(|(key, _)| key));
-        let risen = memory.dead.intersection(&alive).find(|key| !ledger.damaged.contains(key));
+        memory.dead.extend(
+            graves
+                .filter(|(_, row)| row.cell(ColumnId::DELETED).is_some())
+                .map(|(key, _)| key),
+        );
+        let risen = memory
+            .dead
+            .intersection(&alive)
+            .find(|key| !ledger.damaged.contains(key));
         assert_eq!(risen, None, "a deleted row is back on node {node}");
         memory.alive = alive;
     }
 }
 
 pub fn assert_covers_horizons(other: &Snapshot, collector: &Snapshot) {
-    for scope in collector.scopes().unwrap().into_iter().filter(|scope| other.holdings().contains(*scope)) {
-        for (writer, head) in collector.heads(scope, WriterId::MIN..=WriterId::MAX).map(Result::unwrap) {
-            let covered = other.head(scope, writer).unwrap().map_or(0, |head| head.position);
-            assert!(covered >= head.horizon.position, "a tombstone was collected before every node had it");
+    for scope in collector
+        .scopes()
+        .unwrap()
+        .into_iter()
+        .filter(|scope| other.holdings().contains(*scope))
+    {
+        for (writer, head) in collector
+            .heads(scope, WriterId::MIN..=WriterId::MAX)
+            .map(Result::unwrap)
+        {
+            let covered = other
+                .head(scope, writer)
+                .unwrap()
+                .map_or(0, |head| head.position);
+            assert!(
+                covered >= head.horizon.position,
+                "a tombstone was collected before every node had it"
+            );
         }
     }
 }
 
 pub fn tombstones(fleet: &Fleet) -> u64 {
     let count = |snapshot: Snapshot| {
-        snapshot.scopes().unwrap().into_iter().map(|scope| snapshot.tombstone_count(scope).unwrap()).sum::<u64>()
+        snapshot
+            .scopes()
+            .unwrap()
+            .into_iter()
+            .map(|scope| snapshot.tombstone_count(scope).unwrap())
+            .sum::<u64>()
     };
-    fleet.nodes.values().map(|node| count(node.store.snapshot())).sum()
+    fleet
+        .nodes
+        .values()
+        .map(|node| count(node.store.snapshot()))
+        .sum()
 }

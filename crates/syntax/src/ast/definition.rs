@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, DataStatement, Expr, Name, NamedOption,
-    Persistence, Query, RelationKind, SequenceOptions, SetValue, TypeName,
+    AlterTable, Constraint, CreateIndex, CreateTable, CreateTableAs, DataStatement, Expr, Name,
+    NamedOption, Persistence, Query, RelationKind, SequenceOptions, SetValue, TypeName,
 };
 
 /// A statement that changes the schema, a role or a privilege.

@@ -132,12 +132,19 @@ impl Expr {
 
     /// `left operator right`.
     pub fn binary(left: Expr, operator: &str, right: Expr) -> Self {
-        Self::Operator { operator: Name::bare(operator), left: Some(Box::new(left)), right: Box::new(right) }
+        Self::Operator {
+            operator: Name::bare(operator),
+            left: Some(Box::new(left)),
+            right: Box::new(right),
+        }
     }
 
     /// This expression cast to a type.
     pub fn cast(self, target: TypeName) -> Self {
-        Self::Cast { operand: Box::new(self), target: Box::new(target) }
+        Self::Cast {
+            operand: Box::new(self),
+            target: Box::new(target),
+        }
     }
 }
 
@@ -210,7 +217,10 @@ impl Current {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Subscript {
     Index(Expr),
-    Slice { lower: Option<Expr>, upper: Option<Expr> },
+    Slice {
+        lower: Option<Expr>,
+        upper: Option<Expr>,
+    },
 }
 
 /// A call of a function, an aggregate, a window function or a procedure.

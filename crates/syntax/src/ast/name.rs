@@ -45,12 +45,18 @@ pub struct Name {
 impl Name {
     /// A name to be looked up in the search path.
     pub fn bare(name: impl Into<String>) -> Self {
-        Self { name: name.into(), ..Self::default() }
+        Self {
+            name: name.into(),
+            ..Self::default()
+        }
     }
 
     /// A name in the given schema.
     pub fn qualified(schema: impl Into<String>, name: impl Into<String>) -> Self {
-        Self { schema: Some(schema.into()), ..Self::bare(name) }
+        Self {
+            schema: Some(schema.into()),
+            ..Self::bare(name)
+        }
     }
 }
 
@@ -67,6 +73,10 @@ pub struct TypeName {
 impl TypeName {
     /// The type with this internal name in `pg_catalog`.
     pub fn built_in(name: &str) -> Self {
-        Self { name: Name::qualified("pg_catalog", name), modifiers: Vec::new(), array: false }
+        Self {
+            name: Name::qualified("pg_catalog", name),
+            modifiers: Vec::new(),
+            array: false,
+        }
     }
 }

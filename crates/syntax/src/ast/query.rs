@@ -20,7 +20,15 @@ pub struct Query {
 
 impl From<QueryBody> for Query {
     fn from(body: QueryBody) -> Self {
-        Self { with: None, body, order_by: vec![], limit: None, offset: None, with_ties: false, locking: vec![] }
+        Self {
+            with: None,
+            body,
+            order_by: vec![],
+            limit: None,
+            offset: None,
+            with_ties: false,
+            locking: vec![],
+        }
     }
 }
 
@@ -244,7 +252,10 @@ pub enum JoinKind {
 pub enum JoinCondition {
     Cross,
     On(Expr),
-    Using { columns: Vec<String>, alias: Option<String> },
+    Using {
+        columns: Vec<String>,
+        alias: Option<String>,
+    },
     Natural,
 }
 
@@ -315,7 +326,10 @@ pub enum ConflictTarget {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ConflictAction {
     Nothing,
-    Update { assignments: Vec<Assignment>, filter: Option<Expr> },
+    Update {
+        assignments: Vec<Assignment>,
+        filter: Option<Expr>,
+    },
 }
 
 /// UPDATE.

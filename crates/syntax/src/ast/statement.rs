@@ -178,8 +178,15 @@ pub struct CopyStatement {
 /// Where COPY's rows come from and go.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CopyDirection {
-    IntoTable { table: Name, columns: Vec<String>, filter: Option<Expr> },
-    OutOfTable { table: Name, columns: Vec<String> },
+    IntoTable {
+        table: Name,
+        columns: Vec<String>,
+        filter: Option<Expr>,
+    },
+    OutOfTable {
+        table: Name,
+        columns: Vec<String>,
+    },
     OutOfQuery(DataStatement),
 }
 

@@ -167,7 +167,10 @@ pub enum RelationKind {
 
 /// One action of ALTER TABLE. Renaming and SET SCHEMA are statements of their own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a statement has few actions, and boxes would hinder matching")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a statement has few actions, and boxes would hinder matching"
+)]
 pub enum TableAction {
     AddColumn {
         column: Box<ColumnDefinition>,

@@ -8,9 +8,9 @@ use super::query::{field, into_clause};
 use super::rights::{self, role};
 use super::table::{self, letter, persistence, sequence_options};
 use super::{
-    Depth, cascades, each, expect_node, function, list, member_name, name, name_from_parts, option_elements,
-    option_name, optional_expression, optional_text, refuse_if, relation, required, set_once, simple_value, text,
-    type_name, typed_words, unexpected, word, words,
+    Depth, cascades, each, expect_node, function, list, member_name, name, name_from_parts,
+    option_elements, option_name, optional_expression, optional_text, refuse_if, relation,
+    required, set_once, simple_value, text, type_name, typed_words, unexpected, word, words,
 };
 use crate::ast::*;
 
@@ -19,7 +19,10 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
         Node::CreateStmt(create) => Definition::CreateTable(table::create_table(create)?),
         Node::SelectStmt(select) => {
             let query = *Depth::TOP.query_without_into(select)?;
-            Definition::CreateTableAs(table::create_table_as(required(into_clause(select))?, query)?)
+            Definition::CreateTableAs(table::create_table_as(
+                required(into_clause(select))?,
+                query,
+            )?)
         }
         Node::CreateTableAsStmt(create) => create_table_as(create)?,
         Node::AlterTableStmt(alter) => Definition::AlterTable(table::alter_table(alter)?),
@@ -47,16 +50,22 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             labels: typed_words(create.vals()),
         },
         Node::AlterEnumStmt(alter) => alter_enum(alter)?,
-        Node::CompositeTypeStmt(create) => {
-            Definition::CreateComposite { name: relation(create.typevar())?, fields: each(create.coldeflist(), field)? }
-        }
+        Node::CompositeTypeStmt(create) => Definition::CreateComposite {
+            name: relation(create.typevar())?,
+            fields: each(create.coldeflist(), field)?,
+        },
         Node::CreateDomainStmt(create) => Definition::CreateDomain(create_domain(create)?),
-        Node::AlterDomainStmt(alter) => {
-            Definition::AlterDomain { name: name(alter.type_name())?, action: domain_action(alter)? }
+        Node::AlterDomainStmt(alter) => Definition::AlterDomain {
+            name: name(alter.type_name())?,
+            action: domain_action(alter)?,
+        },
+        Node::CreateFunctionStmt(create) => {
+            Definition::CreateFunction(function::create_function(create)?)
         }
-        Node::CreateFunctionStmt(create) => Definition::CreateFunction(function::create_function(create)?),
         Node::AlterFunctionStmt(alter) => function::alter_function(alter)?,
-        Node::CreateTrigStmt(create) => Definition::CreateTrigger(function::create_trigger(create)?),
+        Node::CreateTrigStmt(create) => {
+            Definition::CreateTrigger(function::create_trigger(create)?)
+        }
         Node::CreateExtensionStmt(create) => create_extension(create)?,
         Node::DropStmt(drop) => Definition::Drop {
             objects: each(drop.objects(), |node| object(drop.remove_type, node))?,
@@ -65,7 +74,8 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             concurrently: drop.concurrent,
         },
         Node::RenameStmt(node) => {
-            let within = relation_kind(node.relation_type).filter(|_| node.rename_type == ObjectType::OBJECT_COLUMN);
+            let within = relation_kind(node.relation_type)
+                .filter(|_| node.rename_type == ObjectType::OBJECT_COLUMN);
             Definition::Rename {
                 object: renamed(node)?,
                 new_name: text(node.newname()),
@@ -74,24 +84,31 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             }
         }
         Node::AlterObjectSchemaStmt(alter) => Definition::SetSchema {
-            object: object(alter.object_type, alter.relation().map_or(alter.object(), Node::RangeVar))?,
+            object: object(
+                alter.object_type,
+                alter.relation().map_or(alter.object(), Node::RangeVar),
+            )?,
             schema: text(alter.newschema()),
             if_exists: alter.missing_ok,
         },
-        Node::AlterOwnerStmt(alter) => {
-            Definition::SetOwner { object: object(alter.object_type, alter.object())?, owner: role(alter.newowner())? }
-        }
+        Node::AlterOwnerStmt(alter) => Definition::SetOwner {
+            object: object(alter.object_type, alter.object())?,
+            owner: role(alter.newowner())?,
+        },
         Node::CommentStmt(comment) => Definition::Comment {
             object: object(comment.objtype, comment.object())?,
             text: optional_text(comment.comment().filter(|text| !text.is_empty())),
         },
         Node::CreateRoleStmt(create) => rights::create_role(create)?,
         Node::AlterRoleStmt(alter) => rights::alter_role(alter)?,
-        Node::DropRoleStmt(drop) => {
-            Definition::DropRole { roles: rights::roles(drop.roles())?, if_exists: drop.missing_ok }
-        }
+        Node::DropRoleStmt(drop) => Definition::DropRole {
+            roles: rights::roles(drop.roles())?,
+            if_exists: drop.missing_ok,
+        },
         Node::GrantStmt(grant) => Definition::Grant(rights::grant(grant)?),
-        Node::AlterDefaultPrivilegesStmt(alter) => Definition::Grant(rights::grant(required(alter.action())?)?),
+        Node::AlterDefaultPrivilegesStmt(alter) => {
+            Definition::Grant(rights::grant(required(alter.action())?)?)
+        }
         Node::AlterDatabaseSetStmt(alter) => set_default(alter.dbname(), None, alter.setstmt())?,
         Node::AlterRoleSetStmt(alter) => {
             refuse_if(alter.role().is_none(), "ALTER ROLE ALL")?;
@@ -121,17 +138,28 @@ fn unsupported_statement(node: Node) -> Error {
     })
 }
 
-fn set_default(database: Option<&str>, role: Option<Role>, set: Option<&nodes::VariableSetStmt>) -> Result<Definition> {
+fn set_default(
+    database: Option<&str>,
+    role: Option<Role>,
+    set: Option<&nodes::VariableSetStmt>,
+) -> Result<Definition> {
     let setting = match super::statement::set_variable(required(set)?)? {
         Statement::Set { name, value, .. } => Some((name, value)),
         Statement::Reset(name) => name.map(|name| (name, SetValue::Default)),
         _ => return Err(Error::unsupported("this form of SET as a default")),
     };
-    Ok(Definition::SetDefault { database: optional_text(database), role, setting })
+    Ok(Definition::SetDefault {
+        database: optional_text(database),
+        role,
+        setting,
+    })
 }
 
 fn create_table_as(node: &nodes::CreateTableAsStmt) -> Result<Definition> {
-    refuse_if(matches!(node.query(), Node::ExecuteStmt(_)), "CREATE TABLE ... AS EXECUTE")?;
+    refuse_if(
+        matches!(node.query(), Node::ExecuteStmt(_)),
+        "CREATE TABLE ... AS EXECUTE",
+    )?;
     let into = required(nodes::CreateTableAsStmt::into(node))?;
     let mut create = table::create_table_as(into, *Depth::TOP.query_node(node.query())?)?;
     create.if_not_exists = node.if_not_exists;
@@ -146,12 +174,17 @@ fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
         _ => None,
     };
     let mut options = table::storage(view.options())?;
-    let option =
-        |word: &str| NamedOption { name: "check_option".to_owned(), value: OptionValue::Text(word.to_owned()) };
+    let option = |word: &str| NamedOption {
+        name: "check_option".to_owned(),
+        value: OptionValue::Text(word.to_owned()),
+    };
     options.extend(check_option.map(option));
     let persistence = persistence(view.view());
     if persistence == Persistence::Unlogged {
-        bail!(SYNTAX_ERROR, "views cannot be unlogged because they do not have storage");
+        bail!(
+            SYNTAX_ERROR,
+            "views cannot be unlogged because they do not have storage"
+        );
     }
     Ok(CreateView {
         name: relation(view.view())?,
@@ -164,17 +197,26 @@ fn create_view(view: &nodes::ViewStmt) -> Result<CreateView> {
 }
 
 fn create_schema(create: &nodes::CreateSchemaStmt) -> Result<Definition> {
-    refuse_if(!create.schema_elts().is_empty(), "creating objects within CREATE SCHEMA")?;
+    refuse_if(
+        !create.schema_elts().is_empty(),
+        "creating objects within CREATE SCHEMA",
+    )?;
     Ok(Definition::CreateSchema {
         name: optional_text(create.schemaname()),
-        owner: create.authrole().map(|owner| role(Some(owner))).transpose()?,
+        owner: create
+            .authrole()
+            .map(|owner| role(Some(owner)))
+            .transpose()?,
         if_not_exists: create.if_not_exists,
     })
 }
 
 fn alter_enum(alter: &nodes::AlterEnumStmt) -> Result<Definition> {
     let action = match alter.old_val() {
-        Some(from) => EnumAction::Rename { from: from.to_owned(), to: text(alter.new_val()) },
+        Some(from) => EnumAction::Rename {
+            from: from.to_owned(),
+            to: text(alter.new_val()),
+        },
         None => EnumAction::Add {
             label: text(alter.new_val()),
             neighbour: optional_text(alter.new_val_neighbor()),
@@ -182,19 +224,47 @@ fn alter_enum(alter: &nodes::AlterEnumStmt) -> Result<Definition> {
             if_not_exists: alter.skip_if_new_val_exists,
         },
     };
-    Ok(Definition::AlterEnum { name: name_from_parts(typed_words(alter.type_name()), -1)?, action })
+    Ok(Definition::AlterEnum {
+        name: name_from_parts(typed_words(alter.type_name()), -1)?,
+        action,
+    })
 }
 
 fn create_domain(create: &nodes::CreateDomainStmt) -> Result<CreateDomain> {
     use ConstrType::*;
     let allowed = [CONSTR_NULL, CONSTR_NOTNULL, CONSTR_DEFAULT, CONSTR_CHECK];
-    if create.constraints().iter().any(|clause| !allowed.contains(&clause.contype)) {
-        bail!(SYNTAX_ERROR, "only NULL, NOT NULL, DEFAULT and CHECK are possible for domains");
+    if create
+        .constraints()
+        .iter()
+        .any(|clause| !allowed.contains(&clause.contype))
+    {
+        bail!(
+            SYNTAX_ERROR,
+            "only NULL, NOT NULL, DEFAULT and CHECK are possible for domains"
+        );
     }
     let name = name_from_parts(typed_words(create.domainname()), -1)?;
-    let ColumnDefinition { type_name, collation, not_null, default, constraints, .. } =
-        table::column(name.name.clone(), create.type_name(), create.coll_clause(), create.constraints())?;
-    Ok(CreateDomain { name, type_name, collation, not_null: not_null == Some(true), default, constraints })
+    let ColumnDefinition {
+        type_name,
+        collation,
+        not_null,
+        default,
+        constraints,
+        ..
+    } = table::column(
+        name.name.clone(),
+        create.type_name(),
+        create.coll_clause(),
+        create.constraints(),
+    )?;
+    Ok(CreateDomain {
+        name,
+        type_name,
+        collation,
+        not_null: not_null == Some(true),
+        default,
+        constraints,
+    })
 }
 
 fn domain_action(alter: &nodes::AlterDomainStmt) -> Result<DomainAction> {
@@ -202,8 +272,14 @@ fn domain_action(alter: &nodes::AlterDomainStmt) -> Result<DomainAction> {
         'T' => DomainAction::SetDefault(optional_expression(alter.def())?),
         'N' => DomainAction::SetNotNull(false),
         'O' => DomainAction::SetNotNull(true),
-        'C' => DomainAction::AddConstraint(Box::new(table::constraint(expect_node!(Constraint, alter.def()), None)?)),
-        'X' => DomainAction::DropConstraint { name: text(alter.name()), if_exists: alter.missing_ok },
+        'C' => DomainAction::AddConstraint(Box::new(table::constraint(
+            expect_node!(Constraint, alter.def()),
+            None,
+        )?)),
+        'X' => DomainAction::DropConstraint {
+            name: text(alter.name()),
+            if_exists: alter.missing_ok,
+        },
         'V' => DomainAction::ValidateConstraint(text(alter.name())),
         _ => return Err(unexpected()),
     })
@@ -219,7 +295,11 @@ fn create_extension(create: &nodes::CreateExtensionStmt) -> Result<Definition> {
             _ => return Err(Error::unsupported("choosing an extension's version")),
         }
     }
-    Ok(Definition::CreateExtension { name: text(create.extname()), if_not_exists: create.if_not_exists, schema })
+    Ok(Definition::CreateExtension {
+        name: text(create.extname()),
+        if_not_exists: create.if_not_exists,
+        schema,
+    })
 }
 
 pub(super) fn relation_kind(kind: ObjectType::Type) -> Option<RelationKind> {
@@ -259,14 +339,17 @@ pub(super) fn object(kind: ObjectType::Type, node: Node) -> Result<Object> {
         OBJECT_DOMCONSTRAINT => {
             let pair = list(node)?;
             let domain = object_name(required(pair.first())?)?;
-            Object::DomainConstraint { domain, name: word(required(pair.get(1))?)? }
+            Object::DomainConstraint {
+                domain,
+                name: word(required(pair.get(1))?)?,
+            }
         }
         OBJECT_SCHEMA => Object::Schema(word(node)?),
         OBJECT_TYPE => Object::Type(object_name(node)?),
         OBJECT_DOMAIN => Object::Domain(object_name(node)?),
-        OBJECT_FUNCTION | OBJECT_PROCEDURE | OBJECT_ROUTINE => {
-            Object::Function(function::signature(kind, expect_node!(ObjectWithArgs, node))?)
-        }
+        OBJECT_FUNCTION | OBJECT_PROCEDURE | OBJECT_ROUTINE => Object::Function(
+            function::signature(kind, expect_node!(ObjectWithArgs, node))?,
+        ),
         OBJECT_EXTENSION => Object::Extension(word(node)?),
         OBJECT_DATABASE => Object::Database(word(node)?),
         OBJECT_ROLE => Object::Role(word(node)?),
@@ -278,13 +361,28 @@ fn renamed(rename: &nodes::RenameStmt) -> Result<Object> {
     use ObjectType::*;
     let name = text(rename.subname());
     Ok(match rename.rename_type {
-        OBJECT_COLUMN => Object::Column { table: relation(rename.relation())?, name },
-        OBJECT_TABCONSTRAINT => Object::Constraint { table: relation(rename.relation())?, name },
-        OBJECT_TRIGGER => Object::Trigger { table: relation(rename.relation())?, name },
-        OBJECT_DOMCONSTRAINT => Object::DomainConstraint { domain: object_name(rename.object())?, name },
+        OBJECT_COLUMN => Object::Column {
+            table: relation(rename.relation())?,
+            name,
+        },
+        OBJECT_TABCONSTRAINT => Object::Constraint {
+            table: relation(rename.relation())?,
+            name,
+        },
+        OBJECT_TRIGGER => Object::Trigger {
+            table: relation(rename.relation())?,
+            name,
+        },
+        OBJECT_DOMCONSTRAINT => Object::DomainConstraint {
+            domain: object_name(rename.object())?,
+            name,
+        },
         OBJECT_SCHEMA => Object::Schema(name),
         OBJECT_DATABASE => Object::Database(name),
         OBJECT_ROLE => Object::Role(name),
-        kind => object(kind, rename.relation().map_or(rename.object(), Node::RangeVar))?,
+        kind => object(
+            kind,
+            rename.relation().map_or(rename.object(), Node::RangeVar),
+        )?,
     })
 }

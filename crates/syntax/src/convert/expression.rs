@@ -1,13 +1,15 @@
 //! Converts expressions.
 
 use pg_raw_parse::list::NodeList;
-use pg_raw_parse::raw::{BoolExprType, BoolTestType, CoercionForm, MinMaxOp, NullTestType, SubLinkType};
+use pg_raw_parse::raw::{
+    BoolExprType, BoolTestType, CoercionForm, MinMaxOp, NullTestType, SubLinkType,
+};
 use pg_raw_parse::{ConstValue, Node, nodes, raw};
 use siding_values::{Error, Result, bail, error};
 
 use super::{
-    Depth, each, expect_node, is_present, list, located, name, name_from_parts, optional_text, position, required,
-    text, type_name, unexpected, word, words,
+    Depth, each, expect_node, is_present, list, located, name, name_from_parts, optional_text,
+    position, required, text, type_name, unexpected, word, words,
 };
 use crate::ast::*;
 
@@ -30,10 +32,16 @@ impl Depth {
     pub(super) fn expression(self, node: Node) -> Result<Expr> {
         let inner = self.deeper()?;
         Ok(match node {
-            Node::A_Const(constant) => Expr::Literal(literal(constant)?, position(constant.location)),
+            Node::A_Const(constant) => {
+                Expr::Literal(literal(constant)?, position(constant.location))
+            }
             Node::ParamRef(parameter) => match u32::try_from(parameter.number) {
                 Ok(number @ 1..=65_535) => Expr::Parameter(number, position(parameter.location)),
-                _ => bail!(UNDEFINED_PARAMETER, "there is no parameter ${}", parameter.number),
+                _ => bail!(
+                    UNDEFINED_PARAMETER,
+                    "there is no parameter ${}",
+                    parameter.number
+                ),
             },
             Node::ColumnRef(column) => column_reference(column)?,
             Node::SetToDefault(default) => Expr::Default(position(default.location)),
@@ -41,24 +49,36 @@ impl Depth {
             Node::BoolExpr(logic) => inner.logic(logic)?,
             Node::NullTest(test) => {
                 let negated = test.nulltesttype == NullTestType::IS_NOT_NULL;
-                Expr::Is { operand: inner.boxed(test.arg())?, test: IsTest::Null, negated }
+                Expr::Is {
+                    operand: inner.boxed(test.arg())?,
+                    test: IsTest::Null,
+                    negated,
+                }
             }
             Node::BooleanTest(test) => inner.boolean_test(test)?,
             Node::SubLink(link) => inner.subquery(link)?,
-            Node::A_ArrayExpr(array) => Expr::Array(inner.expressions(array.elements())?, position(array.location)),
+            Node::A_ArrayExpr(array) => Expr::Array(
+                inner.expressions(array.elements())?,
+                position(array.location),
+            ),
             Node::RowExpr(row) => Expr::Row(inner.expressions(row.args())?),
             Node::CaseExpr(case) => inner.case(case)?,
-            Node::TypeCast(cast) => inner.expression(cast.arg())?.cast(type_name(cast.type_name())?),
-            Node::CollateClause(clause) => {
-                Expr::Collate { operand: inner.boxed(clause.arg())?, collation: name(clause.collname())? }
-            }
+            Node::TypeCast(cast) => inner
+                .expression(cast.arg())?
+                .cast(type_name(cast.type_name())?),
+            Node::CollateClause(clause) => Expr::Collate {
+                operand: inner.boxed(clause.arg())?,
+                collation: name(clause.collname())?,
+            },
             Node::FuncCall(call) => Expr::Call(inner.call(call)?),
             Node::CoalesceExpr(coalesce) => Expr::Coalesce(inner.expressions(coalesce.args())?),
             Node::MinMaxExpr(extreme) if extreme.op == MinMaxOp::IS_GREATEST => {
                 Expr::Greatest(inner.expressions(extreme.args())?)
             }
             Node::MinMaxExpr(extreme) => Expr::Least(inner.expressions(extreme.args())?),
-            Node::GroupingFunc(call) => Expr::Grouping(inner.expressions(call.args())?, position(call.location)),
+            Node::GroupingFunc(call) => {
+                Expr::Grouping(inner.expressions(call.args())?, position(call.location))
+            }
             Node::SQLValueFunction(function) => current(function)?,
             Node::A_Indirection(indirection) => inner.indirection(indirection)?,
             Node::CurrentOfExpr(cursor) => Expr::CurrentOf(text(cursor.cursor_name())),
@@ -84,25 +104,50 @@ impl Depth {
         let operator = name_from_parts(words(node.name())?, node.location)?;
         let position = operator.position;
         if !is_present(node.lexpr()) {
-            return Ok(Expr::Operator { operator, left: None, right: self.boxed(node.rexpr())? });
+            return Ok(Expr::Operator {
+                operator,
+                left: None,
+                right: self.boxed(node.rexpr())?,
+            });
         }
         let left = self.boxed(node.lexpr())?;
         Ok(match node.kind {
-            AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
-                Expr::Operator { operator, left: Some(left), right: self.boxed(node.rexpr())? }
-            }
+            AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => Expr::Operator {
+                operator,
+                left: Some(left),
+                right: self.boxed(node.rexpr())?,
+            },
             AEXPR_OP_ANY | AEXPR_OP_ALL => {
-                let quantifier = if node.kind == AEXPR_OP_ANY { Quantifier::Any } else { Quantifier::All };
-                Expr::QuantifiedArray { left, operator, quantifier, array: self.boxed(node.rexpr())? }
+                let quantifier = if node.kind == AEXPR_OP_ANY {
+                    Quantifier::Any
+                } else {
+                    Quantifier::All
+                };
+                Expr::QuantifiedArray {
+                    left,
+                    operator,
+                    quantifier,
+                    array: self.boxed(node.rexpr())?,
+                }
             }
             AEXPR_DISTINCT | AEXPR_NOT_DISTINCT => {
                 let negated = node.kind == AEXPR_NOT_DISTINCT;
-                Expr::Distinct { left, right: self.boxed(node.rexpr())?, negated, position }
+                Expr::Distinct {
+                    left,
+                    right: self.boxed(node.rexpr())?,
+                    negated,
+                    position,
+                }
             }
             AEXPR_NULLIF => Expr::NullIf(left, self.boxed(node.rexpr())?),
             AEXPR_IN => {
                 let list = self.expressions(list(node.rexpr())?)?;
-                Expr::InList { operand: left, list, negated: operator.name == "<>", position }
+                Expr::InList {
+                    operand: left,
+                    list,
+                    negated: operator.name == "<>",
+                    position,
+                }
             }
             AEXPR_BETWEEN | AEXPR_NOT_BETWEEN | AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM => {
                 let bounds = list(node.rexpr())?;
@@ -137,7 +182,11 @@ impl Depth {
             BoolTestType::IS_UNKNOWN => (IsTest::Unknown, false),
             _ => (IsTest::Unknown, true),
         };
-        Ok(Expr::Is { operand: self.boxed(node.arg())?, test, negated })
+        Ok(Expr::Is {
+            operand: self.boxed(node.arg())?,
+            test,
+            negated,
+        })
     }
 
     fn subquery(self, link: &nodes::SubLink) -> Result<Expr> {
@@ -150,18 +199,34 @@ impl Depth {
             SubLinkType::ALL_SUBLINK => Quantifier::All,
             _ => return Err(unexpected()),
         };
-        let operator = if link.oper_name().is_empty() { vec!["=".to_owned()] } else { words(link.oper_name())? };
+        let operator = if link.oper_name().is_empty() {
+            vec!["=".to_owned()]
+        } else {
+            words(link.oper_name())?
+        };
         let operator = name_from_parts(operator, link.location)?;
-        Ok(Expr::QuantifiedQuery { left: self.boxed(link.testexpr())?, operator, quantifier, query })
+        Ok(Expr::QuantifiedQuery {
+            left: self.boxed(link.testexpr())?,
+            operator,
+            quantifier,
+            query,
+        })
     }
 
     fn case(self, case: &nodes::CaseExpr) -> Result<Expr> {
         let branches = each(case.args(), |branch| {
             let branch = expect_node!(CaseWhen, branch);
-            Ok((self.expression(branch.expr())?, self.expression(branch.result())?))
+            Ok((
+                self.expression(branch.expr())?,
+                self.expression(branch.result())?,
+            ))
         })?;
         let operand = self.optional(case.arg())?.map(Box::new);
-        Ok(Expr::Case { operand, branches, otherwise: self.optional(case.defresult())?.map(Box::new) })
+        Ok(Expr::Case {
+            operand,
+            branches,
+            otherwise: self.optional(case.defresult())?.map(Box::new),
+        })
     }
 
     pub(super) fn call(self, node: &nodes::FuncCall) -> Result<Box<Call>> {
@@ -179,14 +244,22 @@ impl Depth {
         for argument in node.args() {
             if let Node::NamedArgExpr(named) = argument {
                 let name = text(named.name());
-                if call.named_arguments.iter().any(|(earlier, _)| *earlier == name) {
+                if call
+                    .named_arguments
+                    .iter()
+                    .any(|(earlier, _)| *earlier == name)
+                {
                     bail!(SYNTAX_ERROR, "argument name \"{name}\" used more than once");
                 }
-                call.named_arguments.push((name, self.expression(named.arg())?));
+                call.named_arguments
+                    .push((name, self.expression(named.arg())?));
             } else if call.named_arguments.is_empty() {
                 call.arguments.push(self.expression(argument)?);
             } else {
-                bail!(SYNTAX_ERROR, "positional argument cannot follow named argument");
+                bail!(
+                    SYNTAX_ERROR,
+                    "positional argument cannot follow named argument"
+                );
             }
         }
         if let Some(over) = node.over() {
@@ -215,14 +288,21 @@ impl Depth {
             frame::GROUPS => FrameUnits::Groups,
             _ => FrameUnits::Range,
         };
-        let exclusion = match options & (frame::EXCLUDE_CURRENT_ROW | frame::EXCLUDE_GROUP | frame::EXCLUDE_TIES) {
+        let exclusion = match options
+            & (frame::EXCLUDE_CURRENT_ROW | frame::EXCLUDE_GROUP | frame::EXCLUDE_TIES)
+        {
             frame::EXCLUDE_CURRENT_ROW => FrameExclusion::CurrentRow,
             frame::EXCLUDE_GROUP => FrameExclusion::Group,
             frame::EXCLUDE_TIES => FrameExclusion::Ties,
             _ => FrameExclusion::NoOthers,
         };
         let start = self.frame_bound(options, window.start_offset())?;
-        Ok(Frame { units, start, end: self.frame_bound(options >> 1, window.end_offset())?, exclusion })
+        Ok(Frame {
+            units,
+            start,
+            end: self.frame_bound(options >> 1, window.end_offset())?,
+            exclusion,
+        })
     }
 
     fn frame_bound(self, options: i32, offset: Node) -> Result<FrameBound> {
@@ -241,7 +321,10 @@ impl Depth {
 
     /// The grammar's list of steps becomes nested nodes, so the operand is as deep as the list is long.
     fn indirection(self, node: &nodes::A_Indirection) -> Result<Expr> {
-        let inner = node.indirection().iter().try_fold(self, |depth, _| depth.deeper())?;
+        let inner = node
+            .indirection()
+            .iter()
+            .try_fold(self, |depth, _| depth.deeper())?;
         let mut result = inner.expression(node.arg())?;
         let mut subscripts = Vec::new();
         for step in node.indirection() {
@@ -252,7 +335,10 @@ impl Depth {
             let operand = Box::new(subscripted(result, std::mem::take(&mut subscripts)));
             result = match step {
                 Node::A_Star(_) => Expr::AllFields(operand),
-                field => Expr::Field { operand, field: word(field)? },
+                field => Expr::Field {
+                    operand,
+                    field: word(field)?,
+                },
             };
         }
         Ok(subscripted(result, subscripts))
@@ -260,7 +346,10 @@ impl Depth {
 
     pub(super) fn subscript(self, indices: &nodes::A_Indices) -> Result<Subscript> {
         Ok(if indices.is_slice {
-            Subscript::Slice { lower: self.optional(indices.lidx())?, upper: self.optional(indices.uidx())? }
+            Subscript::Slice {
+                lower: self.optional(indices.lidx())?,
+                upper: self.optional(indices.uidx())?,
+            }
         } else {
             Subscript::Index(self.expression(indices.uidx())?)
         })
@@ -268,7 +357,14 @@ impl Depth {
 }
 
 fn subscripted(operand: Expr, subscripts: Vec<Subscript>) -> Expr {
-    if subscripts.is_empty() { operand } else { Expr::Subscript { operand: Box::new(operand), subscripts } }
+    if subscripts.is_empty() {
+        operand
+    } else {
+        Expr::Subscript {
+            operand: Box::new(operand),
+            subscripts,
+        }
+    }
 }
 
 fn literal(constant: &nodes::A_Const) -> Result<Literal> {
@@ -277,7 +373,9 @@ fn literal(constant: &nodes::A_Const) -> Result<Literal> {
         Some(ConstValue::Integer(integer)) => Literal::Integer(integer),
         Some(ConstValue::Float(number)) => {
             // -2147483648 is too large until its sign is applied.
-            number.parse().map_or_else(|_| Literal::Number(number.to_owned()), Literal::Integer)
+            number
+                .parse()
+                .map_or_else(|_| Literal::Number(number.to_owned()), Literal::Integer)
         }
         Some(ConstValue::Boolean(boolean)) => Literal::Boolean(boolean),
         Some(ConstValue::String(string)) => Literal::String(string.to_owned()),
@@ -287,13 +385,25 @@ fn literal(constant: &nodes::A_Const) -> Result<Literal> {
 }
 
 fn column_reference(column: &nodes::ColumnRef) -> Result<Expr> {
-    let parts: Vec<String> = column.fields().iter().filter_map(|part| optional_text(part.as_str())).collect();
+    let parts: Vec<String> = column
+        .fields()
+        .iter()
+        .filter_map(|part| optional_text(part.as_str()))
+        .collect();
     if column.fields().len() > 4 {
-        let error = error!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {}", parts.join("."));
+        let error = error!(
+            SYNTAX_ERROR,
+            "improper qualified name (too many dotted names): {}",
+            parts.join(".")
+        );
         return Err(located(error, column.location));
     }
     let position = position(column.location);
-    Ok(if parts.len() < column.fields().len() { Expr::Star(parts, position) } else { Expr::Column(parts, position) })
+    Ok(if parts.len() < column.fields().len() {
+        Expr::Star(parts, position)
+    } else {
+        Expr::Column(parts, position)
+    })
 }
 
 fn current(function: &nodes::SQLValueFunction) -> Result<Expr> {
@@ -312,5 +422,8 @@ fn current(function: &nodes::SQLValueFunction) -> Result<Expr> {
         SVFOP_CURRENT_SCHEMA => Current::Schema,
         _ => return Err(unexpected()),
     };
-    Ok(Expr::Current(current, (function.typmod >= 0).then_some(function.typmod)))
+    Ok(Expr::Current(
+        current,
+        (function.typmod >= 0).then_some(function.typmod),
+    ))
 }

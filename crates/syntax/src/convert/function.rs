@@ -6,8 +6,9 @@ use siding_values::{Error, Result, bail};
 
 use super::statement::set_variable;
 use super::{
-    Depth, each, element_type_name, expect_node, expression, flag, list, name, option_name, optional_expression,
-    optional_text, refuse_if, relation, required, set_once, simple_value, text, type_name, typed_words, words,
+    Depth, each, element_type_name, expect_node, expression, flag, list, name, option_name,
+    optional_expression, optional_text, refuse_if, relation, required, set_once, simple_value,
+    text, type_name, typed_words, words,
 };
 use crate::ast::*;
 
@@ -49,7 +50,10 @@ fn signature_type(written: &nodes::TypeName) -> Result<SignatureType> {
     }
     let mut parts = typed_words(written.names());
     let column = required(parts.pop())?;
-    Ok(SignatureType::LikeColumn(super::name_from_parts(parts, written.location)?, column))
+    Ok(SignatureType::LikeColumn(
+        super::name_from_parts(parts, written.location)?,
+        column,
+    ))
 }
 
 fn body(source: Option<Vec<String>>, inline: Node) -> Result<FunctionBody> {
@@ -59,16 +63,32 @@ fn body(source: Option<Vec<String>>, inline: Node) -> Result<FunctionBody> {
             refuse_if(source.len() > 1, "a function in a shared library")?;
             Ok(FunctionBody::Text(required(source.pop())?))
         }
-        (Some(_), _) => bail!(INVALID_FUNCTION_DEFINITION, "duplicate function body specified"),
-        (None, Node::ReturnStmt(result)) => Ok(FunctionBody::Return(Box::new(expression(result.returnval())?))),
-        (None, block) => Ok(FunctionBody::Atomic(each(list(required(list(block)?.first())?)?, atomic_statement)?)),
+        (Some(_), _) => bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "duplicate function body specified"
+        ),
+        (None, Node::ReturnStmt(result)) => Ok(FunctionBody::Return(Box::new(expression(
+            result.returnval(),
+        )?))),
+        (None, block) => Ok(FunctionBody::Atomic(each(
+            list(required(list(block)?.first())?)?,
+            atomic_statement,
+        )?)),
     }
 }
 
 fn atomic_statement(node: Node) -> Result<DataStatement> {
-    let Node::ReturnStmt(result) = node else { return Depth::TOP.data_statement(node) };
-    let targets = vec![Target { expr: expression(result.returnval())?, alias: None }];
-    let query = Query::from(QueryBody::Select(Box::new(Select { targets, ..Select::default() })));
+    let Node::ReturnStmt(result) = node else {
+        return Depth::TOP.data_statement(node);
+    };
+    let targets = vec![Target {
+        expr: expression(result.returnval())?,
+        alias: None,
+    }];
+    let query = Query::from(QueryBody::Select(Box::new(Select {
+        targets,
+        ..Select::default()
+    })));
     Ok(DataStatement::Query(Box::new(query)))
 }
 
@@ -94,7 +114,11 @@ fn add_option(options: &mut FunctionOptions, option: &nodes::DefElem) -> Result<
     let value = option.arg();
     let positive_number = || match simple_value(value)?.parse::<f32>() {
         Ok(number) if number > 0.0 => Ok(number),
-        _ => bail!(INVALID_PARAMETER_VALUE, "{} must be positive", option_name(option).to_uppercase()),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "{} must be positive",
+            option_name(option).to_uppercase()
+        ),
     };
     match option_name(option) {
         "volatility" => {
@@ -112,30 +136,49 @@ fn add_option(options: &mut FunctionOptions, option: &nodes::DefElem) -> Result<
         "cost" => positive_number().and_then(|cost: f32| set_once(&mut options.cost, cost, option)),
         "rows" => positive_number().and_then(|rows: f32| set_once(&mut options.rows, rows, option)),
         "set" => {
-            options.settings.push(match set_variable(expect_node!(VariableSetStmt, value))? {
-                Statement::Set { name, value, .. } => (name, value),
-                Statement::Reset(Some(name)) => (name, SetValue::Default),
-                _ => return Err(Error::unsupported("this form of SET or RESET on a function")),
-            });
+            options
+                .settings
+                .push(match set_variable(expect_node!(VariableSetStmt, value))? {
+                    Statement::Set { name, value, .. } => (name, value),
+                    Statement::Reset(Some(name)) => (name, SetValue::Default),
+                    _ => {
+                        return Err(Error::unsupported(
+                            "this form of SET or RESET on a function",
+                        ));
+                    }
+                });
             Ok(())
         }
-        other => Err(Error::unsupported(format_args!("the function option \"{other}\""))),
+        other => Err(Error::unsupported(format_args!(
+            "the function option \"{other}\""
+        ))),
     }
 }
 
 pub(super) fn alter_function(alter: &nodes::AlterFunctionStmt) -> Result<Definition> {
     let mut options = FunctionOptions::default();
-    alter.actions().iter().try_for_each(|option| add_option(&mut options, option))?;
-    Ok(Definition::AlterFunction { function: signature(alter.objtype, required(alter.func())?)?, options })
+    alter
+        .actions()
+        .iter()
+        .try_for_each(|option| add_option(&mut options, option))?;
+    Ok(Definition::AlterFunction {
+        function: signature(alter.objtype, required(alter.func())?)?,
+        options,
+    })
 }
 
-pub(super) fn signature(kind: ObjectType::Type, function: &nodes::ObjectWithArgs) -> Result<Signature> {
+pub(super) fn signature(
+    kind: ObjectType::Type,
+    function: &nodes::ObjectWithArgs,
+) -> Result<Signature> {
     let kind = match kind {
         ObjectType::OBJECT_FUNCTION => RoutineKind::Function,
         ObjectType::OBJECT_PROCEDURE => RoutineKind::Procedure,
         _ => RoutineKind::Routine,
     };
-    let arguments = each(function.objargs(), |argument| type_name(Some(expect_node!(TypeName, argument))))?;
+    let arguments = each(function.objargs(), |argument| {
+        type_name(Some(expect_node!(TypeName, argument)))
+    })?;
     Ok(Signature {
         kind,
         name: name(function.objname())?,
@@ -147,9 +190,16 @@ pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTri
     refuse_if(create.constrrel().is_some(), "FROM in a constraint trigger")?;
     let mut tables = [None, None];
     for transition in create.transition_rels() {
-        let Node::TriggerTransition(transition) = transition else { continue };
-        refuse_if(!transition.is_table, "naming a row in the REFERENCING clause")?;
-        let repeated = tables[usize::from(transition.is_new)].replace(text(transition.name())).is_some();
+        let Node::TriggerTransition(transition) = transition else {
+            continue;
+        };
+        refuse_if(
+            !transition.is_table,
+            "naming a row in the REFERENCING clause",
+        )?;
+        let repeated = tables[usize::from(transition.is_new)]
+            .replace(text(transition.name()))
+            .is_some();
         refuse_if(repeated, "naming a transition table twice")?;
     }
     let [old_table, new_table] = tables;
@@ -173,6 +223,8 @@ pub(super) fn create_trigger(create: &nodes::CreateTrigStmt) -> Result<CreateTri
         arguments: typed_words(create.args()),
         old_table,
         new_table,
-        constraint: create.isconstraint.then_some((create.deferrable, create.initdeferred)),
+        constraint: create
+            .isconstraint
+            .then_some((create.deferrable, create.initdeferred)),
     })
 }

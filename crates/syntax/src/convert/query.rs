@@ -7,8 +7,8 @@ use pg_raw_parse::{Node, nodes};
 use siding_values::{Error, Result, bail, error};
 
 use super::{
-    Depth, each, expect_node, is_present, list, optional_text, position, refuse_if, relation, relations, required,
-    text, type_name, typed_words, unexpected, words,
+    Depth, each, expect_node, is_present, list, optional_text, position, refuse_if, relation,
+    relations, required, text, type_name, typed_words, unexpected, words,
 };
 use crate::ast::*;
 
@@ -33,11 +33,18 @@ impl Depth {
         } else if select.values_lists().is_empty() {
             QueryBody::Select(inner.select(select)?)
         } else {
-            QueryBody::Values(each(select.values_lists(), |row| inner.expressions(list(row)?))?)
+            QueryBody::Values(each(select.values_lists(), |row| {
+                inner.expressions(list(row)?)
+            })?)
         };
         let with_ties = select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES;
-        if with_ties && matches!(select.limit_count(), Node::A_Const(count) if count.val().is_none()) {
-            bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+        if with_ties
+            && matches!(select.limit_count(), Node::A_Const(count) if count.val().is_none())
+        {
+            bail!(
+                INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                "row count cannot be null in FETCH FIRST ... WITH TIES clause"
+            );
         }
         Ok(Box::new(Query {
             with: inner.with(select.with_clause())?,
@@ -65,7 +72,11 @@ impl Depth {
             SetOperation::SETOP_INTERSECT => SetOperator::Intersect,
             _ => SetOperator::Except,
         };
-        Ok(QueryBody::SetOperation { operator, all: top.all, operands })
+        Ok(QueryBody::SetOperation {
+            operator,
+            all: top.all,
+            operands,
+        })
     }
 
     fn select(self, select: &nodes::SelectStmt) -> Result<Box<Select>> {
@@ -91,17 +102,26 @@ impl Depth {
     }
 
     pub(super) fn target(self, target: &nodes::ResTarget) -> Result<Target> {
-        Ok(Target { expr: self.expression(target.val())?, alias: optional_text(target.name()) })
+        Ok(Target {
+            expr: self.expression(target.val())?,
+            alias: optional_text(target.name()),
+        })
     }
 
     fn group_by(self, node: Node) -> Result<GroupBy> {
-        let Node::GroupingSet(set) = node else { return self.expression(node).map(GroupBy::Expr) };
+        let Node::GroupingSet(set) = node else {
+            return self.expression(node).map(GroupBy::Expr);
+        };
         let inner = self.deeper()?;
         Ok(match set.kind {
             GroupingSetKind::GROUPING_SET_EMPTY => GroupBy::Empty,
-            GroupingSetKind::GROUPING_SET_ROLLUP => GroupBy::Rollup(inner.expressions(set.content())?),
+            GroupingSetKind::GROUPING_SET_ROLLUP => {
+                GroupBy::Rollup(inner.expressions(set.content())?)
+            }
             GroupingSetKind::GROUPING_SET_CUBE => GroupBy::Cube(inner.expressions(set.content())?),
-            GroupingSetKind::GROUPING_SET_SETS => GroupBy::Sets(each(set.content(), |entry| inner.group_by(entry))?),
+            GroupingSetKind::GROUPING_SET_SETS => {
+                GroupBy::Sets(each(set.content(), |entry| inner.group_by(entry))?)
+            }
             _ => return Err(unexpected()),
         })
     }
@@ -112,17 +132,28 @@ impl Depth {
                 None => entry.sortby_dir == SortByDir::SORTBY_DESC,
                 Some("<") => false,
                 Some(">") => true,
-                Some(operator) => return Err(Error::unsupported(format_args!("ORDER BY ... USING {operator}"))),
+                Some(operator) => {
+                    return Err(Error::unsupported(format_args!(
+                        "ORDER BY ... USING {operator}"
+                    )));
+                }
             };
             let nulls_first = nulls_first(entry.sortby_nulls);
-            Ok(OrderBy { expr: self.expression(entry.node())?, descending, nulls_first })
+            Ok(OrderBy {
+                expr: self.expression(entry.node())?,
+                descending,
+                nulls_first,
+            })
         })
     }
 
     pub(super) fn with(self, with: Option<&nodes::WithClause>) -> Result<Option<With>> {
         let Some(with) = with else { return Ok(None) };
         let tables = each(with.ctes(), |table| {
-            refuse_if(matches!(table.ctequery(), Node::MergeStmt(_)), "MERGE in a WITH query")?;
+            refuse_if(
+                matches!(table.ctequery(), Node::MergeStmt(_)),
+                "MERGE in a WITH query",
+            )?;
             Ok(CommonTable {
                 name: text(table.ctename()),
                 columns: words(table.aliascolnames())?,
@@ -130,11 +161,17 @@ impl Depth {
                     .then_some(table.ctematerialized == CTEMaterialize::CTEMaterializeAlways),
                 statement: self.data_statement(table.ctequery())?,
                 search: table.search_clause().map(search).transpose()?,
-                cycle: table.cycle_clause().map(|clause| self.cycle(clause)).transpose()?,
+                cycle: table
+                    .cycle_clause()
+                    .map(|clause| self.cycle(clause))
+                    .transpose()?,
                 position: position(table.location),
             })
         })?;
-        Ok(Some(With { recursive: with.recursive, tables }))
+        Ok(Some(With {
+            recursive: with.recursive,
+            tables,
+        }))
     }
 
     fn cycle(self, clause: &nodes::CTECycleClause) -> Result<Box<Cycle>> {
@@ -153,7 +190,10 @@ impl Depth {
 
     pub(super) fn source(self, node: Node) -> Result<FromItem> {
         Ok(match node {
-            Node::RangeVar(table) => FromItem::Table { name: relation(Some(table))?, alias: alias(table.alias())? },
+            Node::RangeVar(table) => FromItem::Table {
+                name: relation(Some(table))?,
+                alias: alias(table.alias())?,
+            },
             Node::RangeSubselect(subquery) if subquery.alias().is_none() => {
                 let error = error!(SYNTAX_ERROR, "subquery in FROM must have an alias");
                 return Err(error.with_hint("For example, FROM (SELECT ...) [AS] foo."));
@@ -173,13 +213,21 @@ impl Depth {
     fn functions(self, node: &nodes::RangeFunction) -> Result<FromItem> {
         let mut functions = each(node.functions(), |pair| {
             let pair = list(pair)?;
-            let columns = each(list(required(pair.get(1))?)?, |column| field(expect_node!(ColumnDef, column)))?;
-            Ok(FromFunction { call: self.expression(required(pair.first())?)?, columns })
+            let columns = each(list(required(pair.get(1))?)?, |column| {
+                field(expect_node!(ColumnDef, column))
+            })?;
+            Ok(FromFunction {
+                call: self.expression(required(pair.first())?)?,
+                columns,
+            })
         })?;
         if !node.coldeflist().is_empty() {
             match &mut functions[..] {
                 [only] if only.columns.is_empty() => only.columns = each(node.coldeflist(), field)?,
-                _ => bail!(SYNTAX_ERROR, "ROWS FROM() needs a column definition list for each function, inside it"),
+                _ => bail!(
+                    SYNTAX_ERROR,
+                    "ROWS FROM() needs a column definition list for each function, inside it"
+                ),
             }
         }
         Ok(FromItem::Functions {
@@ -201,13 +249,23 @@ impl Depth {
         let condition = if join.is_natural {
             JoinCondition::Natural
         } else if join.using_clause().is_empty() {
-            self.optional(join.quals())?.map_or(JoinCondition::Cross, JoinCondition::On)
+            self.optional(join.quals())?
+                .map_or(JoinCondition::Cross, JoinCondition::On)
         } else {
             let alias = join.join_using_alias().map(|alias| text(alias.aliasname()));
-            JoinCondition::Using { columns: typed_words(join.using_clause()), alias }
+            JoinCondition::Using {
+                columns: typed_words(join.using_clause()),
+                alias,
+            }
         };
         let (left, right) = (self.source(join.larg())?, self.source(join.rarg())?);
-        Ok(Box::new(Join { kind, left, right, condition, alias: alias(join.alias())? }))
+        Ok(Box::new(Join {
+            kind,
+            left,
+            right,
+            condition,
+            alias: alias(join.alias())?,
+        }))
     }
 }
 
@@ -220,8 +278,15 @@ pub(super) fn into_clause(mut select: &nodes::SelectStmt) -> Option<&nodes::Into
 }
 
 fn search(clause: &nodes::CTESearchClause) -> Result<Search> {
-    let (columns, sequence) = (words(clause.search_col_list())?, text(clause.search_seq_column()));
-    Ok(Search { breadth_first: clause.search_breadth_first, columns, sequence })
+    let (columns, sequence) = (
+        words(clause.search_col_list())?,
+        text(clause.search_seq_column()),
+    );
+    Ok(Search {
+        breadth_first: clause.search_breadth_first,
+        columns,
+        sequence,
+    })
 }
 
 fn has_trailing_clauses(select: &nodes::SelectStmt) -> bool {
@@ -243,7 +308,14 @@ pub(super) fn field(column: &nodes::ColumnDef) -> Result<(String, TypeName)> {
 }
 
 fn alias(alias: Option<&nodes::Alias>) -> Result<Option<Alias>> {
-    alias.map(|alias| Ok(Alias { name: text(alias.aliasname()), columns: words(alias.colnames())? })).transpose()
+    alias
+        .map(|alias| {
+            Ok(Alias {
+                name: text(alias.aliasname()),
+                columns: words(alias.colnames())?,
+            })
+        })
+        .transpose()
 }
 
 fn locking(clause: &nodes::LockingClause) -> Result<Locking> {
@@ -258,5 +330,9 @@ fn locking(clause: &nodes::LockingClause) -> Result<Locking> {
         LockWaitPolicy::LockWaitError => LockWait::NoWait,
         _ => LockWait::Wait,
     };
-    Ok(Locking { strength, of: relations(clause.locked_rels())?, wait })
+    Ok(Locking {
+        strength,
+        of: relations(clause.locked_rels())?,
+        wait,
+    })
 }

@@ -8,9 +8,9 @@ use siding_values::{Error, Result, bail};
 use super::definition::definition;
 use super::query::into_clause;
 use super::{
-    Depth, cascades, each, flag, is_present, named_options, option_elements, option_name, optional_expression,
-    optional_text, refuse_if, relation, relations, required, set_once, simple_value, text, type_name, unexpected,
-    words,
+    Depth, cascades, each, flag, is_present, named_options, option_elements, option_name,
+    optional_expression, optional_text, refuse_if, relation, relations, required, set_once,
+    simple_value, text, type_name, unexpected, words,
 };
 use crate::ast::*;
 
@@ -26,16 +26,21 @@ mod cursor {
 pub fn statement(node: Node) -> Result<Statement> {
     let top = Depth::TOP;
     Ok(match node {
-        Node::SelectStmt(select) if into_clause(select).is_none() => Statement::Data(top.data_statement(node)?),
+        Node::SelectStmt(select) if into_clause(select).is_none() => {
+            Statement::Data(top.data_statement(node)?)
+        }
         Node::InsertStmt(_) | Node::UpdateStmt(_) | Node::DeleteStmt(_) | Node::MergeStmt(_) => {
             Statement::Data(top.data_statement(node)?)
         }
         Node::TransactionStmt(control) => Statement::Transaction(transaction_control(control)?),
         Node::VariableSetStmt(set) => set_variable(set)?,
-        Node::VariableShowStmt(show) => Statement::Show(optional_text(show.name().filter(|name| *name != "all"))),
-        Node::ConstraintsSetStmt(set) => {
-            Statement::SetConstraints { names: relations(set.constraints())?, deferred: set.deferred }
+        Node::VariableShowStmt(show) => {
+            Statement::Show(optional_text(show.name().filter(|name| *name != "all")))
         }
+        Node::ConstraintsSetStmt(set) => Statement::SetConstraints {
+            names: relations(set.constraints())?,
+            deferred: set.deferred,
+        },
         Node::DiscardStmt(discard) => Statement::Discard(match discard.target {
             DiscardMode::DISCARD_ALL => Discard::All,
             DiscardMode::DISCARD_PLANS => Discard::Plans,
@@ -51,15 +56,19 @@ pub fn statement(node: Node) -> Result<Statement> {
             parameters: each(prepare.argtypes(), |name| type_name(Some(name)))?,
             statement: top.data_statement(prepare.query())?,
         },
-        Node::ExecuteStmt(execute) => {
-            Statement::Execute { name: text(execute.name()), arguments: top.expressions(execute.params())? }
-        }
+        Node::ExecuteStmt(execute) => Statement::Execute {
+            name: text(execute.name()),
+            arguments: top.expressions(execute.params())?,
+        },
         Node::DeallocateStmt(deallocate) => Statement::Deallocate(optional_text(deallocate.name())),
         Node::ListenStmt(listen) => Statement::Listen(text(listen.conditionname())),
-        Node::UnlistenStmt(unlisten) => Statement::Unlisten(optional_text(unlisten.conditionname())),
-        Node::NotifyStmt(notify) => {
-            Statement::Notify { channel: text(notify.conditionname()), payload: text(notify.payload()) }
+        Node::UnlistenStmt(unlisten) => {
+            Statement::Unlisten(optional_text(unlisten.conditionname()))
         }
+        Node::NotifyStmt(notify) => Statement::Notify {
+            channel: text(notify.conditionname()),
+            payload: text(notify.payload()),
+        },
         Node::DoStmt(node) => do_block(node)?,
         Node::CallStmt(call) => Statement::Call(top.call(required(call.funccall())?)?),
         Node::ExplainStmt(explain) => Statement::Explain {
@@ -75,7 +84,9 @@ pub fn statement(node: Node) -> Result<Statement> {
         Node::VacuumStmt(vacuum) => Statement::Vacuum {
             analyze_only: !vacuum.is_vacuumcmd,
             options: named_options(vacuum.options())?,
-            tables: each(vacuum.rels(), |table| Ok((relation(table.relation())?, words(table.va_cols())?)))?,
+            tables: each(vacuum.rels(), |table| {
+                Ok((relation(table.relation())?, words(table.va_cols())?))
+            })?,
         },
         Node::ReindexStmt(node) => reindex(node)?,
         Node::CheckPointStmt(_) => Statement::Checkpoint,
@@ -89,10 +100,17 @@ fn transaction_control(control: &nodes::TransactionStmt) -> Result<TransactionCo
     Ok(match control.kind {
         TRANS_STMT_BEGIN | TRANS_STMT_START => {
             let start = control.kind == TRANS_STMT_START;
-            TransactionControl::Begin { modes: transaction_modes(control.options())?, start }
+            TransactionControl::Begin {
+                modes: transaction_modes(control.options())?,
+                start,
+            }
         }
-        TRANS_STMT_COMMIT => TransactionControl::Commit { chain: control.chain },
-        TRANS_STMT_ROLLBACK => TransactionControl::Rollback { chain: control.chain },
+        TRANS_STMT_COMMIT => TransactionControl::Commit {
+            chain: control.chain,
+        },
+        TRANS_STMT_ROLLBACK => TransactionControl::Rollback {
+            chain: control.chain,
+        },
         TRANS_STMT_SAVEPOINT => TransactionControl::Savepoint(savepoint),
         TRANS_STMT_RELEASE => TransactionControl::Release(savepoint),
         TRANS_STMT_ROLLBACK_TO => TransactionControl::RollbackTo(savepoint),
@@ -134,45 +152,73 @@ pub(super) fn set_variable(set: &nodes::VariableSetStmt) -> Result<Statement> {
                 "SESSION CHARACTERISTICS" => TransactionControl::SetDefault,
                 _ => return Err(Error::unsupported(format_args!("SET {name}"))),
             };
-            return Ok(Statement::Transaction(control(transaction_modes(set.args())?)));
+            return Ok(Statement::Transaction(control(transaction_modes(
+                set.args(),
+            )?)));
         }
     };
-    Ok(Statement::Set { name, value, local: set.is_local })
+    Ok(Statement::Set {
+        name,
+        value,
+        local: set.is_local,
+    })
 }
 
 fn setting(node: Node) -> Result<String> {
     match node {
         Node::TypeCast(interval) => Ok(format!("INTERVAL '{}'", simple_value(interval.arg())?)),
-        Node::ParamRef(parameter) => bail!(SYNTAX_ERROR, "syntax error at or near \"${}\"", parameter.number),
+        Node::ParamRef(parameter) => bail!(
+            SYNTAX_ERROR,
+            "syntax error at or near \"${}\"",
+            parameter.number
+        ),
         value => simple_value(value),
     }
 }
 
 fn copy(copy: &nodes::CopyStmt) -> Result<CopyStatement> {
     if copy.filename().is_some() || copy.is_program {
-        return Err(Error::unsupported("COPY with a file or a program on the server")
-            .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
+        return Err(
+            Error::unsupported("COPY with a file or a program on the server")
+                .with_hint("Use STDIN or STDOUT, as psql's \\copy does."),
+        );
     }
     let columns = words(copy.attlist())?;
     let direction = if is_present(copy.query()) {
         CopyDirection::OutOfQuery(Depth::TOP.data_statement(copy.query())?)
     } else if copy.is_from {
         let filter = optional_expression(copy.where_clause())?;
-        CopyDirection::IntoTable { table: relation(copy.relation())?, columns, filter }
+        CopyDirection::IntoTable {
+            table: relation(copy.relation())?,
+            columns,
+            filter,
+        }
     } else {
-        CopyDirection::OutOfTable { table: relation(copy.relation())?, columns }
+        CopyDirection::OutOfTable {
+            table: relation(copy.relation())?,
+            columns,
+        }
     };
-    Ok(CopyStatement { direction, options: named_options(copy.options())? })
+    Ok(CopyStatement {
+        direction,
+        options: named_options(copy.options())?,
+    })
 }
 
 fn declare(declare: &nodes::DeclareCursorStmt) -> Result<DeclareCursor> {
     let has = |option| declare.options & option != 0;
     if has(cursor::SCROLL) && has(cursor::NO_SCROLL) {
-        bail!(INVALID_CURSOR_DEFINITION, "cannot specify both SCROLL and NO SCROLL");
+        bail!(
+            INVALID_CURSOR_DEFINITION,
+            "cannot specify both SCROLL and NO SCROLL"
+        );
     }
     let statement = Depth::TOP.data_statement(declare.query())?;
     let locks = matches!(&statement, DataStatement::Query(query) if !query.locking.is_empty());
-    refuse_if(locks && has(cursor::SCROLL | cursor::HOLD), "FOR UPDATE in a cursor that scrolls or is held")?;
+    refuse_if(
+        locks && has(cursor::SCROLL | cursor::HOLD),
+        "FOR UPDATE in a cursor that scrolls or is held",
+    )?;
     Ok(DeclareCursor {
         name: text(declare.portalname()),
         binary: has(cursor::BINARY),
@@ -189,16 +235,26 @@ fn fetch(fetch: &nodes::FetchStmt) -> Statement {
         nodes::FetchDirection::FETCH_ABSOLUTE => FetchDirection::Absolute,
         _ => FetchDirection::Relative,
     };
-    Statement::Fetch { cursor: text(fetch.portalname()), direction: direction(fetch.how_many), discard: fetch.ismove }
+    Statement::Fetch {
+        cursor: text(fetch.portalname()),
+        direction: direction(fetch.how_many),
+        discard: fetch.ismove,
+    }
 }
 
 fn do_block(block: &nodes::DoStmt) -> Result<Statement> {
     let (mut language, mut body) = (None, None);
     for option in block.args() {
-        let slot = if option_name(option) == "language" { &mut language } else { &mut body };
+        let slot = if option_name(option) == "language" {
+            &mut language
+        } else {
+            &mut body
+        };
         set_once(slot, simple_value(option.arg())?, option)?;
     }
-    let Some(body) = body else { bail!(SYNTAX_ERROR, "no inline code specified") };
+    let Some(body) = body else {
+        bail!(SYNTAX_ERROR, "no inline code specified")
+    };
     Ok(Statement::Do { language, body })
 }
 
@@ -213,16 +269,30 @@ fn lock(lock: &nodes::LockStmt) -> Result<Statement> {
         7 => TableLock::Exclusive,
         _ => TableLock::AccessExclusive,
     };
-    Ok(Statement::Lock { tables: relations(lock.relations())?, mode, no_wait: lock.nowait })
+    Ok(Statement::Lock {
+        tables: relations(lock.relations())?,
+        mode,
+        no_wait: lock.nowait,
+    })
 }
 
 fn reindex(reindex: &nodes::ReindexStmt) -> Result<Statement> {
-    refuse_if(reindex.kind == ReindexObjectType::REINDEX_OBJECT_SYSTEM, "REINDEX SYSTEM")?;
+    refuse_if(
+        reindex.kind == ReindexObjectType::REINDEX_OBJECT_SYSTEM,
+        "REINDEX SYSTEM",
+    )?;
     let target = match reindex.kind {
-        ReindexObjectType::REINDEX_OBJECT_INDEX => ReindexTarget::Index(relation(reindex.relation())?),
-        ReindexObjectType::REINDEX_OBJECT_TABLE => ReindexTarget::Table(relation(reindex.relation())?),
+        ReindexObjectType::REINDEX_OBJECT_INDEX => {
+            ReindexTarget::Index(relation(reindex.relation())?)
+        }
+        ReindexObjectType::REINDEX_OBJECT_TABLE => {
+            ReindexTarget::Table(relation(reindex.relation())?)
+        }
         ReindexObjectType::REINDEX_OBJECT_SCHEMA => ReindexTarget::Schema(text(reindex.name())),
         _ => ReindexTarget::Database,
     };
-    Ok(Statement::Reindex { target, options: named_options(reindex.params())? })
+    Ok(Statement::Reindex {
+        target,
+        options: named_options(reindex.params())?,
+    })
 }

@@ -1,6 +1,9 @@
 //! Converts the definitions of tables, constraints, indexes and sequences.
 
-#![expect(non_upper_case_globals, reason = "the grammar's constants keep their C names")]
+#![expect(
+    non_upper_case_globals,
+    reason = "the grammar's constants keep their C names"
+)]
 
 use std::ffi::c_char;
 
@@ -14,9 +17,10 @@ use super::definition::relation_kind;
 use super::query::nulls_first;
 use super::rights::role;
 use super::{
-    Depth, cascades, each, expect_node, expression, flag, is_present, list, located, member_name, name, named_options,
-    option_elements, option_name, optional_expression, optional_name, optional_text, refuse_if, relation, required,
-    set_once, simple_value, text, type_name, unexpected, words,
+    Depth, cascades, each, expect_node, expression, flag, is_present, list, located, member_name,
+    name, named_options, option_elements, option_name, optional_expression, optional_name,
+    optional_text, refuse_if, relation, required, set_once, simple_value, text, type_name,
+    unexpected, words,
 };
 use crate::ast::*;
 
@@ -44,8 +48,14 @@ fn on_commit(action: OnCommitAction::Type) -> Option<OnCommit> {
 
 /// Tools often spell out the default tablespace and access method, which are the only ones there are.
 fn check_placement(tablespace: Option<&str>, method: Option<&str>) -> Result<()> {
-    refuse_if(tablespace.is_some_and(|name| name != "pg_default"), "TABLESPACE")?;
-    refuse_if(method.is_some_and(|name| name != "heap"), "a table access method")
+    refuse_if(
+        tablespace.is_some_and(|name| name != "pg_default"),
+        "TABLESPACE",
+    )?;
+    refuse_if(
+        method.is_some_and(|name| name != "heap"),
+        "a table access method",
+    )
 }
 
 pub(super) fn storage(options: &NodeList) -> Result<Vec<NamedOption>> {
@@ -53,14 +63,20 @@ pub(super) fn storage(options: &NodeList) -> Result<Vec<NamedOption>> {
 }
 
 pub(super) fn create_table(create: &nodes::CreateStmt) -> Result<CreateTable> {
-    refuse_if(create.partspec().is_some() || create.partbound().is_some(), "partitioning")?;
+    refuse_if(
+        create.partspec().is_some() || create.partbound().is_some(),
+        "partitioning",
+    )?;
     refuse_if(!create.inh_relations().is_empty(), "table inheritance")?;
     refuse_if(create.of_typename().is_some(), "CREATE TABLE ... OF")?;
     check_placement(create.tablespacename(), create.access_method())?;
     let elements = each(create.table_elts(), |element| match element {
         Node::ColumnDef(column) => Ok(TableElement::Column(Box::new(column_definition(column)?))),
         Node::Constraint(node) => Ok(TableElement::Constraint(Box::new(constraint(node, None)?))),
-        Node::TableLikeClause(like) => Ok(TableElement::Like(relation(like.relation())?, like_options(like.options))),
+        Node::TableLikeClause(like) => Ok(TableElement::Like(
+            relation(like.relation())?,
+            like_options(like.options),
+        )),
         _ => Err(unexpected()),
     })?;
     Ok(CreateTable {
@@ -73,7 +89,10 @@ pub(super) fn create_table(create: &nodes::CreateStmt) -> Result<CreateTable> {
     })
 }
 
-pub(super) fn create_table_as(into: &nodes::IntoClause, query: Query) -> Result<Box<CreateTableAs>> {
+pub(super) fn create_table_as(
+    into: &nodes::IntoClause,
+    query: Query,
+) -> Result<Box<CreateTableAs>> {
     check_placement(into.table_space_name(), into.access_method())?;
     Ok(Box::new(CreateTableAs {
         name: relation(into.rel())?,
@@ -100,10 +119,20 @@ fn like_options(bits: u32) -> LikeOptions {
 }
 
 fn column_definition(node: &nodes::ColumnDef) -> Result<ColumnDefinition> {
-    refuse_if(node.compression().is_some() || node.storage_name().is_some(), "choosing how a column is stored")?;
+    refuse_if(
+        node.compression().is_some() || node.storage_name().is_some(),
+        "choosing how a column is stored",
+    )?;
     refuse_if(!node.fdwoptions().is_empty(), "OPTIONS on a column")?;
-    let clauses = each(node.constraints(), |clause| Ok(expect_node!(Constraint, clause)))?;
-    column(text(node.colname()), node.type_name(), node.coll_clause(), clauses)
+    let clauses = each(node.constraints(), |clause| {
+        Ok(expect_node!(Constraint, clause))
+    })?;
+    column(
+        text(node.colname()),
+        node.type_name(),
+        node.coll_clause(),
+        clauses,
+    )
 }
 
 /// Puts together a column, or a domain, which has the same clauses.
@@ -127,7 +156,11 @@ pub(super) fn column<'a>(
         add_clause(&mut column, clause).map_err(|error| located(error, clause.location))?;
     }
     if column.identity.is_some() && column.not_null == Some(false) {
-        bail!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+        bail!(
+            SYNTAX_ERROR,
+            "conflicting NULL/NOT NULL declarations for column \"{}\"",
+            column.name
+        );
     }
     Ok(column)
 }
@@ -138,52 +171,84 @@ fn collation(clause: Option<&nodes::CollateClause>) -> Result<Option<Name>> {
 
 fn add_clause(column: &mut ColumnDefinition, clause: &nodes::Constraint) -> Result<()> {
     use ConstrType::*;
-    let has_value = column.default.is_some() || column.identity.is_some() || column.generated.is_some();
+    let has_value =
+        column.default.is_some() || column.identity.is_some() || column.generated.is_some();
     match clause.contype {
         CONSTR_NULL | CONSTR_NOTNULL => {
             refuse_if(clause.is_no_inherit, "NO INHERIT")?;
             let not_null = clause.contype == CONSTR_NOTNULL;
             if column.not_null.replace(not_null) == Some(!not_null) {
-                bail!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+                bail!(
+                    SYNTAX_ERROR,
+                    "conflicting NULL/NOT NULL declarations for column \"{}\"",
+                    column.name
+                );
             }
         }
         CONSTR_DEFAULT | CONSTR_IDENTITY | CONSTR_GENERATED if has_value => {
-            bail!(SYNTAX_ERROR, "multiple default values specified for column \"{}\"", column.name)
+            bail!(
+                SYNTAX_ERROR,
+                "multiple default values specified for column \"{}\"",
+                column.name
+            )
         }
         CONSTR_DEFAULT => column.default = Some(expression(clause.raw_expr())?),
         CONSTR_IDENTITY => column.identity = Some(identity(clause)?),
         CONSTR_GENERATED => {
-            refuse_if(letter(clause.generated_kind) != 's', "a generated column that is not STORED")?;
+            refuse_if(
+                letter(clause.generated_kind) != 's',
+                "a generated column that is not STORED",
+            )?;
             column.generated = Some(expression(clause.raw_expr())?);
         }
-        CONSTR_ATTR_DEFERRABLE | CONSTR_ATTR_NOT_DEFERRABLE | CONSTR_ATTR_DEFERRED | CONSTR_ATTR_IMMEDIATE => {
-            let last = column.constraints.last_mut().filter(|last| !matches!(last.kind, ConstraintKind::Check(_)));
-            let Some(last) = last else { bail!(SYNTAX_ERROR, "misplaced DEFERRABLE or INITIALLY clause") };
+        CONSTR_ATTR_DEFERRABLE
+        | CONSTR_ATTR_NOT_DEFERRABLE
+        | CONSTR_ATTR_DEFERRED
+        | CONSTR_ATTR_IMMEDIATE => {
+            let last = column
+                .constraints
+                .last_mut()
+                .filter(|last| !matches!(last.kind, ConstraintKind::Check(_)));
+            let Some(last) = last else {
+                bail!(SYNTAX_ERROR, "misplaced DEFERRABLE or INITIALLY clause")
+            };
             match clause.contype {
                 CONSTR_ATTR_DEFERRABLE => last.deferrable = true,
                 CONSTR_ATTR_DEFERRED => (last.deferrable, last.initially_deferred) = (true, true),
                 CONSTR_ATTR_NOT_DEFERRABLE if last.initially_deferred => {
-                    bail!(SYNTAX_ERROR, "constraint declared INITIALLY DEFERRED must be DEFERRABLE")
+                    bail!(
+                        SYNTAX_ERROR,
+                        "constraint declared INITIALLY DEFERRED must be DEFERRABLE"
+                    )
                 }
                 _ => {}
             }
         }
-        _ => column.constraints.push(constraint(clause, Some(&column.name))?),
+        _ => column
+            .constraints
+            .push(constraint(clause, Some(&column.name))?),
     }
     Ok(())
 }
 
 fn identity(clause: &nodes::Constraint) -> Result<Identity> {
     let options = sequence_options(option_elements(clause.options())?)?;
-    Ok(Identity { always: letter(clause.generated_when) == 'a', options })
+    Ok(Identity {
+        always: letter(clause.generated_when) == 'a',
+        options,
+    })
 }
 
 /// Converts a constraint, which was written on `column` or else on the table.
 pub(super) fn constraint(node: &nodes::Constraint, column: Option<&str>) -> Result<Constraint> {
     refuse_if(node.is_no_inherit, "NO INHERIT")?;
-    refuse_if(node.without_overlaps || node.fk_with_period || node.pk_with_period, "a temporal key")?;
+    refuse_if(
+        node.without_overlaps || node.fk_with_period || node.pk_with_period,
+        "a temporal key",
+    )?;
     check_placement(node.indexspace(), None)?;
-    let columns = |written| column.map_or_else(|| words(written), |column| Ok(vec![column.to_owned()]));
+    let columns =
+        |written| column.map_or_else(|| words(written), |column| Ok(vec![column.to_owned()]));
     let kind = match node.contype {
         ConstrType::CONSTR_CHECK | ConstrType::CONSTR_FOREIGN if !node.is_enforced => {
             return Err(Error::unsupported("NOT ENFORCED"));
@@ -230,50 +295,91 @@ fn referential_action(code: c_char) -> ReferentialAction {
 
 pub(super) fn alter_table(alter: &nodes::AlterTableStmt) -> Result<AlterTable> {
     Ok(AlterTable {
-        kind: relation_kind(alter.objtype).ok_or_else(|| Error::unsupported("altering this kind of object"))?,
+        kind: relation_kind(alter.objtype)
+            .ok_or_else(|| Error::unsupported("altering this kind of object"))?,
         name: relation(alter.relation())?,
         if_exists: alter.missing_ok,
-        actions: each(alter.cmds(), |command| table_action(expect_node!(AlterTableCmd, command)))?,
+        actions: each(alter.cmds(), |command| {
+            table_action(expect_node!(AlterTableCmd, command))
+        })?,
     })
 }
 
 fn table_action(command: &nodes::AlterTableCmd) -> Result<TableAction> {
     use AlterTableType::*;
-    let (name, if_exists, cascade) = (text(command.name()), command.missing_ok, cascades(command.behavior));
-    let triggers = |triggers, at_origin| TableAction::EnableTriggers { triggers, enabled: (at_origin, false) };
-    let tune = |tuning| TableAction::TuneColumn { column: text(command.name()), tuning };
+    let (name, if_exists, cascade) = (
+        text(command.name()),
+        command.missing_ok,
+        cascades(command.behavior),
+    );
+    let triggers = |triggers, at_origin| TableAction::EnableTriggers {
+        triggers,
+        enabled: (at_origin, false),
+    };
+    let tune = |tuning| TableAction::TuneColumn {
+        column: text(command.name()),
+        tuning,
+    };
     let options = || storage(list(command.def())?);
     let names = |options: Vec<NamedOption>| options.into_iter().map(|option| option.name).collect();
     Ok(match command.subtype {
         AT_AddColumn => {
             let column = Box::new(column_definition(expect_node!(ColumnDef, command.def()))?);
-            TableAction::AddColumn { column, if_not_exists: command.missing_ok }
+            TableAction::AddColumn {
+                column,
+                if_not_exists: command.missing_ok,
+            }
         }
-        AT_DropColumn => TableAction::DropColumn { column: name, if_exists, cascade },
-        AT_AddConstraint => {
-            TableAction::AddConstraint(Box::new(constraint(expect_node!(Constraint, command.def()), None)?))
-        }
-        AT_DropConstraint => TableAction::DropConstraint { name, if_exists, cascade },
+        AT_DropColumn => TableAction::DropColumn {
+            column: name,
+            if_exists,
+            cascade,
+        },
+        AT_AddConstraint => TableAction::AddConstraint(Box::new(constraint(
+            expect_node!(Constraint, command.def()),
+            None,
+        )?)),
+        AT_DropConstraint => TableAction::DropConstraint {
+            name,
+            if_exists,
+            cascade,
+        },
         AT_ValidateConstraint => TableAction::ValidateConstraint(name),
         AT_AlterConstraint => {
             let change = expect_node!(ATAlterConstraint, command.def());
-            refuse_if(change.alter_enforceability || change.alter_inheritability, "this change to a constraint")?;
+            refuse_if(
+                change.alter_enforceability || change.alter_inheritability,
+                "this change to a constraint",
+            )?;
             let (deferrable, initially_deferred) = (change.deferrable, change.initdeferred);
-            TableAction::AlterConstraint { name: text(change.conname()), deferrable, initially_deferred }
+            TableAction::AlterConstraint {
+                name: text(change.conname()),
+                deferrable,
+                initially_deferred,
+            }
         }
-        AT_EnableTrig | AT_DisableTrig => triggers(TriggerChoice::Named(name), command.subtype == AT_EnableTrig),
-        AT_EnableTrigAll | AT_DisableTrigAll => triggers(TriggerChoice::All, command.subtype == AT_EnableTrigAll),
-        AT_EnableTrigUser | AT_DisableTrigUser => triggers(TriggerChoice::User, command.subtype == AT_EnableTrigUser),
+        AT_EnableTrig | AT_DisableTrig => {
+            triggers(TriggerChoice::Named(name), command.subtype == AT_EnableTrig)
+        }
+        AT_EnableTrigAll | AT_DisableTrigAll => {
+            triggers(TriggerChoice::All, command.subtype == AT_EnableTrigAll)
+        }
+        AT_EnableTrigUser | AT_DisableTrigUser => {
+            triggers(TriggerChoice::User, command.subtype == AT_EnableTrigUser)
+        }
         AT_ChangeOwner => TableAction::Owner(role(command.newowner())?),
         AT_EnableAlwaysTrig | AT_EnableReplicaTrig => {
             let enabled = (command.subtype == AT_EnableAlwaysTrig, true);
-            TableAction::EnableTriggers { triggers: TriggerChoice::Named(name), enabled }
+            TableAction::EnableTriggers {
+                triggers: TriggerChoice::Named(name),
+                enabled,
+            }
         }
         AT_SetRelOptions => TableAction::SetStorage(options()?),
         AT_ResetRelOptions => TableAction::ResetStorage(names(options()?)),
-        AT_SetStatistics if command.name().is_some() => {
-            tune(ColumnTuning::Statistics(expect_node!(Integer, command.def()).ival))
-        }
+        AT_SetStatistics if command.name().is_some() => tune(ColumnTuning::Statistics(
+            expect_node!(Integer, command.def()).ival,
+        )),
         AT_SetStorage => tune(ColumnTuning::Storage(simple_value(command.def())?)),
         AT_SetCompression => tune(ColumnTuning::Compression(simple_value(command.def())?)),
         AT_SetOptions => tune(ColumnTuning::SetOptions(options()?)),
@@ -290,9 +396,14 @@ fn table_action(command: &nodes::AlterTableCmd) -> Result<TableAction> {
         }
         AT_DropOids | AT_DisableRowSecurity | AT_NoForceRowSecurity => TableAction::AsItIs,
         AT_SetTableSpace => check_placement(command.name(), None).map(|()| TableAction::AsItIs)?,
-        AT_SetAccessMethod => check_placement(None, command.name()).map(|()| TableAction::AsItIs)?,
+        AT_SetAccessMethod => {
+            check_placement(None, command.name()).map(|()| TableAction::AsItIs)?
+        }
         AT_SetLogged | AT_SetUnLogged => TableAction::SetLogged(command.subtype == AT_SetLogged),
-        _ => TableAction::AlterColumn { column: name, action: column_action(command)? },
+        _ => TableAction::AlterColumn {
+            column: name,
+            action: column_action(command)?,
+        },
     })
 }
 
@@ -308,18 +419,34 @@ fn column_action(command: &nodes::AlterTableCmd) -> Result<ColumnAction> {
             }
         }
         AT_ColumnDefault => ColumnAction::SetDefault(optional_expression(command.def())?),
-        AT_SetNotNull | AT_DropNotNull => ColumnAction::SetNotNull(command.subtype == AT_SetNotNull),
-        AT_AddIdentity => ColumnAction::AddIdentity(identity(expect_node!(Constraint, command.def()))?),
+        AT_SetNotNull | AT_DropNotNull => {
+            ColumnAction::SetNotNull(command.subtype == AT_SetNotNull)
+        }
+        AT_AddIdentity => {
+            ColumnAction::AddIdentity(identity(expect_node!(Constraint, command.def()))?)
+        }
         AT_SetIdentity => {
             let options = option_elements(list(command.def())?)?;
-            let (when, others): (Vec<_>, _) =
-                options.into_iter().partition(|option| option_name(option) == "generated");
-            let always = when.last().map(|when| matches!(when.arg(), Node::Integer(code) if code.ival == 'a' as i32));
-            ColumnAction::SetIdentity { always, options: sequence_options(others)? }
+            let (when, others): (Vec<_>, _) = options
+                .into_iter()
+                .partition(|option| option_name(option) == "generated");
+            let always = when
+                .last()
+                .map(|when| matches!(when.arg(), Node::Integer(code) if code.ival == 'a' as i32));
+            ColumnAction::SetIdentity {
+                always,
+                options: sequence_options(others)?,
+            }
         }
-        AT_DropIdentity => ColumnAction::DropIdentity { if_exists: command.missing_ok },
-        AT_DropExpression => ColumnAction::DropExpression { if_exists: command.missing_ok },
-        AT_EnableRowSecurity | AT_ForceRowSecurity => return Err(Error::unsupported("row-level security")),
+        AT_DropIdentity => ColumnAction::DropIdentity {
+            if_exists: command.missing_ok,
+        },
+        AT_DropExpression => ColumnAction::DropExpression {
+            if_exists: command.missing_ok,
+        },
+        AT_EnableRowSecurity | AT_ForceRowSecurity => {
+            return Err(Error::unsupported("row-level security"));
+        }
         AT_AttachPartition | AT_DetachPartition => return Err(Error::unsupported("partitioning")),
         _ => return Err(Error::unsupported("this form of ALTER TABLE")),
     })
@@ -356,9 +483,15 @@ pub(super) fn create_index(index: &nodes::IndexStmt) -> Result<CreateIndex> {
 }
 
 pub(super) fn index_key(key: &nodes::IndexElem, depth: Depth) -> Result<IndexKey> {
-    refuse_if(!key.opclassopts().is_empty(), "an operator class with parameters")?;
+    refuse_if(
+        !key.opclassopts().is_empty(),
+        "an operator class with parameters",
+    )?;
     Ok(IndexKey {
-        expr: key.name().map_or_else(|| depth.expression(key.expr()), |name| Ok(Expr::column(name)))?,
+        expr: key.name().map_or_else(
+            || depth.expression(key.expr()),
+            |name| Ok(Expr::column(name)),
+        )?,
         collation: optional_name(key.collation())?,
         operator_class: optional_name(key.opclass())?,
         descending: key.ordering == SortByDir::SORTBY_DESC,
@@ -372,7 +505,11 @@ pub(super) fn sequence_options(written: Vec<&nodes::DefElem>) -> Result<Sequence
         let value = option.arg();
         let optional_number = || is_present(value).then(|| big_integer(value)).transpose();
         match option_name(option) {
-            "as" => set_once(&mut options.type_name, type_name(Some(expect_node!(TypeName, value)))?, option),
+            "as" => set_once(
+                &mut options.type_name,
+                type_name(Some(expect_node!(TypeName, value)))?,
+                option,
+            ),
             "increment" => set_once(&mut options.increment, big_integer(value)?, option),
             "minvalue" => set_once(&mut options.minimum, optional_number()?, option),
             "maxvalue" => set_once(&mut options.maximum, optional_number()?, option),
@@ -380,10 +517,18 @@ pub(super) fn sequence_options(written: Vec<&nodes::DefElem>) -> Result<Sequence
             "restart" => set_once(&mut options.restart, optional_number()?, option),
             "cache" => set_once(&mut options.cache, big_integer(value)?, option),
             "cycle" => set_once(&mut options.cycle, flag(value)?, option),
-            "owned_by" if words(list(value)?)? == ["none"] => set_once(&mut options.owned_by, None, option),
-            "owned_by" => set_once(&mut options.owned_by, Some(member_name(list(value)?)?), option),
+            "owned_by" if words(list(value)?)? == ["none"] => {
+                set_once(&mut options.owned_by, None, option)
+            }
+            "owned_by" => set_once(
+                &mut options.owned_by,
+                Some(member_name(list(value)?)?),
+                option,
+            ),
             "sequence_name" => set_once(&mut options.sequence_name, name(list(value)?)?, option),
-            other => Err(Error::unsupported(format_args!("the sequence option \"{other}\""))),
+            other => Err(Error::unsupported(format_args!(
+                "the sequence option \"{other}\""
+            ))),
         }?;
     }
     Ok(options)
@@ -391,8 +536,15 @@ pub(super) fn sequence_options(written: Vec<&nodes::DefElem>) -> Result<Sequence
 
 fn big_integer(node: Node) -> Result<i64> {
     let text = simple_value(node)?;
-    text.parse().map_err(|_| match text.contains(['.', 'e', 'E']) {
-        true => error!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type bigint: \"{text}\""),
-        false => error!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type bigint"),
-    })
+    text.parse()
+        .map_err(|_| match text.contains(['.', 'e', 'E']) {
+            true => error!(
+                INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type bigint: \"{text}\""
+            ),
+            false => error!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "value \"{text}\" is out of range for type bigint"
+            ),
+        })
 }

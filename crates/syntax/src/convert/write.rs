@@ -6,7 +6,9 @@ use pg_raw_parse::{Node, nodes};
 use siding_values::{Error, Result, bail};
 
 use super::table::index_key;
-use super::{Depth, each, expect_node, is_present, position, refuse_if, relation, required, text, unexpected};
+use super::{
+    Depth, each, expect_node, is_present, position, refuse_if, relation, required, text, unexpected,
+};
 use crate::ast::*;
 
 impl Depth {
@@ -18,34 +20,58 @@ impl Depth {
             Node::UpdateStmt(update) => DataStatement::Update(inner.update(update)?),
             Node::DeleteStmt(delete) => DataStatement::Delete(inner.delete(delete)?),
             Node::MergeStmt(merge) => DataStatement::Merge(inner.merge(merge)?),
-            _ => return Err(Error::unsupported("a statement that neither reads nor writes rows here")),
+            _ => {
+                return Err(Error::unsupported(
+                    "a statement that neither reads nor writes rows here",
+                ));
+            }
         })
     }
 
     fn insert(self, insert: &nodes::InsertStmt) -> Result<Box<Insert>> {
-        let source = is_present(insert.select_stmt()).then(|| self.query_node(insert.select_stmt())).transpose()?;
+        let source = is_present(insert.select_stmt())
+            .then(|| self.query_node(insert.select_stmt()))
+            .transpose()?;
         Ok(Box::new(Insert {
             with: self.with(insert.with_clause())?,
             table: target_table(insert.relation())?,
             columns: self.target_columns(insert.cols())?,
             overriding: overriding(insert.override_),
             source: source.map(|query| *query),
-            on_conflict: insert.on_conflict_clause().map(|clause| self.on_conflict(clause)).transpose()?,
+            on_conflict: insert
+                .on_conflict_clause()
+                .map(|clause| self.on_conflict(clause))
+                .transpose()?,
             returning: self.returning(insert.returning_clause())?,
         }))
     }
 
     fn on_conflict(self, clause: &nodes::OnConflictClause) -> Result<OnConflict> {
-        let target = clause.infer().map(|infer| self.conflict_target(infer)).transpose()?;
+        let target = clause
+            .infer()
+            .map(|infer| self.conflict_target(infer))
+            .transpose()?;
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
-            return Ok(OnConflict { target, action: ConflictAction::Nothing });
+            return Ok(OnConflict {
+                target,
+                action: ConflictAction::Nothing,
+            });
         }
         if target.is_none() {
-            bail!(SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+            bail!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            );
         }
         let assignments = self.assignments(clause.target_list())?;
         let filter = self.optional(clause.where_clause())?;
-        Ok(OnConflict { target, action: ConflictAction::Update { assignments, filter } })
+        Ok(OnConflict {
+            target,
+            action: ConflictAction::Update {
+                assignments,
+                filter,
+            },
+        })
     }
 
     fn conflict_target(self, infer: &nodes::InferClause) -> Result<ConflictTarget> {
@@ -55,13 +81,19 @@ impl Depth {
         let keys = each(infer.index_elems(), |key| {
             let key = index_key(expect_node!(IndexElem, key), self)?;
             if key.descending || key.nulls_first.is_some() {
-                bail!(INVALID_COLUMN_REFERENCE, "an ordering is not allowed in ON CONFLICT clause");
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "an ordering is not allowed in ON CONFLICT clause"
+                );
             }
             let plain = key.collation.is_none() && key.operator_class.is_none();
             refuse_if(!plain, "a collation or an operator class in ON CONFLICT")?;
             Ok(key.expr)
         })?;
-        Ok(ConflictTarget::Index { keys, filter: self.optional(infer.where_clause())? })
+        Ok(ConflictTarget::Index {
+            keys,
+            filter: self.optional(infer.where_clause())?,
+        })
     }
 
     fn update(self, update: &nodes::UpdateStmt) -> Result<Box<Update>> {
@@ -88,23 +120,33 @@ impl Depth {
     fn merge(self, merge: &nodes::MergeStmt) -> Result<Box<Merge>> {
         refuse_if(merge.returning_clause().is_some(), "RETURNING in MERGE")?;
         if merge.with_clause().is_some_and(|with| with.recursive) {
-            bail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
+            bail!(
+                SYNTAX_ERROR,
+                "WITH RECURSIVE is not supported for MERGE statement"
+            );
         }
         Ok(Box::new(Merge {
             with: self.with(merge.with_clause())?,
             table: target_table(merge.relation())?,
             source: self.source(merge.source_relation())?,
             condition: self.expression(merge.join_condition())?,
-            clauses: each(merge.merge_when_clauses(), |clause| self.merge_clause(clause))?,
+            clauses: each(merge.merge_when_clauses(), |clause| {
+                self.merge_clause(clause)
+            })?,
         }))
     }
 
     fn merge_clause(self, clause: &nodes::MergeWhenClause) -> Result<MergeClause> {
-        refuse_if(clause.match_kind == MergeMatchKind::MERGE_WHEN_NOT_MATCHED_BY_SOURCE, "NOT MATCHED BY SOURCE")?;
+        refuse_if(
+            clause.match_kind == MergeMatchKind::MERGE_WHEN_NOT_MATCHED_BY_SOURCE,
+            "NOT MATCHED BY SOURCE",
+        )?;
         let action = match clause.command_type {
             CmdType::CMD_NOTHING => MergeAction::Nothing,
             CmdType::CMD_DELETE => MergeAction::Delete,
-            CmdType::CMD_UPDATE => MergeAction::Update(self.assignments(result_targets(clause.target_list())?)?),
+            CmdType::CMD_UPDATE => {
+                MergeAction::Update(self.assignments(result_targets(clause.target_list())?)?)
+            }
             CmdType::CMD_INSERT => MergeAction::Insert {
                 columns: self.target_columns(clause.target_list())?,
                 overriding: overriding(clause.override_),
@@ -113,11 +155,18 @@ impl Depth {
             _ => return Err(unexpected()),
         };
         let matched = clause.match_kind == MergeMatchKind::MERGE_WHEN_MATCHED;
-        Ok(MergeClause { matched, condition: self.optional(clause.condition())?, action })
+        Ok(MergeClause {
+            matched,
+            condition: self.optional(clause.condition())?,
+            action,
+        })
     }
 
     /// The grammar repeats the right side of `(a, b) = ..` for each column.
-    fn assignments<'a>(self, targets: impl IntoIterator<Item = &'a nodes::ResTarget>) -> Result<Vec<Assignment>> {
+    fn assignments<'a>(
+        self,
+        targets: impl IntoIterator<Item = &'a nodes::ResTarget>,
+    ) -> Result<Vec<Assignment>> {
         let mut assignments = Vec::new();
         for target in targets {
             let column = self.target_column(target)?;
@@ -127,16 +176,27 @@ impl Depth {
             };
             match (member.source(), assignments.last_mut()) {
                 (Node::RowExpr(row), _) => {
-                    super::refuse_if(row.args().iter().any(is_star), "\"*\" in the ROW of a multiple-column UPDATE")?;
+                    super::refuse_if(
+                        row.args().iter().any(is_star),
+                        "\"*\" in the ROW of a multiple-column UPDATE",
+                    )?;
                     if row.args().len() != member.ncolumns as usize {
-                        bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+                        bail!(
+                            SYNTAX_ERROR,
+                            "number of columns does not match number of values"
+                        );
                     }
                     let value = required(row.args().get(member.colno as usize - 1))?;
                     assignments.push(Assignment::Column(column, self.expression(value)?));
                 }
-                (_, Some(Assignment::Subquery(columns, _))) if member.colno > 1 => columns.push(column),
+                (_, Some(Assignment::Subquery(columns, _))) if member.colno > 1 => {
+                    columns.push(column)
+                }
                 (Node::SubLink(link), _) if link.sub_link_type == SubLinkType::EXPR_SUBLINK => {
-                    assignments.push(Assignment::Subquery(vec![column], self.query_node(link.subselect())?));
+                    assignments.push(Assignment::Subquery(
+                        vec![column],
+                        self.query_node(link.subselect())?,
+                    ));
                 }
                 _ => bail!(
                     FEATURE_NOT_SUPPORTED,
@@ -148,7 +208,9 @@ impl Depth {
     }
 
     fn target_columns(self, targets: &NodeList) -> Result<Vec<TargetColumn>> {
-        each(result_targets(targets)?, |target| self.target_column(target))
+        each(result_targets(targets)?, |target| {
+            self.target_column(target)
+        })
     }
 
     fn target_column(self, target: &nodes::ResTarget) -> Result<TargetColumn> {
@@ -160,13 +222,22 @@ impl Depth {
                 _ => return Err(Error::unsupported("assigning to this part of a column")),
             }
         }
-        Ok(TargetColumn { name: text(target.name()), fields, subscripts, position: position(target.location) })
+        Ok(TargetColumn {
+            name: text(target.name()),
+            fields,
+            subscripts,
+            position: position(target.location),
+        })
     }
 
     fn returning(self, clause: Option<&nodes::ReturningClause>) -> Result<Vec<Target>> {
-        let Some(clause) = clause else { return Ok(Vec::new()) };
+        let Some(clause) = clause else {
+            return Ok(Vec::new());
+        };
         refuse_if(!clause.options().is_empty(), "RETURNING WITH")?;
-        each(result_targets(clause.exprs())?, |target| self.target(target))
+        each(result_targets(clause.exprs())?, |target| {
+            self.target(target)
+        })
     }
 }
 
@@ -175,8 +246,13 @@ fn result_targets(targets: &NodeList) -> Result<Vec<&nodes::ResTarget>> {
 }
 
 fn target_table(table: Option<&nodes::RangeVar>) -> Result<TargetTable> {
-    let alias = required(table)?.alias().map(|alias| text(alias.aliasname()));
-    Ok(TargetTable { name: relation(table)?, alias })
+    let alias = required(table)?
+        .alias()
+        .map(|alias| text(alias.aliasname()));
+    Ok(TargetTable {
+        name: relation(table)?,
+        alias,
+    })
 }
 
 fn overriding(kind: OverridingKind::Type) -> Option<Overriding> {

@@ -21,7 +21,11 @@ fn binding(expr: &Expr) -> Binding {
         Expr::Or(_) => Binding::Or,
         Expr::And(_) => Binding::And,
         Expr::Not(_) => Binding::Not,
-        Expr::Operator { operator, left: Some(_), .. } if operator.schema.is_none() => match operator.name.as_str() {
+        Expr::Operator {
+            operator,
+            left: Some(_),
+            ..
+        } if operator.schema.is_none() => match operator.name.as_str() {
             "+" | "-" => Binding::Sum,
             "*" | "/" | "%" => Binding::Product,
             _ => Binding::Operation,
@@ -57,7 +61,11 @@ impl Printer {
 
     /// Prints an expression in a place that takes those of at least this binding without brackets.
     fn operand(&mut self, expr: &Expr, least: Binding) {
-        let least = if self.brackets == Brackets::All { Binding::Whole } else { least };
+        let least = if self.brackets == Brackets::All {
+            Binding::Whole
+        } else {
+            least
+        };
         self.bracketed_if(binding(expr) < least, |printer| printer.unbracketed(expr));
     }
 
@@ -71,13 +79,17 @@ impl Printer {
         match expr {
             Expr::Literal(literal, _) => self.literal(literal),
             Expr::Parameter(number, _) => self.put(&format!("${number}")),
-            Expr::Column(parts, _) => self.separated(parts, ".", |printer, part| printer.identifier(part)),
+            Expr::Column(parts, _) => {
+                self.separated(parts, ".", |printer, part| printer.identifier(part))
+            }
             Expr::Star(parts, _) => {
                 self.qualifiers(parts);
                 self.put("*");
             }
             Expr::Default(_) => self.put("DEFAULT"),
-            Expr::And(operands) => self.separated(operands, " AND ", |this, next| this.operand(next, Binding::And)),
+            Expr::And(operands) => self.separated(operands, " AND ", |this, next| {
+                this.operand(next, Binding::And)
+            }),
             Expr::Or(operands) => self.separated(operands, " OR ", Self::expression),
             Expr::Not(operand) => {
                 self.put("NOT ");
@@ -98,24 +110,39 @@ impl Printer {
             Expr::Greatest(operands) => self.expressions("GREATEST(", operands),
             Expr::Least(operands) => self.expressions("LEAST(", operands),
             Expr::Grouping(operands, _) => self.expressions("GROUPING(", operands),
-            Expr::NullIf(left, right) => self.enclosed("NULLIF(", &[left, right], |this, side| this.expression(side)),
-            Expr::Case { operand, branches, otherwise } => {
-                self.case(operand.as_deref(), branches, otherwise.as_deref())
-            }
+            Expr::NullIf(left, right) => self.enclosed("NULLIF(", &[left, right], |this, side| {
+                this.expression(side)
+            }),
+            Expr::Case {
+                operand,
+                branches,
+                otherwise,
+            } => self.case(operand.as_deref(), branches, otherwise.as_deref()),
             Expr::Cast { operand, target } => self.cast(operand, target),
             Expr::Call(call) => self.call(call),
             Expr::Current(current, precision) => {
                 self.put(&current.keyword().to_uppercase());
-                precision.iter().for_each(|precision| self.put(&format!("({precision})")));
+                precision
+                    .iter()
+                    .for_each(|precision| self.put(&format!("({precision})")));
             }
-            Expr::Subscript { operand, subscripts } => {
-                self.bracketed_if(!matches!(**operand, Expr::Column(..)), |printer| printer.expression(operand));
+            Expr::Subscript {
+                operand,
+                subscripts,
+            } => {
+                self.bracketed_if(!matches!(**operand, Expr::Column(..)), |printer| {
+                    printer.expression(operand)
+                });
                 self.subscripts(subscripts);
             }
             Expr::Field { operand, .. } | Expr::AllFields(operand) => {
                 self.bracketed_if(true, |printer| printer.expression(operand));
                 self.put(".");
-                if let Expr::Field { field, .. } = expr { self.identifier(field) } else { self.put("*") }
+                if let Expr::Field { field, .. } = expr {
+                    self.identifier(field)
+                } else {
+                    self.put("*")
+                }
             }
             Expr::CurrentOf(cursor) => {
                 self.put("CURRENT OF ");
@@ -128,7 +155,11 @@ impl Printer {
     fn operation(&mut self, expr: &Expr) {
         let not = |negated: &bool| if *negated { " NOT" } else { "" };
         match expr {
-            Expr::Operator { operator, left, right } => {
+            Expr::Operator {
+                operator,
+                left,
+                right,
+            } => {
                 let (least_left, least_right) = match binding(expr) {
                     Binding::Sum => (Binding::Sum, Binding::Product),
                     Binding::Product => (Binding::Product, Binding::Whole),
@@ -141,29 +172,60 @@ impl Printer {
                 self.operator(operator);
                 self.operand(right, least_right);
             }
-            Expr::Is { operand, test, negated } => {
+            Expr::Is {
+                operand,
+                test,
+                negated,
+            } => {
                 let test = ["NULL", "TRUE", "FALSE", "UNKNOWN"][*test as usize];
                 self.operand_then(operand, &format!(" IS{} {test}", not(negated)));
             }
-            Expr::Distinct { left, right, negated, .. } => {
+            Expr::Distinct {
+                left,
+                right,
+                negated,
+                ..
+            } => {
                 self.operand_then(left, &format!(" IS{} DISTINCT FROM ", not(negated)));
                 self.operand(right, Binding::Whole);
             }
-            Expr::Between { operand, low, high, negated, symmetric, .. } => {
+            Expr::Between {
+                operand,
+                low,
+                high,
+                negated,
+                symmetric,
+                ..
+            } => {
                 self.operand_then(operand, &format!("{} BETWEEN ", not(negated)));
                 self.put_if(*symmetric, "SYMMETRIC ");
                 self.operand_then(low, " AND ");
                 self.operand(high, Binding::Whole);
             }
-            Expr::InList { operand, list, negated, .. } => {
+            Expr::InList {
+                operand,
+                list,
+                negated,
+                ..
+            } => {
                 self.operand_then(operand, not(negated));
                 self.expressions(" IN (", list);
             }
-            Expr::QuantifiedArray { left, operator, quantifier, array } => {
+            Expr::QuantifiedArray {
+                left,
+                operator,
+                quantifier,
+                array,
+            } => {
                 self.quantified(left, operator, *quantifier);
                 self.bracketed_if(true, |printer| printer.expression(array));
             }
-            Expr::QuantifiedQuery { left, operator, quantifier, query } => {
+            Expr::QuantifiedQuery {
+                left,
+                operator,
+                quantifier,
+                query,
+            } => {
                 if *quantifier == Quantifier::Any && *operator == Name::bare("=") {
                     self.operand_then(left, " IN ");
                 } else {
@@ -194,7 +256,11 @@ impl Printer {
     fn quantified(&mut self, left: &Expr, operator: &Name, quantifier: Quantifier) {
         self.operand_then(left, " ");
         self.operator(operator);
-        self.put(if quantifier == Quantifier::Any { "ANY " } else { "ALL " });
+        self.put(if quantifier == Quantifier::Any {
+            "ANY "
+        } else {
+            "ALL "
+        });
     }
 
     fn literal(&mut self, literal: &Literal) {
@@ -216,7 +282,9 @@ impl Printer {
             Expr::Literal(Literal::String(_) | Literal::Null, _) => true,
             Expr::Array(elements, _) if elements.is_empty() => true,
             _ => {
-                self.brackets == Brackets::Needed && binding(operand) == Binding::Whole && !is_negative_number(operand)
+                self.brackets == Brackets::Needed
+                    && binding(operand) == Binding::Whole
+                    && !is_negative_number(operand)
             }
         };
         self.bracketed_if(!is_bare, |printer| printer.expression(operand));
@@ -224,7 +292,12 @@ impl Printer {
         self.type_name(target);
     }
 
-    fn case(&mut self, operand: Option<&Expr>, branches: &[(Expr, Expr)], otherwise: Option<&Expr>) {
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[(Expr, Expr)],
+        otherwise: Option<&Expr>,
+    ) {
         self.new_line(self.indent);
         self.put("CASE ");
         self.indent += 4;
@@ -269,7 +342,10 @@ impl Printer {
         self.put(if call.distinct { "(DISTINCT " } else { "(" });
         self.put_if(call.star, "*");
         let positional = call.arguments.iter().map(|argument| (None, argument));
-        let named = call.named_arguments.iter().map(|(name, argument)| (Some(name), argument));
+        let named = call
+            .named_arguments
+            .iter()
+            .map(|(name, argument)| (Some(name), argument));
         let count = call.arguments.len() + call.named_arguments.len();
         for (index, (name, argument)) in positional.chain(named).enumerate() {
             self.put_if(index > 0, ", ");
@@ -281,7 +357,11 @@ impl Printer {
             self.expression(argument);
         }
         if !call.order_by.is_empty() {
-            self.put(if call.within_group { ") WITHIN GROUP (ORDER BY " } else { " ORDER BY " });
+            self.put(if call.within_group {
+                ") WITHIN GROUP (ORDER BY "
+            } else {
+                " ORDER BY "
+            });
             self.order_by(&call.order_by);
         }
         self.put(")");
@@ -307,11 +387,19 @@ impl Printer {
             }
             ("timezone", [zone, time]) => vec![("(".into(), time), (" AT TIME ZONE ".into(), zone)],
             ("position", [text, part]) => vec![("POSITION(".into(), part), (" IN ".into(), text)],
-            ("substring", [text, start]) => vec![("SUBSTRING(".into(), text), (" FROM ".into(), start)],
-            ("substring", [text, start, length]) => {
-                vec![("SUBSTRING(".into(), text), (" FROM ".into(), start), (" FOR ".into(), length)]
+            ("substring", [text, start]) => {
+                vec![("SUBSTRING(".into(), text), (" FROM ".into(), start)]
             }
-            (name @ ("btrim" | "ltrim" | "rtrim"), [text, characters @ ..]) if characters.len() <= 1 => {
+            ("substring", [text, start, length]) => {
+                vec![
+                    ("SUBSTRING(".into(), text),
+                    (" FROM ".into(), start),
+                    (" FOR ".into(), length),
+                ]
+            }
+            (name @ ("btrim" | "ltrim" | "rtrim"), [text, characters @ ..])
+                if characters.len() <= 1 =>
+            {
                 let open = trim(if name == "btrim" {
                     "BOTH"
                 } else if name == "ltrim" {
@@ -346,11 +434,20 @@ impl Printer {
             self.order_by(&window.order_by);
         }
         if let Some(frame) = &window.frame {
-            self.window_clause(["ROWS BETWEEN ", "RANGE BETWEEN ", "GROUPS BETWEEN "][frame.units as usize]);
+            self.window_clause(
+                ["ROWS BETWEEN ", "RANGE BETWEEN ", "GROUPS BETWEEN "][frame.units as usize],
+            );
             self.frame_bound(&frame.start);
             self.put(" AND ");
             self.frame_bound(&frame.end);
-            self.put(["", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES"][frame.exclusion as usize]);
+            self.put(
+                [
+                    "",
+                    " EXCLUDE CURRENT ROW",
+                    " EXCLUDE GROUP",
+                    " EXCLUDE TIES",
+                ][frame.exclusion as usize],
+            );
         }
         self.put(")");
     }

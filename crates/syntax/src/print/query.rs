@@ -29,7 +29,11 @@ impl Printer {
                 self.put(" VALUES ");
                 self.separated(rows, ", ", |printer, row| printer.expressions("(", row));
             }
-            QueryBody::SetOperation { operator, all, operands } => self.set_operation(*operator, *all, operands),
+            QueryBody::SetOperation {
+                operator,
+                all,
+                operands,
+            } => self.set_operation(*operator, *all, operands),
         }
         self.indent += QUERY_INDENT;
         self.trailing_clauses(query);
@@ -51,7 +55,12 @@ impl Printer {
         for locking in &query.locking {
             self.clause(
                 1,
-                ["FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE", "FOR UPDATE"][locking.strength as usize],
+                [
+                    "FOR KEY SHARE",
+                    "FOR SHARE",
+                    "FOR NO KEY UPDATE",
+                    "FOR UPDATE",
+                ][locking.strength as usize],
             );
             self.put_if(!locking.of.is_empty(), " OF ");
             self.separated(&locking.of, ", ", Self::name);
@@ -61,7 +70,11 @@ impl Printer {
 
     pub(super) fn with(&mut self, with: &Option<With>) {
         let Some(with) = with else { return };
-        self.put(if with.recursive { " WITH RECURSIVE " } else { " WITH " });
+        self.put(if with.recursive {
+            " WITH RECURSIVE "
+        } else {
+            " WITH "
+        });
         self.indent += QUERY_INDENT;
         self.separated(&with.tables, ", ", |printer, table| {
             printer.identifier(&table.name);
@@ -83,14 +96,22 @@ impl Printer {
 
     fn search_and_cycle(&mut self, table: &CommonTable) {
         if let Some(search) = &table.search {
-            self.put(if search.breadth_first { " SEARCH BREADTH FIRST BY " } else { " SEARCH DEPTH FIRST BY " });
-            self.separated(&search.columns, ", ", |printer, name| printer.identifier(name));
+            self.put(if search.breadth_first {
+                " SEARCH BREADTH FIRST BY "
+            } else {
+                " SEARCH DEPTH FIRST BY "
+            });
+            self.separated(&search.columns, ", ", |printer, name| {
+                printer.identifier(name)
+            });
             self.put(" SET ");
             self.identifier(&search.sequence);
         }
         let Some(cycle) = &table.cycle else { return };
         self.put(" CYCLE ");
-        self.separated(&cycle.columns, ", ", |printer, name| printer.identifier(name));
+        self.separated(&cycle.columns, ", ", |printer, name| {
+            printer.identifier(name)
+        });
         self.put(" SET ");
         self.identifier(&cycle.mark);
         let usual = [true, false].map(|flag| Expr::literal(Literal::Boolean(flag)));
@@ -120,9 +141,19 @@ impl Printer {
                 self.put_if(all, " ALL");
                 self.new_line(self.indent);
             }
-            let Query { with, body, order_by, limit, offset, locking, .. } = operand;
-            let is_plain = with.is_none() && order_by.is_empty() && limit.is_none() && offset.is_none();
-            let is_plain = is_plain && locking.is_empty() && !matches!(body, QueryBody::SetOperation { .. });
+            let Query {
+                with,
+                body,
+                order_by,
+                limit,
+                offset,
+                locking,
+                ..
+            } = operand;
+            let is_plain =
+                with.is_none() && order_by.is_empty() && limit.is_none() && offset.is_none();
+            let is_plain =
+                is_plain && locking.is_empty() && !matches!(body, QueryBody::SetOperation { .. });
             self.bracketed_if(!is_plain, |printer| printer.query(operand));
         }
     }
@@ -139,7 +170,14 @@ impl Printer {
         self.sources("FROM ", &select.from);
         self.optional_clause(2, "WHERE ", &select.filter);
         if !select.group_by.is_empty() {
-            self.clause(2, if select.group_distinct { "GROUP BY DISTINCT " } else { "GROUP BY " });
+            self.clause(
+                2,
+                if select.group_distinct {
+                    "GROUP BY DISTINCT "
+                } else {
+                    "GROUP BY "
+                },
+            );
             self.separated(&select.group_by, ", ", Self::group_by);
         }
         self.optional_clause(1, "HAVING ", &select.having);
@@ -191,7 +229,13 @@ impl Printer {
         self.separated(entries, ", ", |printer, entry| {
             printer.expression(&entry.expr);
             printer.put_if(entry.descending, " DESC");
-            entry.nulls_first.iter().for_each(|first| printer.put(if *first { " NULLS FIRST" } else { " NULLS LAST" }));
+            entry.nulls_first.iter().for_each(|first| {
+                printer.put(if *first {
+                    " NULLS FIRST"
+                } else {
+                    " NULLS LAST"
+                })
+            });
         });
     }
 
@@ -213,12 +257,21 @@ impl Printer {
                 self.name(name);
                 self.alias(alias);
             }
-            FromItem::Subquery { query, lateral, alias } => {
+            FromItem::Subquery {
+                query,
+                lateral,
+                alias,
+            } => {
                 self.put_if(*lateral, "LATERAL ");
                 self.subquery(query);
                 self.alias(alias);
             }
-            FromItem::Functions { functions, lateral, ordinality, alias } => {
+            FromItem::Functions {
+                functions,
+                lateral,
+                ordinality,
+                alias,
+            } => {
                 self.put_if(*lateral, "LATERAL ");
                 match &functions[..] {
                     [only] if only.columns.is_empty() => self.source_function(only),
@@ -253,15 +306,27 @@ impl Printer {
 
     fn join(&mut self, join: &Join) {
         self.source(&join.left);
-        self.clause(5, if join.condition == JoinCondition::Natural { "NATURAL " } else { "" });
+        self.clause(
+            5,
+            if join.condition == JoinCondition::Natural {
+                "NATURAL "
+            } else {
+                ""
+            },
+        );
         self.put_if(join.condition == JoinCondition::Cross, "CROSS ");
         self.put(["JOIN ", "LEFT JOIN ", "RIGHT JOIN ", "FULL JOIN "][join.kind as usize]);
         let is_bare_join = matches!(&join.right, FromItem::Join(right) if right.alias.is_none());
-        self.bracketed_if(is_bare_join && self.brackets == Brackets::Needed, |printer| printer.source(&join.right));
+        self.bracketed_if(
+            is_bare_join && self.brackets == Brackets::Needed,
+            |printer| printer.source(&join.right),
+        );
         match &join.condition {
             JoinCondition::On(condition) => {
                 self.put(" ON ");
-                self.bracketed_if(self.brackets == Brackets::All, |printer| printer.expression(condition));
+                self.bracketed_if(self.brackets == Brackets::All, |printer| {
+                    printer.expression(condition)
+                });
             }
             JoinCondition::Using { columns, alias } => {
                 self.identifiers(" USING (", columns);

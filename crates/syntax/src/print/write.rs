@@ -45,7 +45,10 @@ impl Printer {
             Some(query) => self.query(query),
             None => self.put(" DEFAULT VALUES"),
         }
-        insert.on_conflict.iter().for_each(|clause| self.on_conflict(clause));
+        insert
+            .on_conflict
+            .iter()
+            .for_each(|clause| self.on_conflict(clause));
         self.returning(&insert.returning);
     }
 
@@ -53,8 +56,14 @@ impl Printer {
         if !columns.is_empty() {
             self.enclosed(" (", columns, Self::target_column);
         }
-        self.put_if(overriding == Some(Overriding::System), " OVERRIDING SYSTEM VALUE");
-        self.put_if(overriding == Some(Overriding::User), " OVERRIDING USER VALUE");
+        self.put_if(
+            overriding == Some(Overriding::System),
+            " OVERRIDING SYSTEM VALUE",
+        );
+        self.put_if(
+            overriding == Some(Overriding::User),
+            " OVERRIDING USER VALUE",
+        );
     }
 
     fn on_conflict(&mut self, clause: &OnConflict) {
@@ -75,7 +84,10 @@ impl Printer {
         }
         match &clause.action {
             ConflictAction::Nothing => self.put(" DO NOTHING"),
-            ConflictAction::Update { assignments, filter } => {
+            ConflictAction::Update {
+                assignments,
+                filter,
+            } => {
                 self.put(" DO UPDATE");
                 self.assignments(assignments);
                 self.optional_clause(2, "WHERE ", filter);
@@ -89,7 +101,14 @@ impl Printer {
         self.clause(3, "ON ");
         self.expression(&merge.condition);
         for clause in &merge.clauses {
-            self.clause(3, if clause.matched { "WHEN MATCHED" } else { "WHEN NOT MATCHED" });
+            self.clause(
+                3,
+                if clause.matched {
+                    "WHEN MATCHED"
+                } else {
+                    "WHEN NOT MATCHED"
+                },
+            );
             self.optional_clause(4, "AND ", &clause.condition);
             self.clause(4, "THEN ");
             match &clause.action {
@@ -99,10 +118,18 @@ impl Printer {
                     self.put("UPDATE");
                     self.assignments(assignments);
                 }
-                MergeAction::Insert { columns, overriding, values } => {
+                MergeAction::Insert {
+                    columns,
+                    overriding,
+                    values,
+                } => {
                     self.put("INSERT");
                     self.inserted_columns(columns, *overriding);
-                    if values.is_empty() { self.put(" DEFAULT VALUES") } else { self.expressions(" VALUES (", values) }
+                    if values.is_empty() {
+                        self.put(" DEFAULT VALUES")
+                    } else {
+                        self.expressions(" VALUES (", values)
+                    }
                 }
             }
         }

@@ -16,7 +16,12 @@ fn state(text: &str) -> String {
 
 /// Runs with the stack that a connection has.
 fn on_connection_stack(test: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().stack_size(64 << 20).spawn(test).unwrap().join().unwrap();
+    std::thread::Builder::new()
+        .stack_size(64 << 20)
+        .spawn(test)
+        .unwrap()
+        .join()
+        .unwrap();
 }
 
 #[test]
@@ -25,16 +30,21 @@ fn printing_and_parsing_again_gives_the_same_tree() {
         let statement = data_statement(text);
         for brackets in [Brackets::All, Brackets::Needed] {
             let printed = statement.to_sql(brackets);
-            assert_eq!(data_statement(&printed), statement, "{text}\nwas printed as\n{printed}");
+            assert_eq!(
+                data_statement(&printed),
+                statement,
+                "{text}\nwas printed as\n{printed}"
+            );
         }
     }
 }
 
 #[test]
 fn queries_are_laid_out_as_postgresql_does() {
-    let query = data_statement("select t.a, t.b + 1 as c from t join u on t.a = u.a where t.a > 1 or u.b order by t.a");
-    let expected =
-        " SELECT t.a,\n    t.b + 1 AS c\n   FROM t\n     JOIN u ON t.a = u.a\n  WHERE t.a > 1 OR u.b\n  ORDER BY t.a";
+    let query = data_statement(
+        "select t.a, t.b + 1 as c from t join u on t.a = u.a where t.a > 1 or u.b order by t.a",
+    );
+    let expected = " SELECT t.a,\n    t.b + 1 AS c\n   FROM t\n     JOIN u ON t.a = u.a\n  WHERE t.a > 1 OR u.b\n  ORDER BY t.a";
     assert_eq!(query.to_sql(Brackets::Needed), expected);
 }
 
@@ -66,7 +76,10 @@ fn a_refusal_waits_for_its_statement_but_a_syntax_error_does_not() {
     assert_eq!(statements[1].span.end, 19);
 
     let error = parse("SELECT 'é'; SELEC 1").unwrap_err();
-    assert_eq!((error.state.to_string().as_str(), error.position), ("42601", Some(13)));
+    assert_eq!(
+        (error.state.to_string().as_str(), error.position),
+        ("42601", Some(13))
+    );
 }
 
 #[test]
@@ -82,7 +95,9 @@ fn fragments_are_only_what_they_claim_to_be() {
 #[test]
 fn deep_input_is_an_error() {
     on_connection_stack(|| {
-        let nested = |open: &str, core, close: &str| format!("{}{core}{}", open.repeat(100_000), close.repeat(100_000));
+        let nested = |open: &str, core, close: &str| {
+            format!("{}{core}{}", open.repeat(100_000), close.repeat(100_000))
+        };
         for text in [
             nested("(", "1", ")"),
             nested("", "1", " + 1"),
@@ -103,17 +118,23 @@ fn long_chains_are_flat() {
     let chain = parse_expression(&format!("a{}", " OR a".repeat(100_000))).unwrap();
     assert!(matches!(chain, Expr::Or(operands) if operands.len() == 100_001));
 
-    let DataStatement::Query(query) = data_statement(&format!("SELECT 1{}", " UNION SELECT 1".repeat(100_000))) else {
+    let DataStatement::Query(query) =
+        data_statement(&format!("SELECT 1{}", " UNION SELECT 1".repeat(100_000)))
+    else {
         panic!("not a query");
     };
-    assert!(matches!(query.body, QueryBody::SetOperation { operands, .. } if operands.len() == 100_001));
+    assert!(
+        matches!(query.body, QueryBody::SetOperation { operands, .. } if operands.len() == 100_001)
+    );
 }
 
 /// The grammar takes a thread-local key for each thread that uses it, and a process has 1,024.
 #[test]
 fn parsing_outlasts_thousands_of_threads() {
     for _ in 0..3000 {
-        std::thread::spawn(|| parse_statement("SELECT 1").unwrap()).join().unwrap();
+        std::thread::spawn(|| parse_statement("SELECT 1").unwrap())
+            .join()
+            .unwrap();
     }
     let mut key = 0;
     #[expect(unsafe_code, reason = "only C can ask for a key")]
@@ -124,12 +145,42 @@ fn parsing_outlasts_thousands_of_threads() {
 
 #[test]
 fn numbers_of_later_versions_are_refused_only_where_they_are_numbers() {
-    for number in ["1_000", "0x1F", "0o17", "0b1", "1.0_1", "1e1_0", "1::numeric(1_0)", "$1a", "'a' /* */, 1_0"] {
+    for number in [
+        "1_000",
+        "0x1F",
+        "0o17",
+        "0b1",
+        "1.0_1",
+        "1e1_0",
+        "1::numeric(1_0)",
+        "$1a",
+        "'a' /* */, 1_0",
+    ] {
         let error = parse_statement(&format!("SELECT {number}")).unwrap_err();
-        assert_eq!(error.state, siding_values::SqlState::SYNTAX_ERROR, "{number}");
+        assert_eq!(
+            error.state,
+            siding_values::SqlState::SYNTAX_ERROR,
+            "{number}"
+        );
     }
-    let others = ["1e5", "1.e-5", "a1_0", "é1_0", "a$1_0", "'1_0''0x1'", "\"1_0\"", "$$1_0$$", "$a$ $$ 1_0 $a$"];
-    let escaped = [r"E'\' 1_0'", "E'a'\n'\\' 1_0'", "1 -- 1_0", "/* /* */ 1_0 */ 1", "1 / 2 - 3"];
+    let others = [
+        "1e5",
+        "1.e-5",
+        "a1_0",
+        "é1_0",
+        "a$1_0",
+        "'1_0''0x1'",
+        "\"1_0\"",
+        "$$1_0$$",
+        "$a$ $$ 1_0 $a$",
+    ];
+    let escaped = [
+        r"E'\' 1_0'",
+        "E'a'\n'\\' 1_0'",
+        "1 -- 1_0",
+        "/* /* */ 1_0 */ 1",
+        "1 / 2 - 3",
+    ];
     for text in others.into_iter().chain(escaped) {
         parse_statement(&format!("SELECT {text}")).unwrap();
     }

@@ -59,7 +59,12 @@ fn hash_within(content: &impl serde::Serialize, start: u32, end: u32) -> u32 {
 }
 
 pub(crate) fn oid(kind: ObjectKind, parent: Oid, name: &str, generation: u32) -> Oid {
-    hash_within(&(kind as u8, parent, name, generation), FIRST_OID, FIRST_TEMPORARY_OID) / SPACING * SPACING
+    hash_within(
+        &(kind as u8, parent, name, generation),
+        FIRST_OID,
+        FIRST_TEMPORARY_OID,
+    ) / SPACING
+        * SPACING
 }
 
 pub(crate) fn temporary_oid(count: u32) -> Oid {
@@ -77,7 +82,11 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
 
 /// The cell that holds a column after it has been rewritten so many times.
 pub(crate) fn cell_id(column: Oid, rewrites: u32) -> ColumnId {
-    ColumnId(hash_within(&(column, rewrites), ColumnId::FIRST_USER.0, 1 << 28))
+    ColumnId(hash_within(
+        &(column, rewrites),
+        ColumnId::FIRST_USER.0,
+        1 << 28,
+    ))
 }
 
 /// What all definitions have in common.
@@ -91,7 +100,10 @@ pub(crate) struct Heading<'a> {
 
 impl Heading<'_> {
     pub fn is_part(&self) -> bool {
-        matches!(self.kind, ObjectKind::Column | ObjectKind::Index | ObjectKind::Constraint | ObjectKind::Trigger)
+        matches!(
+            self.kind,
+            ObjectKind::Column | ObjectKind::Index | ObjectKind::Constraint | ObjectKind::Trigger
+        )
     }
 }
 
@@ -102,18 +114,48 @@ impl Definition {
             Self::Table(object) => (ObjectKind::Table, object.oid, object.schema, &object.name),
             Self::Column(object) => (ObjectKind::Column, object.oid, object.table, &object.name),
             Self::Index(object) => (ObjectKind::Index, object.oid, object.table, &object.name),
-            Self::Constraint(object) => (ObjectKind::Constraint, object.oid, object.table, &object.name),
+            Self::Constraint(object) => (
+                ObjectKind::Constraint,
+                object.oid,
+                object.table,
+                &object.name,
+            ),
             Self::Trigger(object) => (ObjectKind::Trigger, object.oid, object.table, &object.name),
-            Self::Sequence(object) => (ObjectKind::Sequence, object.oid, object.schema, &object.name),
+            Self::Sequence(object) => (
+                ObjectKind::Sequence,
+                object.oid,
+                object.schema,
+                &object.name,
+            ),
             Self::View(object) => (ObjectKind::View, object.oid, object.schema, &object.name),
             Self::Enum(object) => (ObjectKind::Enum, object.oid, object.schema, &object.name),
             Self::Domain(object) => (ObjectKind::Domain, object.oid, object.schema, &object.name),
-            Self::Composite(object) => (ObjectKind::Composite, object.oid, object.schema, &object.name),
+            Self::Composite(object) => (
+                ObjectKind::Composite,
+                object.oid,
+                object.schema,
+                &object.name,
+            ),
             Self::Setting(object) => (ObjectKind::Setting, object.oid, 0, &object.name),
-            Self::Extension(object) => (ObjectKind::Extension, object.oid, object.schema, &object.name),
-            Self::Function(object) => (ObjectKind::Function, object.oid, object.schema, &object.name),
+            Self::Extension(object) => (
+                ObjectKind::Extension,
+                object.oid,
+                object.schema,
+                &object.name,
+            ),
+            Self::Function(object) => (
+                ObjectKind::Function,
+                object.oid,
+                object.schema,
+                &object.name,
+            ),
             Self::Comment(object) => (ObjectKind::Comment, object.oid, object.object, ""),
         };
-        Heading { kind, oid, parent, name }
+        Heading {
+            kind,
+            oid,
+            parent,
+            name,
+        }
     }
 }

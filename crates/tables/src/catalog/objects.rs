@@ -48,9 +48,19 @@ impl Object {
 impl Default for Objects {
     /// `public` has no document until someone changes it.
     fn default() -> Self {
-        let definition = Some(Definition::Schema(Schema { oid: PUBLIC_SCHEMA, name: "public".into() }));
-        let public = Arc::new(Object { cells: Cells::new(), definition });
-        Self { all: OrdMap::unit(PUBLIC_SCHEMA, public), roots: OrdSet::unit(PUBLIC_SCHEMA), parts: OrdMap::new() }
+        let definition = Some(Definition::Schema(Schema {
+            oid: PUBLIC_SCHEMA,
+            name: "public".into(),
+        }));
+        let public = Arc::new(Object {
+            cells: Cells::new(),
+            definition,
+        });
+        Self {
+            all: OrdMap::unit(PUBLIC_SCHEMA, public),
+            roots: OrdSet::unit(PUBLIC_SCHEMA),
+            parts: OrdMap::new(),
+        }
     }
 }
 
@@ -74,16 +84,28 @@ impl Objects {
 
     /// With dropped ones.
     pub fn parts(&self, table: Oid) -> impl Iterator<Item = &Object> {
-        self.parts.get(&table).into_iter().flatten().filter_map(|oid| self.get(*oid))
+        self.parts
+            .get(&table)
+            .into_iter()
+            .flatten()
+            .filter_map(|oid| self.get(*oid))
     }
 
     /// Overwrites some of an object's cells.
     pub fn write(&mut self, oid: Oid, changed: &Cells) {
-        let mut cells = self.get(oid).map(|object| object.cells.clone()).unwrap_or_default();
+        let mut cells = self
+            .get(oid)
+            .map(|object| object.cells.clone())
+            .unwrap_or_default();
         cells.extend(changed.clone());
-        let object = Object { definition: stored::decode(oid, &cells), cells };
+        let object = Object {
+            definition: stored::decode(oid, &cells),
+            cells,
+        };
         match object.definition.as_ref().map(Definition::heading) {
-            Some(heading) if heading.is_part() => drop(self.parts.entry(heading.parent).or_default().insert(oid)),
+            Some(heading) if heading.is_part() => {
+                drop(self.parts.entry(heading.parent).or_default().insert(oid))
+            }
             Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
             _ => drop(self.roots.remove(&oid)),
         }

@@ -25,19 +25,30 @@ impl Catalog {
     /// The columns of a table as they are stored, in the order of their positions.
     fn stored_columns(&self, table: Oid) -> Vec<&Column> {
         let parts = self.objects.parts(table).filter_map(|part| part.live());
-        let mut columns: Vec<_> =
-            parts.filter_map(|part| if let Definition::Column(column) = part { Some(column) } else { None }).collect();
+        let mut columns: Vec<_> = parts
+            .filter_map(|part| {
+                if let Definition::Column(column) = part {
+                    Some(column)
+                } else {
+                    None
+                }
+            })
+            .collect();
         columns.sort_by_key(|column| column.number);
         columns
     }
 
     /// A stored definition with positions for its columns' OIDs, or `None` if one of them is gone.
     fn positioned(&self, stored: &Definition, own: &[&Column]) -> Option<Definition> {
-        let find = |columns: &[&Column], oid| columns.iter().position(|column| column.oid as usize == oid);
+        let find =
+            |columns: &[&Column], oid| columns.iter().position(|column| column.oid as usize == oid);
         let mut definition = stored.clone();
         let complete = map_columns(&mut definition, |table, column| match own.first() {
             Some(first) if first.table == table => find(own, column),
-            _ => self.objects.live(table).and_then(|_| find(&self.stored_columns(table), column)),
+            _ => self
+                .objects
+                .live(table)
+                .and_then(|_| find(&self.stored_columns(table), column)),
         });
         complete.then_some(definition)
     }
@@ -46,10 +57,14 @@ impl Catalog {
         let own = self.stored_columns(stored.oid);
         let columns = self.resolve_columns(&own);
         let (mut indexes, mut constraints) = (Vec::new(), Vec::new());
-        let parts = self.live_parts(stored.oid).filter(|part| !matches!(part, Definition::Column(_)));
+        let parts = self
+            .live_parts(stored.oid)
+            .filter(|part| !matches!(part, Definition::Column(_)));
         for part in parts.filter_map(|part| self.positioned(part, &own)) {
             match part {
-                Definition::Index(index) => indexes.push(Arc::new(self.resolve_index(index, &columns))),
+                Definition::Index(index) => {
+                    indexes.push(Arc::new(self.resolve_index(index, &columns)))
+                }
                 Definition::Constraint(constraint) => constraints.push(constraint),
                 _ => {}
             }
@@ -58,27 +73,45 @@ impl Catalog {
 
         let definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
-            _ => TableDefinition { scope: ScopeRule::Global, ..stored.clone() },
+            _ => TableDefinition {
+                scope: ScopeRule::Global,
+                ..stored.clone()
+            },
         };
         let scope_key = match definition.scope {
-            ScopeRule::Parent(key) => {
-                self.resolve_scope_key(key, &own).map(Arc::new).or_else(|| self.successor(key, &constraints))
-            }
+            ScopeRule::Parent(key) => self
+                .resolve_scope_key(key, &own)
+                .map(Arc::new)
+                .or_else(|| self.successor(key, &constraints)),
             ScopeRule::Global | ScopeRule::Column(_) => None,
         };
         let checks = self.row_checks(&columns, &constraints);
         let layout = Layout::new(&columns, &indexes, checks, self.cells_ever(stored.oid));
-        Table { definition, columns, indexes, constraints, scope_key, layout }
+        Table {
+            definition,
+            columns,
+            indexes,
+            constraints,
+            scope_key,
+            layout,
+        }
     }
 
     /// Migrations drop foreign keys and indexes only to make them again, so the key goes on deciding scopes for as long
     /// as its columns last and the parent has a unique index on them.
     fn resolve_scope_key(&self, oid: Oid, own: &[&Column]) -> Option<Constraint> {
-        let Definition::Constraint(constraint) = self.positioned(self.objects.any(oid)?, own)? else { return None };
+        let Definition::Constraint(constraint) = self.positioned(self.objects.any(oid)?, own)?
+        else {
+            return None;
+        };
         let key = constraint.foreign_key()?;
-        let is_unique = |part: &&Definition| matches!(part, Definition::Index(index) if index.unique);
+        let is_unique =
+            |part: &&Definition| matches!(part, Definition::Index(index) if index.unique);
         let indexes = self.live_parts(key.parent).filter(is_unique);
-        let mut keys = indexes.map(|index| ForeignKey { parent_index: index.oid(), ..key.clone() });
+        let mut keys = indexes.map(|index| ForeignKey {
+            parent_index: index.oid(),
+            ..key.clone()
+        });
         Some(Constraint {
             kind: ConstraintKind::ForeignKey(keys.find(|key| self.has_parent_index(key))?),
             ..constraint
@@ -92,12 +125,19 @@ impl Catalog {
             _ => None,
         };
         let wanted = columns(former)?;
-        constraints.iter().find(|constraint| columns(constraint.oid) == Some(wanted)).cloned()
+        constraints
+            .iter()
+            .find(|constraint| columns(constraint.oid) == Some(wanted))
+            .cloned()
     }
 
     /// The time after which a write must obey a constraint, or `None` if every row must.
     pub(crate) fn binding_since(&self, constraint: &Constraint) -> Option<u64> {
-        (!constraint.validated).then(|| self.objects.get(constraint.oid).map_or(u64::MAX, |it| it.created_at()))
+        (!constraint.validated).then(|| {
+            self.objects
+                .get(constraint.oid)
+                .map_or(u64::MAX, |it| it.created_at())
+        })
     }
 
     /// The conditions that a merged row is held to: those of the table and those of its columns' domains.
@@ -105,25 +145,48 @@ impl Catalog {
         let mut checks = Vec::new();
         for constraint in constraints {
             if let ConstraintKind::Check(condition) = &constraint.kind {
-                let check = RowCheck::new("check", &constraint.name, condition.bound.clone(), columns);
-                let created_at = self.objects.get(constraint.oid).map(|object| object.created_at());
-                let created_at = created_at.filter(|_| condition.bound.volatility() != Volatility::Immutable);
-                checks.push(RowCheck { since: self.binding_since(constraint), created_at, ..check });
+                let check =
+                    RowCheck::new("check", &constraint.name, condition.bound.clone(), columns);
+                let created_at = self
+                    .objects
+                    .get(constraint.oid)
+                    .map(|object| object.created_at());
+                let created_at =
+                    created_at.filter(|_| condition.bound.volatility() != Volatility::Immutable);
+                checks.push(RowCheck {
+                    since: self.binding_since(constraint),
+                    created_at,
+                    ..check
+                });
             }
         }
         for (position, column) in columns.iter().enumerate() {
-            let types = std::iter::successors(Some(&column.data_type), |ty| Some(&ty.as_domain()?.base));
+            let types =
+                std::iter::successors(Some(&column.data_type), |ty| Some(&ty.as_domain()?.base));
             for user_type in types.filter_map(|data_type| self.user_type(data_type.oid())) {
-                let UserType::Domain(domain) = user_type else { continue };
+                let UserType::Domain(domain) = user_type else {
+                    continue;
+                };
                 for check in domain.checks.iter().filter(|check| check.validated) {
                     let mut condition = check.condition.bound.clone();
                     condition.map_columns(|_| position);
                     checks.push(RowCheck::new("check", &check.name, condition, columns));
                 }
                 let operand = Box::new(Expr::column(position, column.data_type.clone()));
-                let has_value = Expr::new(ExprKind::Is { operand, test: Test::NotNull }, Type::BOOL);
+                let has_value = Expr::new(
+                    ExprKind::Is {
+                        operand,
+                        test: Test::NotNull,
+                    },
+                    Type::BOOL,
+                );
                 if domain.not_null && !column.not_null {
-                    checks.push(RowCheck::new("not_null", &format!("{}_not_null", domain.name), has_value, columns));
+                    checks.push(RowCheck::new(
+                        "not_null",
+                        &format!("{}_not_null", domain.name),
+                        has_value,
+                        columns,
+                    ));
                 }
             }
         }
@@ -134,17 +197,23 @@ impl Catalog {
     pub(crate) fn cells_ever(&self, table: Oid) -> impl Iterator<Item = (ColumnId, &str)> {
         // Another node may have rewritten a column more often, and then lost to this definition.
         const UNSEEN_REWRITES: u32 = 2;
-        let columns = self.objects.parts(table).filter_map(|part| match &part.definition {
-            Some(Definition::Column(column))
-                if part.is_dropped() || column.storage.retyped || column.storage.rewrites > 0 =>
-            {
-                Some(column)
-            }
-            _ => None,
-        });
+        let columns = self
+            .objects
+            .parts(table)
+            .filter_map(|part| match &part.definition {
+                Some(Definition::Column(column))
+                    if part.is_dropped()
+                        || column.storage.retyped
+                        || column.storage.rewrites > 0 =>
+                {
+                    Some(column)
+                }
+                _ => None,
+            });
         columns.flat_map(|column| {
             let last = column.storage.rewrites.saturating_add(UNSEEN_REWRITES);
-            (last.saturating_sub(1000)..=last).map(|rewrites| (cell_id(column.oid, rewrites), &*column.name))
+            (last.saturating_sub(1000)..=last)
+                .map(|rewrites| (cell_id(column.oid, rewrites), &*column.name))
         })
     }
 
@@ -153,12 +222,23 @@ impl Catalog {
         for &stored in own {
             let mut column = match self.positioned(&Definition::Column(stored.clone()), own) {
                 Some(Definition::Column(column)) => column,
-                _ => Column { generated: None, ..stored.clone() },
+                _ => Column {
+                    generated: None,
+                    ..stored.clone()
+                },
             };
-            column.name = free_name(&stored.name, stored.oid, |name| columns.iter().any(|other| other.name == name));
-            column.number = stored.number.max(columns.last().map_or(1, |last| last.number.saturating_add(1)));
+            column.name = free_name(&stored.name, stored.oid, |name| {
+                columns.iter().any(|other| other.name == name)
+            });
+            column.number = stored.number.max(
+                columns
+                    .last()
+                    .map_or(1, |last| last.number.saturating_add(1)),
+            );
             column.data_type = self.current(&stored.data_type);
-            column.identity = stored.identity.filter(|identity| self.objects.live(identity.sequence).is_some());
+            column.identity = stored
+                .identity
+                .filter(|identity| self.objects.live(identity.sequence).is_some());
             columns.push(column);
         }
         for position in 0..columns.len() {
@@ -177,7 +257,10 @@ impl Catalog {
                 *data_type = self.current(data_type);
             }
         }
-        index.predicate.iter_mut().for_each(|predicate| self.fit(&mut predicate.bound, columns));
+        index
+            .predicate
+            .iter_mut()
+            .for_each(|predicate| self.fit(&mut predicate.bound, columns));
         index
     }
 
@@ -190,7 +273,10 @@ impl Catalog {
         let mut constraints: Vec<Arc<Constraint>> = Vec::new();
         let mut has_primary_key = false;
         for mut constraint in stored {
-            if constraint.index().is_some_and(|oid| !indexes.iter().any(|index| index.oid == oid)) {
+            if constraint
+                .index()
+                .is_some_and(|oid| !indexes.iter().any(|index| index.oid == oid))
+            {
                 continue;
             }
             match &mut constraint.kind {
@@ -213,9 +299,14 @@ impl Catalog {
     /// Two nodes may have made different indexes under one name, so it is not enough that the index exists.
     fn has_parent_index(&self, key: &ForeignKey) -> bool {
         let stored = self.objects.live(key.parent_index);
-        let Some(Definition::Index(index)) = stored.and_then(|index| self.positioned(index, &[])) else { return false };
-        let is_referenced =
-            |part: &IndexKey| part.position().is_some_and(|column| key.parent_columns.contains(&column));
+        let Some(Definition::Index(index)) = stored.and_then(|index| self.positioned(index, &[]))
+        else {
+            return false;
+        };
+        let is_referenced = |part: &IndexKey| {
+            part.position()
+                .is_some_and(|column| key.parent_columns.contains(&column))
+        };
         index.table == key.parent
             && index.predicate.is_none()
             && index.keys.len() == key.parent_columns.len()
@@ -225,12 +316,19 @@ impl Catalog {
 
     pub(super) fn resolve_triggers(&self, relation: Oid) -> Vec<Arc<Trigger>> {
         let mut triggers: Vec<Arc<Trigger>> = Vec::new();
-        for part in self.live_parts(relation).filter(|part| matches!(part, Definition::Trigger(_))) {
+        for part in self
+            .live_parts(relation)
+            .filter(|part| matches!(part, Definition::Trigger(_)))
+        {
             if let Some(Definition::Trigger(mut trigger)) = self.positioned(part, &[])
-                && self.objects.get(trigger.function).is_none_or(|function| !function.is_dropped())
+                && self
+                    .objects
+                    .get(trigger.function)
+                    .is_none_or(|function| !function.is_dropped())
             {
-                trigger.name =
-                    free_name(&trigger.name, trigger.oid, |name| triggers.iter().any(|other| other.name == name));
+                trigger.name = free_name(&trigger.name, trigger.oid, |name| {
+                    triggers.iter().any(|other| other.name == name)
+                });
                 triggers.push(Arc::new(trigger));
             }
         }
@@ -242,12 +340,20 @@ impl Catalog {
     fn fit(&self, expression: &mut Expr, columns: &[Column]) {
         expression.walk_mut(&mut |node| {
             node.ty = self.current(&node.ty);
-            let ExprKind::Column(position) = node.kind else { return };
+            let ExprKind::Column(position) = node.kind else {
+                return;
+            };
             let column = Expr::column(position, columns[position].data_type.clone());
             *node = if column.ty.is(&node.ty) {
                 column
             } else {
-                Expr::new(ExprKind::Cast { operand: Box::new(column), explicit: true }, node.ty.without_typmod())
+                Expr::new(
+                    ExprKind::Cast {
+                        operand: Box::new(column),
+                        explicit: true,
+                    },
+                    node.ty.without_typmod(),
+                )
             };
         });
     }

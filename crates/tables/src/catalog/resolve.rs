@@ -33,7 +33,11 @@ impl Catalog {
 
     /// This catalog with some cells of some definitions overwritten.
     pub(crate) fn with<'a>(&self, changes: impl IntoIterator<Item = (Oid, &'a Cells)>) -> Self {
-        let mut next = Self { version: new_version(), objects: self.objects.clone(), ..Self::default() };
+        let mut next = Self {
+            version: new_version(),
+            objects: self.objects.clone(),
+            ..Self::default()
+        };
 
         let mut touched = self.adjusted.clone();
         let mut all_touched = false;
@@ -43,7 +47,11 @@ impl Catalog {
                 all_touched = true;
                 continue;
             };
-            let table = if heading.is_part() { heading.parent } else { oid };
+            let table = if heading.is_part() {
+                heading.parent
+            } else {
+                oid
+            };
             touched.insert(table);
             touched.extend(self.references_to(table).iter().map(|key| key.table));
             all_touched |= matches!(
@@ -52,13 +60,25 @@ impl Catalog {
             ) || match (heading.kind, next.objects.live(oid)) {
                 (ObjectKind::Function, None) => true,
                 (ObjectKind::Sequence, None) => {
-                    let counts = |column: &&Column| column.identity.is_some_and(|identity| identity.sequence == oid);
-                    touched.extend(self.tables().flat_map(|table| &table.columns).filter(counts).map(|it| it.table));
+                    let counts = |column: &&Column| {
+                        column
+                            .identity
+                            .is_some_and(|identity| identity.sequence == oid)
+                    };
+                    touched.extend(
+                        self.tables()
+                            .flat_map(|table| &table.columns)
+                            .filter(counts)
+                            .map(|it| it.table),
+                    );
                     false
                 }
                 // A new one may take the name of another, and stored SQL follows that as it does a rename.
                 (ObjectKind::Function, _) => {
-                    self.function(oid).is_some() || !self.functions_named(heading.parent, heading.name).is_empty()
+                    self.function(oid).is_some()
+                        || !self
+                            .functions_named(heading.parent, heading.name)
+                            .is_empty()
                 }
                 _ => false,
             };
@@ -69,17 +89,22 @@ impl Catalog {
         next.resolve_extensions_and_settings(&objects);
         next.resolve_types(&objects);
         next.resolve_functions(&objects);
-        next.resolve_relations(&objects, |oid| (!all_touched && !touched.contains(&oid)).then_some(self));
+        next.resolve_relations(&objects, |oid| {
+            (!all_touched && !touched.contains(&oid)).then_some(self)
+        });
         next.resolve_comments(&objects);
         next
     }
 
     fn resolve_schemas(&mut self, objects: &Objects) {
-        let needed = objects.roots().map(Definition::heading).filter_map(|heading| match heading.kind {
-            ObjectKind::Schema => Some(heading.oid),
-            ObjectKind::Comment => None,
-            _ => Some(heading.parent),
-        });
+        let needed = objects
+            .roots()
+            .map(Definition::heading)
+            .filter_map(|heading| match heading.kind {
+                ObjectKind::Schema => Some(heading.oid),
+                ObjectKind::Comment => None,
+                _ => Some(heading.parent),
+            });
         for oid in needed.collect::<BTreeSet<_>>() {
             if let Some(Definition::Schema(schema)) = objects.any(oid) {
                 let name = free_name(&schema.name, oid, |name| self.schema_named(name).is_some());
@@ -101,19 +126,36 @@ impl Catalog {
     fn resolve_types(&mut self, objects: &Objects) {
         for definition in objects.roots() {
             let heading = definition.heading();
-            let mut name = || claim(&mut self.type_names, heading.parent, heading.name, heading.oid);
+            let mut name = || {
+                claim(
+                    &mut self.type_names,
+                    heading.parent,
+                    heading.name,
+                    heading.oid,
+                )
+            };
             let resolved = match definition {
-                Definition::Enum(stored) => UserType::Enum(Arc::new(Enum { name: name(), ..distinct_labels(stored) })),
-                Definition::Domain(stored) => UserType::Domain(Arc::new(Domain { name: name(), ..stored.clone() })),
-                Definition::Composite(stored) => {
-                    UserType::Composite(Arc::new(Composite { name: name(), ..stored.clone() }))
-                }
+                Definition::Enum(stored) => UserType::Enum(Arc::new(Enum {
+                    name: name(),
+                    ..distinct_labels(stored)
+                })),
+                Definition::Domain(stored) => UserType::Domain(Arc::new(Domain {
+                    name: name(),
+                    ..stored.clone()
+                })),
+                Definition::Composite(stored) => UserType::Composite(Arc::new(Composite {
+                    name: name(),
+                    ..stored.clone()
+                })),
                 _ => continue,
             };
             self.types.insert(heading.oid, resolved);
         }
         for _ in 0..DOMAIN_DEPTH_MAX {
-            let data_types = self.types().map(|user_type| (user_type.oid(), self.describe(user_type))).collect();
+            let data_types = self
+                .types()
+                .map(|user_type| (user_type.oid(), self.describe(user_type)))
+                .collect();
             if std::mem::replace(&mut self.data_types, data_types) == self.data_types {
                 break;
             }
@@ -130,19 +172,33 @@ impl Catalog {
         match user_type {
             UserType::Enum(definition) => {
                 let label = |label: &EnumLabel| {
-                    Arc::new(siding_values::EnumLabel { oid: label.oid, order: label.order, text: label.name.clone() })
+                    Arc::new(siding_values::EnumLabel {
+                        oid: label.oid,
+                        order: label.order,
+                        text: label.name.clone(),
+                    })
                 };
-                Type::new_enum(EnumType { name, labels: definition.labels.iter().map(label).collect() })
+                Type::new_enum(EnumType {
+                    name,
+                    labels: definition.labels.iter().map(label).collect(),
+                })
             }
             UserType::Composite(composite) => {
-                let fields = composite.fields.iter().map(|(name, ty)| Field::new(name, self.current(ty)));
+                let fields = composite
+                    .fields
+                    .iter()
+                    .map(|(name, ty)| Field::new(name, self.current(ty)));
                 Type::new_composite(name, fields.collect())
             }
             UserType::Domain(domain) => Type::new_domain(DomainType {
                 name,
                 base: self.current(&domain.base),
                 not_null: domain.not_null,
-                checks: domain.checks.iter().map(|check| (check.name.clone(), check.condition.bound.clone())).collect(),
+                checks: domain
+                    .checks
+                    .iter()
+                    .map(|check| (check.name.clone(), check.condition.bound.clone()))
+                    .collect(),
                 default: domain.default.as_ref().map(|default| default.bound.clone()),
             }),
         }
@@ -150,16 +206,31 @@ impl Catalog {
 
     /// A type carries its definition, so a stored one must be brought up to date.
     pub(super) fn current(&self, stored: &Type) -> Type {
-        let current = stored.definition().and_then(|_| self.data_type(stored.oid()));
-        current.map_or_else(|| stored.clone(), |current| current.with_typmod(stored.typmod()))
+        let current = stored
+            .definition()
+            .and_then(|_| self.data_type(stored.oid()));
+        current.map_or_else(
+            || stored.clone(),
+            |current| current.with_typmod(stored.typmod()),
+        )
     }
 
     fn resolve_functions(&mut self, objects: &Objects) {
         for definition in objects.roots() {
-            let Definition::Function(stored) = definition else { continue };
+            let Definition::Function(stored) = definition else {
+                continue;
+            };
             let mut function = stored.clone();
-            let Routine { parameters, returns, .. } = &mut function.routine;
-            for data_type in parameters.iter_mut().map(|parameter| &mut parameter.data_type).chain([returns]) {
+            let Routine {
+                parameters,
+                returns,
+                ..
+            } = &mut function.routine;
+            for data_type in parameters
+                .iter_mut()
+                .map(|parameter| &mut parameter.data_type)
+                .chain([returns])
+            {
                 *data_type = self.current(data_type);
             }
             function.name = free_name(&stored.name, stored.oid, |name| {
@@ -169,13 +240,20 @@ impl Catalog {
             });
             let function = Arc::new(function);
             let names = self.function_names.entry(function.schema).or_default();
-            names.entry(function.name.clone()).or_default().push(Arc::clone(&function));
+            names
+                .entry(function.name.clone())
+                .or_default()
+                .push(Arc::clone(&function));
             self.functions.insert(function.oid, function);
         }
     }
 
     /// `untouched` gives an earlier catalog in which a table is as it would be resolved now, if there is one.
-    fn resolve_relations<'a>(&mut self, objects: &Objects, untouched: impl Fn(Oid) -> Option<&'a Catalog>) {
+    fn resolve_relations<'a>(
+        &mut self,
+        objects: &Objects,
+        untouched: impl Fn(Oid) -> Option<&'a Catalog>,
+    ) {
         let mut fresh = Vec::new();
         for definition in objects.roots() {
             let heading = definition.heading();
@@ -184,13 +262,18 @@ impl Catalog {
             let relation = match definition {
                 Definition::Table(stored) => {
                     let name = name();
-                    let earlier = untouched(oid).and_then(|earlier| Some((earlier.table(oid)?, earlier.triggers(oid))));
+                    let earlier = untouched(oid)
+                        .and_then(|earlier| Some((earlier.table(oid)?, earlier.triggers(oid))));
                     fresh.extend(earlier.is_none().then_some(oid));
                     // Its query follows the renames of other relations.
-                    self.adjusted.extend(stored.materialized.is_some().then_some(oid));
+                    self.adjusted
+                        .extend(stored.materialized.is_some().then_some(oid));
                     let (mut table, triggers) = match earlier {
                         Some((table, triggers)) => (Arc::clone(table), triggers.to_vec()),
-                        None => (Arc::new(self.resolve_table(stored)), self.resolve_triggers(oid)),
+                        None => (
+                            Arc::new(self.resolve_table(stored)),
+                            self.resolve_triggers(oid),
+                        ),
                     };
                     // Its parent's changes matter even when no constraint ties the two.
                     if let ScopeRule::Parent(key) = stored.scope
@@ -202,17 +285,29 @@ impl Catalog {
                         Arc::make_mut(&mut table).definition.name = name;
                         self.adjusted.insert(oid);
                     }
-                    self.triggers.extend((!triggers.is_empty()).then_some((oid, triggers)));
+                    self.triggers
+                        .extend((!triggers.is_empty()).then_some((oid, triggers)));
                     Relation::Table(table)
                 }
                 Definition::Sequence(stored) => {
-                    let table = |column| Some(objects.live(objects.live(column)?.heading().parent)?.oid());
+                    let table =
+                        |column| Some(objects.live(objects.live(column)?.heading().parent)?.oid());
                     let owner = stored.owner.filter(|column| table(*column).is_some());
-                    Relation::Sequence(Arc::new(Sequence { name: name(), owner, ..stored.clone() }))
+                    Relation::Sequence(Arc::new(Sequence {
+                        name: name(),
+                        owner,
+                        ..stored.clone()
+                    }))
                 }
                 Definition::View(stored) => {
-                    let mut view = View { name: name(), ..stored.clone() };
-                    view.query.columns.iter_mut().for_each(|(_, data_type)| *data_type = self.current(data_type));
+                    let mut view = View {
+                        name: name(),
+                        ..stored.clone()
+                    };
+                    view.query
+                        .columns
+                        .iter_mut()
+                        .for_each(|(_, data_type)| *data_type = self.current(data_type));
                     self.triggers.insert(oid, self.resolve_triggers(oid));
                     fresh.push(oid);
                     Relation::View(Arc::new(view))
@@ -223,22 +318,40 @@ impl Catalog {
         }
         self.respell(&fresh);
         // Indexes come second, so that they never take a name from a table.
-        self.tables().cloned().collect::<Vec<_>>().into_iter().for_each(|table| self.add_parts(table));
+        self.tables()
+            .cloned()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|table| self.add_parts(table));
     }
 
     pub(super) fn add_parts(&mut self, mut table: Arc<Table>) {
         for place in 0..table.indexes.len() {
             let index = &table.indexes[place];
-            let name = claim(&mut self.relation_names, table.schema, &index.name, index.oid);
+            let name = claim(
+                &mut self.relation_names,
+                table.schema,
+                &index.name,
+                index.oid,
+            );
             if name != index.name {
                 Arc::make_mut(&mut Arc::make_mut(&mut table).indexes[place]).name = name;
                 self.adjusted.insert(table.oid);
-                self.relations.insert(table.oid, Relation::Table(Arc::clone(&table)));
+                self.relations
+                    .insert(table.oid, Relation::Table(Arc::clone(&table)));
             }
         }
-        self.relations.extend(table.indexes.iter().map(|index| (index.oid, Relation::Index(Arc::clone(index)))));
+        self.relations.extend(
+            table
+                .indexes
+                .iter()
+                .map(|index| (index.oid, Relation::Index(Arc::clone(index)))),
+        );
         for (constraint, key) in table.foreign_keys() {
-            self.references.entry(key.parent).or_default().push(Arc::clone(constraint));
+            self.references
+                .entry(key.parent)
+                .or_default()
+                .push(Arc::clone(constraint));
         }
     }
 
@@ -248,7 +361,8 @@ impl Catalog {
                 && comment.text.is_some()
                 && self.definition(comment.object).is_some()
             {
-                self.comments.insert((comment.object, comment.part), Arc::new(comment.clone()));
+                self.comments
+                    .insert((comment.object, comment.part), Arc::new(comment.clone()));
             }
         }
     }
@@ -264,10 +378,15 @@ impl Routine {
 fn distinct_labels(stored: &Enum) -> Enum {
     let mut labels: Vec<EnumLabel> = Vec::new();
     for label in &stored.labels {
-        let name = free_name(&label.name, label.oid, |name| labels.iter().any(|other| other.name == name));
+        let name = free_name(&label.name, label.oid, |name| {
+            labels.iter().any(|other| other.name == name)
+        });
         labels.push(EnumLabel { name, ..*label });
     }
-    Enum { labels, ..stored.clone() }
+    Enum {
+        labels,
+        ..stored.clone()
+    }
 }
 
 /// The name that an object gets if it wants `wanted`.
@@ -276,7 +395,10 @@ pub(super) fn free_name(wanted: &str, oid: Oid, is_taken: impl Fn(&str) -> bool)
     const STEM_LEN_MAX: usize = 48;
     let mut name = wanted.to_owned();
     if is_taken(&name) {
-        name = format!("{}_{oid}", &wanted[..wanted.floor_char_boundary(STEM_LEN_MAX)]);
+        name = format!(
+            "{}_{oid}",
+            &wanted[..wanted.floor_char_boundary(STEM_LEN_MAX)]
+        );
         while is_taken(&name) {
             name.push('_');
         }

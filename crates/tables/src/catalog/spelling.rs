@@ -46,11 +46,16 @@ impl Change {
     /// Those that are still there, each with its old name and its new one.
     fn members(&self) -> impl Iterator<Item = (Oid, &str, &str)> {
         let now = |oid: &Oid| self.now.members.iter().find(|(other, _)| other == oid);
-        self.then.members.iter().filter_map(move |(oid, old)| Some((*oid, &**old, &*now(oid)?.1)))
+        self.then
+            .members
+            .iter()
+            .filter_map(move |(oid, old)| Some((*oid, &**old, &*now(oid)?.1)))
     }
 
     fn new_name_of(&self, member: &str) -> Option<String> {
-        self.members().find(|(_, old, _)| *old == member).map(|(.., new)| new.to_owned())
+        self.members()
+            .find(|(_, old, _)| *old == member)
+            .map(|(.., new)| new.to_owned())
     }
 
     fn has_moved(&self) -> bool {
@@ -64,7 +69,10 @@ impl Change {
     }
 
     fn is_relation(&self) -> bool {
-        matches!(self.kind, ObjectKind::Table | ObjectKind::View | ObjectKind::Sequence)
+        matches!(
+            self.kind,
+            ObjectKind::Table | ObjectKind::View | ObjectKind::Sequence
+        )
     }
 }
 
@@ -88,68 +96,137 @@ impl Catalog {
     }
 
     fn spell_expressions(&self, sql: &str, table: Option<Oid>) -> Vec<Mention> {
-        let functions = self.functions().filter(|function| may_mention(sql, &function.name)).map(|it| it.oid);
+        let functions = self
+            .functions()
+            .filter(|function| may_mention(sql, &function.name))
+            .map(|it| it.oid);
         let mut spelling = self.spell(sql, functions.chain(table));
-        spelling.iter_mut().for_each(|mention| mention.members.retain(|(_, name)| may_mention(sql, name)));
+        spelling
+            .iter_mut()
+            .for_each(|mention| mention.members.retain(|(_, name)| may_mention(sql, name)));
         spelling
     }
 
     fn spell_query(&self, query: &ViewQuery) -> Vec<Mention> {
-        let others = query.depends_on.iter().copied().filter(|oid| self.user_type(*oid).is_none());
+        let others = query
+            .depends_on
+            .iter()
+            .copied()
+            .filter(|oid| self.user_type(*oid).is_none());
         self.spell(&query.sql, others)
     }
 
     /// These objects, and the types and schemas whose names are in the text.
     fn spell(&self, sql: &str, objects: impl Iterator<Item = Oid>) -> Vec<Mention> {
         let types = self.types().map(|it| (it.oid(), it.name()));
-        let named =
-            types.chain(self.schemas().map(|it| (it.oid, &*it.name))).filter(|(_, name)| may_mention(sql, name));
-        objects.chain(named.map(|(oid, _)| oid)).filter_map(|oid| self.mention(oid)).collect()
+        let named = types
+            .chain(self.schemas().map(|it| (it.oid, &*it.name)))
+            .filter(|(_, name)| may_mention(sql, name));
+        objects
+            .chain(named.map(|(oid, _)| oid))
+            .filter_map(|oid| self.mention(oid))
+            .collect()
     }
 
     fn mention(&self, oid: Oid) -> Option<Mention> {
-        let (schema, name, members): (_, &str, _) = match (self.relation(oid), self.user_type(oid)) {
-            (Some(Relation::Table(table)), _) => {
-                (table.schema, &table.name, table.columns.iter().map(|it| (it.oid, it.name.clone())).collect())
+        let (schema, name, members): (_, &str, _) = match (self.relation(oid), self.user_type(oid))
+        {
+            (Some(Relation::Table(table)), _) => (
+                table.schema,
+                &table.name,
+                table
+                    .columns
+                    .iter()
+                    .map(|it| (it.oid, it.name.clone()))
+                    .collect(),
+            ),
+            (Some(Relation::View(view)), _) => (
+                view.schema,
+                &view.name,
+                (0..)
+                    .zip(view.query.columns.iter().map(|(name, _)| name.clone()))
+                    .collect(),
+            ),
+            (Some(Relation::Sequence(sequence)), _) => {
+                (sequence.schema, &sequence.name, Vec::new())
             }
-            (Some(Relation::View(view)), _) => {
-                (view.schema, &view.name, (0..).zip(view.query.columns.iter().map(|(name, _)| name.clone())).collect())
-            }
-            (Some(Relation::Sequence(sequence)), _) => (sequence.schema, &sequence.name, Vec::new()),
-            (_, Some(UserType::Enum(it))) => {
-                (it.schema, &it.name, it.labels.iter().map(|label| (label.oid, label.name.clone())).collect())
-            }
+            (_, Some(UserType::Enum(it))) => (
+                it.schema,
+                &it.name,
+                it.labels
+                    .iter()
+                    .map(|label| (label.oid, label.name.clone()))
+                    .collect(),
+            ),
             (_, Some(other)) => (other.schema(), other.name(), Vec::new()),
-            _ if let Some(function) = self.function(oid) => (function.schema, &function.name, Vec::new()),
+            _ if let Some(function) = self.function(oid) => {
+                (function.schema, &function.name, Vec::new())
+            }
             _ => (self.schema(oid)?.oid, "", Vec::new()),
         };
-        Some(Mention { oid, schema: self.schema_name(schema).to_owned(), name: name.to_owned(), members })
+        Some(Mention {
+            oid,
+            schema: self.schema_name(schema).to_owned(),
+            name: name.to_owned(),
+            members,
+        })
     }
 
     /// Empty unless something that the text in this cell may mention has changed.
     fn changes(&self, oid: Oid, cell: ColumnId) -> Vec<Change> {
-        let spelling = self.objects.get(oid).and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
+        let spelling = self
+            .objects
+            .get(oid)
+            .and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
         let change = |then: Mention| {
-            let kind = self.objects.any(then.oid).map_or(ObjectKind::Schema, |it| it.heading().kind);
-            Some(Change { kind, now: self.mention(then.oid)?, then })
+            let kind = self
+                .objects
+                .any(then.oid)
+                .map_or(ObjectKind::Schema, |it| it.heading().kind);
+            Some(Change {
+                kind,
+                now: self.mention(then.oid)?,
+                then,
+            })
         };
         let changes = Vec::from_iter(spelling.into_iter().flatten().filter_map(change));
-        if changes.iter().any(Change::matters) { changes } else { Vec::new() }
+        if changes.iter().any(Change::matters) {
+            changes
+        } else {
+            Vec::new()
+        }
     }
 
     /// Rewrites the texts of the views, the domains, and the parts of these relations, which are still as stored.
     pub(super) fn respell(&mut self, fresh: &[Oid]) {
-        let parts = fresh.iter().flat_map(|oid| self.objects.parts(*oid)).filter_map(|part| Some(part.live()?.oid()));
-        let owners = fresh.iter().copied().chain(self.types.keys().copied()).chain(parts);
-        let is_stale = |oid: &Oid| stored::TEXT_CELLS.iter().any(|cell| !self.changes(*oid, *cell).is_empty());
-        let stale = Vec::from_iter(owners.filter(is_stale).filter_map(|oid| self.unindexed_definition(oid)));
+        let parts = fresh
+            .iter()
+            .flat_map(|oid| self.objects.parts(*oid))
+            .filter_map(|part| Some(part.live()?.oid()));
+        let owners = fresh
+            .iter()
+            .copied()
+            .chain(self.types.keys().copied())
+            .chain(parts);
+        let is_stale = |oid: &Oid| {
+            stored::TEXT_CELLS
+                .iter()
+                .any(|cell| !self.changes(*oid, *cell).is_empty())
+        };
+        let stale = Vec::from_iter(
+            owners
+                .filter(is_stale)
+                .filter_map(|oid| self.unindexed_definition(oid)),
+        );
         for mut definition in stale {
             let oid = definition.oid();
             for (cell, texts) in stored::texts(&mut definition) {
                 let changes = self.changes(oid, cell);
                 match texts {
                     _ if changes.is_empty() => {}
-                    Texts::Expressions(all) => all.into_iter().for_each(|sql| respell_expression(sql, &changes)),
+                    Texts::Expressions(all) => all
+                        .into_iter()
+                        .for_each(|sql| respell_expression(sql, &changes)),
                     Texts::Query(query) => respell_query(query, &changes),
                 }
             }
@@ -159,8 +236,13 @@ impl Catalog {
 
     /// [`Self::definition`], for the time before indexes are among the relations.
     fn unindexed_definition(&self, oid: Oid) -> Option<Definition> {
-        let index = || self.table(self.objects.live(oid)?.heading().parent)?.index(oid);
-        index().map(|index| Definition::Index(Index::clone(index))).or_else(|| self.definition(oid))
+        let index = || {
+            self.table(self.objects.live(oid)?.heading().parent)?
+                .index(oid)
+        };
+        index()
+            .map(|index| Definition::Index(Index::clone(index)))
+            .or_else(|| self.definition(oid))
     }
 
     fn put_back(&mut self, definition: Definition) {
@@ -170,23 +252,42 @@ impl Catalog {
             }
         }
         let heading = definition.heading();
-        let (oid, owner) = (heading.oid, if heading.is_part() { heading.parent } else { heading.oid });
+        let (oid, owner) = (
+            heading.oid,
+            if heading.is_part() {
+                heading.parent
+            } else {
+                heading.oid
+            },
+        );
         let table = match self.relations.get_mut(&owner) {
             Some(Relation::Table(table)) => Some(Arc::make_mut(table)),
             _ => None,
         };
         match (definition, table) {
             (Definition::Table(new), Some(table)) => table.definition = new,
-            (Definition::Column(new), Some(table)) => replace(&mut table.columns, |it| it.oid == oid, new),
-            (Definition::Index(new), Some(table)) => replace(&mut table.indexes, |it| it.oid == oid, new.into()),
+            (Definition::Column(new), Some(table)) => {
+                replace(&mut table.columns, |it| it.oid == oid, new)
+            }
+            (Definition::Index(new), Some(table)) => {
+                replace(&mut table.indexes, |it| it.oid == oid, new.into())
+            }
             (Definition::Constraint(new), Some(table)) => {
                 replace(&mut table.constraints, |it| it.oid == oid, new.into())
             }
             (Definition::Trigger(new), _) => {
-                replace(self.triggers.entry(owner).or_default(), |it| it.oid == oid, new.into());
+                replace(
+                    self.triggers.entry(owner).or_default(),
+                    |it| it.oid == oid,
+                    new.into(),
+                );
             }
-            (Definition::View(new), _) => drop(self.relations.insert(oid, Relation::View(new.into()))),
-            (Definition::Domain(new), _) => drop(self.types.insert(oid, UserType::Domain(new.into()))),
+            (Definition::View(new), _) => {
+                drop(self.relations.insert(oid, Relation::View(new.into())))
+            }
+            (Definition::Domain(new), _) => {
+                drop(self.types.insert(oid, UserType::Domain(new.into())))
+            }
             _ => {}
         }
     }
@@ -199,10 +300,17 @@ fn may_mention(sql: &str, name: &str) -> bool {
 
 /// A text that cannot be parsed stays as it is, and fails where it is used.
 fn respell_expression(sql: &mut String, changes: &[Change]) {
-    let Ok(mut expression) = parse_expression(sql) else { return };
+    let Ok(mut expression) = parse_expression(sql) else {
+        return;
+    };
     let before = expression.clone();
     if let Some(table) = changes.iter().find(|change| change.is_relation()) {
-        let rename = |column: &mut String| table.new_name_of(column).into_iter().for_each(|new| *column = new);
+        let rename = |column: &mut String| {
+            table
+                .new_name_of(column)
+                .into_iter()
+                .for_each(|new| *column = new)
+        };
         Each(|node: Node| column_of(node).into_iter().for_each(rename)).expression(&mut expression);
     }
     Each(|node: Node| follow_names(node, changes)).expression(&mut expression);
@@ -212,10 +320,15 @@ fn respell_expression(sql: &mut String, changes: &[Change]) {
 }
 
 fn respell_query(view: &mut ViewQuery, changes: &[Change]) {
-    let Ok(ast::Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else { return };
+    let Ok(ast::Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql)
+    else {
+        return;
+    };
     let relations = || changes.iter().filter(|change| change.is_relation());
     relations().for_each(|change| views::follow_columns(&mut query, change, &view.depends_on));
-    let moves = relations().filter(|change| change.has_moved()).map(|it| (it.then.qualified(), it.now.qualified()));
+    let moves = relations()
+        .filter(|change| change.has_moved())
+        .map(|it| (it.then.qualified(), it.now.qualified()));
     views::follow_relations(&mut query, &Vec::from_iter(moves));
     Each(|node: Node| follow_names(node, changes)).query(&mut query);
     view.sql = query.to_string();
@@ -224,14 +337,17 @@ fn respell_query(view: &mut ViewQuery, changes: &[Change]) {
 /// Gives a function, a type or an enum's label the name that it has now.
 fn follow_names(node: Node, changes: &[Change]) {
     let named = |name: Name, is_function: bool| {
-        changes.iter().filter(move |it| (it.kind == ObjectKind::Function) == is_function && it.then.qualified() == name)
+        changes.iter().filter(move |it| {
+            (it.kind == ObjectKind::Function) == is_function && it.then.qualified() == name
+        })
     };
     let (name, is_function) = match node {
         Node::Expression(ast::Expr::Call(call)) => (&mut call.name, true),
         Node::Type(data_type) => (&mut data_type.name, false),
         Node::Expression(ast::Expr::Cast { operand, target }) => {
             if let ast::Expr::Literal(Literal::String(label), _) = &mut **operand
-                && let Some(new) = named(target.name.clone(), false).find_map(|change| change.new_name_of(label))
+                && let Some(new) =
+                    named(target.name.clone(), false).find_map(|change| change.new_name_of(label))
             {
                 *label = new;
             }
@@ -240,10 +356,14 @@ fn follow_names(node: Node, changes: &[Change]) {
         _ => return,
     };
     // Of several functions with one name, there is no telling which is meant. One that has stayed goes first.
-    let is_its_schema = |it: &&Change| it.kind == ObjectKind::Schema && name.schema.as_ref() == Some(&it.then.schema);
+    let is_its_schema = |it: &&Change| {
+        it.kind == ObjectKind::Schema && name.schema.as_ref() == Some(&it.then.schema)
+    };
     match named(name.clone(), is_function).min_by_key(|change| change.has_moved()) {
         Some(change) => *name = change.now.qualified(),
-        None if let Some(schema) = changes.iter().find(is_its_schema) => name.schema = Some(schema.now.schema.clone()),
+        None if let Some(schema) = changes.iter().find(is_its_schema) => {
+            name.schema = Some(schema.now.schema.clone())
+        }
         None => {}
     }
 }

@@ -40,8 +40,14 @@ pub(crate) fn key(oid: Oid) -> RowKey {
 }
 
 pub(crate) fn cells_of(document: &Document) -> Cells {
-    let created_at = document.cell(KIND).map(|cell| (CREATED_AT, to_bytes(&cell.version.time.micros)));
-    document.columns().map(|cell| (cell.column, cell.value.to_vec())).chain(created_at).collect()
+    let created_at = document
+        .cell(KIND)
+        .map(|cell| (CREATED_AT, to_bytes(&cell.version.time.micros)));
+    document
+        .columns()
+        .map(|cell| (cell.column, cell.value.to_vec()))
+        .chain(created_at)
+        .collect()
 }
 
 pub(crate) fn to_bytes(value: &impl Serialize) -> Vec<u8> {
@@ -106,8 +112,14 @@ pub(super) enum Texts<'a> {
 }
 
 /// Every cell that [`texts`] can give.
-pub(super) const TEXT_CELLS: [ColumnId; 6] =
-    [ColumnId(34), ColumnId(35), ColumnId(36), ColumnId(37), ColumnId(38), ColumnId(40)];
+pub(super) const TEXT_CELLS: [ColumnId; 6] = [
+    ColumnId(34),
+    ColumnId(35),
+    ColumnId(36),
+    ColumnId(37),
+    ColumnId(38),
+    ColumnId(40),
+];
 
 pub(super) fn spelling_of(cell: ColumnId) -> ColumnId {
     ColumnId(cell.0 + 64)
@@ -116,29 +128,58 @@ pub(super) fn spelling_of(cell: ColumnId) -> ColumnId {
 /// The SQL of a definition, by the cells that it is in.
 pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
     fn sql<'a>(expressions: impl IntoIterator<Item = &'a mut Expression>) -> Texts<'a> {
-        Texts::Expressions(expressions.into_iter().map(|expression| &mut expression.sql).collect())
+        Texts::Expressions(
+            expressions
+                .into_iter()
+                .map(|expression| &mut expression.sql)
+                .collect(),
+        )
     }
     let texts = match definition {
-        Definition::Table(TableDefinition { materialized: Some(it), .. }) => vec![(36, Texts::Query(&mut it.query))],
+        Definition::Table(TableDefinition {
+            materialized: Some(it),
+            ..
+        }) => vec![(36, Texts::Query(&mut it.query))],
         Definition::Column(column) => {
-            vec![(38, Texts::Expressions(Vec::from_iter(&mut column.default))), (40, sql(&mut column.generated))]
+            vec![
+                (38, Texts::Expressions(Vec::from_iter(&mut column.default))),
+                (40, sql(&mut column.generated)),
+            ]
         }
         Definition::Index(index) => {
-            let keys = index.keys.iter_mut().filter_map(|key| match &mut key.source {
-                KeySource::Expression(expression, _) => Some(expression),
-                KeySource::Column(_) => None,
-            });
+            let keys = index
+                .keys
+                .iter_mut()
+                .filter_map(|key| match &mut key.source {
+                    KeySource::Expression(expression, _) => Some(expression),
+                    KeySource::Column(_) => None,
+                });
             vec![(34, sql(keys.chain(&mut index.predicate)))]
         }
-        Definition::Constraint(Constraint { kind: ConstraintKind::Check(check), .. }) => vec![(34, sql([check]))],
-        Definition::Trigger(trigger) => vec![(35, Texts::Expressions(Vec::from_iter(&mut trigger.condition)))],
+        Definition::Constraint(Constraint {
+            kind: ConstraintKind::Check(check),
+            ..
+        }) => vec![(34, sql([check]))],
+        Definition::Trigger(trigger) => vec![(
+            35,
+            Texts::Expressions(Vec::from_iter(&mut trigger.condition)),
+        )],
         Definition::View(view) => vec![(34, Texts::Query(&mut view.query))],
         Definition::Domain(domain) => {
-            vec![(36, sql(&mut domain.default)), (37, sql(domain.checks.iter_mut().map(|check| &mut check.condition)))]
+            vec![
+                (36, sql(&mut domain.default)),
+                (
+                    37,
+                    sql(domain.checks.iter_mut().map(|check| &mut check.condition)),
+                ),
+            ]
         }
         _ => Vec::new(),
     };
-    texts.into_iter().map(|(cell, texts)| (ColumnId(cell), texts)).collect()
+    texts
+        .into_iter()
+        .map(|(cell, texts)| (ColumnId(cell), texts))
+        .collect()
 }
 
 /// The cells of a definition whose columns are given by OID.
@@ -146,17 +187,26 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
     let mut cells = encode_fields(definition);
     match definition {
         Definition::Enum(definition) => {
-            cells.extend(definition.labels.iter().map(|label| (ColumnId(label.oid), to_bytes(label))));
+            cells.extend(
+                definition
+                    .labels
+                    .iter()
+                    .map(|label| (ColumnId(label.oid), to_bytes(label))),
+            );
         }
         // A type that lost to another node's would otherwise leave no trace, though rows were written under it.
-        Definition::Column(column) => drop(cells.insert(type_marker(&column.data_type), Vec::new())),
+        Definition::Column(column) => {
+            drop(cells.insert(type_marker(&column.data_type), Vec::new()))
+        }
         _ => {}
     }
     cells
 }
 
 fn type_marker(data_type: &Type) -> ColumnId {
-    ColumnId(FIRST_MEMBER.0 + stable_hash(&(data_type.oid(), data_type.typmod())) as u32 % (1 << 27))
+    ColumnId(
+        FIRST_MEMBER.0 + stable_hash(&(data_type.oid(), data_type.typmod())) as u32 % (1 << 27),
+    )
 }
 
 /// `None` for cells that make no definition, which the catalog then does without.
@@ -165,8 +215,12 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
     let members = cells.range(FIRST_MEMBER..);
     match &mut definition {
         Definition::Enum(definition) => {
-            definition.labels = members.filter_map(|(_, bytes)| postcard::from_bytes(bytes).ok()).collect();
-            definition.labels.sort_by(|left, right| left.order.total_cmp(&right.order));
+            definition.labels = members
+                .filter_map(|(_, bytes)| postcard::from_bytes(bytes).ok())
+                .collect();
+            definition
+                .labels
+                .sort_by(|left, right| left.order.total_cmp(&right.order));
         }
         Definition::Column(column) => column.storage.retyped = members.count() > 1,
         _ => {}
@@ -175,13 +229,23 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
 }
 
 /// Renumbers every column that a definition mentions. `map` is given the table and the column. False if it failed on one.
-pub(crate) fn map_columns(definition: &mut Definition, map: impl Fn(Oid, usize) -> Option<usize>) -> bool {
+pub(crate) fn map_columns(
+    definition: &mut Definition,
+    map: impl Fn(Oid, usize) -> Option<usize>,
+) -> bool {
     let heading = definition.heading();
-    let table = if heading.is_part() { heading.parent } else { heading.oid };
+    let table = if heading.is_part() {
+        heading.parent
+    } else {
+        heading.oid
+    };
     let mut lists: Vec<(Oid, &mut [usize])> = Vec::new();
     let mut expressions: Vec<&mut Expression> = Vec::new();
     match definition {
-        Definition::Table(TableDefinition { scope: ScopeRule::Column(column), .. }) => {
+        Definition::Table(TableDefinition {
+            scope: ScopeRule::Column(column),
+            ..
+        }) => {
             lists.push((table, std::slice::from_mut(column)));
         }
         Definition::Column(column) => expressions.extend(&mut column.generated),
@@ -195,10 +259,14 @@ pub(crate) fn map_columns(definition: &mut Definition, map: impl Fn(Oid, usize) 
             lists.push((table, &mut index.include));
             expressions.extend(&mut index.predicate);
         }
-        Definition::Constraint(Constraint { kind: ConstraintKind::Check(condition), .. }) => {
-            expressions.push(condition)
-        }
-        Definition::Constraint(Constraint { kind: ConstraintKind::ForeignKey(key), .. }) => {
+        Definition::Constraint(Constraint {
+            kind: ConstraintKind::Check(condition),
+            ..
+        }) => expressions.push(condition),
+        Definition::Constraint(Constraint {
+            kind: ConstraintKind::ForeignKey(key),
+            ..
+        }) => {
             lists.push((table, &mut key.columns));
             lists.push((table, &mut key.on_delete_columns));
             lists.push((key.parent, &mut key.parent_columns));
@@ -214,8 +282,11 @@ pub(crate) fn map_columns(definition: &mut Definition, map: impl Fn(Oid, usize) 
         mapped.unwrap_or_default()
     };
     for (table, list) in lists {
-        list.iter_mut().for_each(|column| *column = map(table, *column));
+        list.iter_mut()
+            .for_each(|column| *column = map(table, *column));
     }
-    expressions.into_iter().for_each(|expression| expression.bound.map_columns(|column| map(table, column)));
+    expressions
+        .into_iter()
+        .for_each(|expression| expression.bound.map_columns(|column| map(table, column)));
     complete
 }

@@ -88,8 +88,11 @@ impl Bell {
     /// Waits for a ring and then some more. False once the checker is stopped.
     fn wait(&self, patience: Duration) -> bool {
         let mut is_stopped = self.is_stopped.lock();
-        self.changed.wait_while(&mut is_stopped, |is_stopped| !*is_stopped && !self.has_rung.load(Ordering::Acquire));
-        self.changed.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, patience);
+        self.changed.wait_while(&mut is_stopped, |is_stopped| {
+            !*is_stopped && !self.has_rung.load(Ordering::Acquire)
+        });
+        self.changed
+            .wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, patience);
         self.has_rung.store(false, Ordering::Release);
         !*is_stopped
     }
@@ -98,8 +101,17 @@ impl Bell {
 impl Checker {
     pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
-        let (overheard, provided_for, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
-            Default::default();
+        let (
+            overheard,
+            provided_for,
+            bell,
+            interrupt,
+            interpreter,
+            should_review,
+            should_hurry,
+            turn,
+            settling,
+        ) = Default::default();
         let work = Arc::new(Work {
             store,
             sequences,
@@ -113,19 +125,33 @@ impl Checker {
             turn,
             settling,
         });
-        Self { work, thread: Mutex::default() }
+        Self {
+            work,
+            thread: Mutex::default(),
+        }
     }
 
     pub fn start(&self, interpreter: Arc<dyn Interpreter>) -> Result<()> {
         let Self { work, thread } = self;
-        assert!(work.interpreter.set(interpreter).is_ok(), "a checker starts once");
-        let (bell, weak, worker) = (Arc::clone(&work.bell), Arc::downgrade(work), Arc::clone(work));
+        assert!(
+            work.interpreter.set(interpreter).is_ok(),
+            "a checker starts once"
+        );
+        let (bell, weak, worker) = (
+            Arc::clone(&work.bell),
+            Arc::downgrade(work),
+            Arc::clone(work),
+        );
         bell.ring();
         work.store.listen(move |_| bell.ring());
         work.store.follow_merges(move |began, first_note| {
-            weak.upgrade().iter().for_each(|work| work.follow_merge(began, first_note))
+            weak.upgrade()
+                .iter()
+                .for_each(|work| work.follow_merge(began, first_note))
         });
-        let builder = thread::Builder::new().name("conflicts".into()).stack_size(siding_store::STACK_BYTES);
+        let builder = thread::Builder::new()
+            .name("conflicts".into())
+            .stack_size(siding_store::STACK_BYTES);
         *thread.lock() = Some(builder.spawn(move || worker.run())?);
         Ok(())
     }
@@ -137,9 +163,15 @@ impl Checker {
     pub fn stop(&self) {
         *self.work.bell.is_stopped.lock() = true;
         self.work.bell.changed.notify_all();
-        self.work.interrupt.raise(error!(ADMIN_SHUTDOWN, "the node is stopping"));
+        self.work
+            .interrupt
+            .raise(error!(ADMIN_SHUTDOWN, "the node is stopping"));
         // The interpreter may hold the database, so the thread can be the one that drops it.
-        if let Some(thread) = self.thread.lock().take().filter(|thread| thread.thread().id() != thread::current().id())
+        if let Some(thread) = self
+            .thread
+            .lock()
+            .take()
+            .filter(|thread| thread.thread().id() != thread::current().id())
         {
             thread.join().ok();
         }
@@ -162,10 +194,13 @@ impl Checker {
 
 impl Work {
     fn run(&self) {
-        let (mut rest, mut next_note, mut put_off_at) = (Duration::ZERO, self.store.next_note_number(), None);
+        let (mut rest, mut next_note, mut put_off_at) =
+            (Duration::ZERO, self.store.next_note_number(), None);
         while self.bell.wait(PATIENCE.max(rest)) {
-            let is_burst = std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
-            let is_overdue = put_off_at.get_or_insert_with(Instant::now).elapsed() > LONGEST_PATIENCE;
+            let is_burst =
+                std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
+            let is_overdue =
+                put_off_at.get_or_insert_with(Instant::now).elapsed() > LONGEST_PATIENCE;
             if self.is_ready() {
                 self.report(self.step_in());
                 if self.should_hurry.swap(false, Ordering::Relaxed) || !is_burst || is_overdue {
@@ -180,7 +215,9 @@ impl Work {
     }
 
     fn is_ready(&self) -> bool {
-        self.interpreter.get().is_some_and(|interpreter| interpreter.is_ready())
+        self.interpreter
+            .get()
+            .is_some_and(|interpreter| interpreter.is_ready())
     }
 
     fn follow_merge(&self, began: Instant, first_note: u64) {
@@ -191,7 +228,9 @@ impl Work {
         }
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
         if is_urgent && *stored.holdings() == Holdings::Everything && self.is_ready() {
-            let mut pages = stored.notes().filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
+            let mut pages = stored
+                .notes()
+                .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
             let mut batches = std::iter::from_fn(|| verify::next_batch(&mut pages).transpose());
             self.report(batches.try_for_each(|pages| self.settle_rows(&pages?)));
         }
@@ -199,7 +238,12 @@ impl Work {
 
     /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
     fn settle_rows(&self, pages: &[NotePage]) -> Result<()> {
-        let keys = BTreeSet::from_iter(pages.iter().flat_map(NotePage::notes).filter_map(Note::unsettled));
+        let keys = BTreeSet::from_iter(
+            pages
+                .iter()
+                .flat_map(NotePage::notes)
+                .filter_map(Note::unsettled),
+        );
         let (_settling, snapshot) = (self.settling.lock(), self.snapshot());
         let mut draft = self.store.draft(&snapshot.stored);
         draft.skip_gate();
@@ -226,20 +270,33 @@ impl Work {
     }
 
     fn step_in(&self) -> Result<()> {
-        let due = Vec::from_iter(self.overheard.lock().extract_if(.., |_, due| *due <= Instant::now()));
-        due.into_iter().try_for_each(|(key, _)| self.sequences.lend(&self.store, self.snapshot().catalog(), key))
+        let due = Vec::from_iter(
+            self.overheard
+                .lock()
+                .extract_if(.., |_, due| *due <= Instant::now()),
+        );
+        due.into_iter().try_for_each(|(key, _)| {
+            self.sequences
+                .lend(&self.store, self.snapshot().catalog(), key)
+        })
     }
 
     fn report(&self, outcome: Result<()>) {
         if let Err(error) = outcome
             && self.interrupt.check().is_ok()
         {
-            tracing::warn!("looking for conflicts failed, and will be tried again after the next write: {error}");
+            tracing::warn!(
+                "looking for conflicts failed, and will be tried again after the next write: {error}"
+            );
         }
     }
 
     fn snapshot(&self) -> Snapshot {
-        Snapshot::committed(self.store.snapshot(), &self.interrupt, self.interpreter.get().cloned())
+        Snapshot::committed(
+            self.store.snapshot(),
+            &self.interrupt,
+            self.interpreter.get().cloned(),
+        )
     }
 
     /// Tells how long the review took, which is the part that every round repeats.
@@ -266,7 +323,10 @@ impl Work {
     }
 
     fn upkeep<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Upkeep<'a>> {
-        let upkeep = Upkeep { store: &self.store, snapshot };
+        let upkeep = Upkeep {
+            store: &self.store,
+            snapshot,
+        };
         (*snapshot.stored.holdings() == Holdings::Everything).then_some(upkeep)
     }
 
@@ -292,7 +352,9 @@ impl Work {
             let suspect = suspect?;
             let follower = upkeep.as_ref().zip(suspect.follower(snapshot.catalog()));
             if (all || follower.is_some()) && verify::guilty_rows(&snapshot, &suspect)?.is_empty() {
-                follower.into_iter().try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;
+                follower
+                    .into_iter()
+                    .try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;
                 draft.delete_local(&local_key(&suspect));
             }
         }
@@ -304,8 +366,15 @@ fn local_key(suspect: &Suspect) -> Vec<u8> {
     postcard::to_extend(suspect, SUSPECTS.to_vec()).expect("suspects serialise")
 }
 
-pub(super) fn suspects(stored: &siding_store::Snapshot) -> impl Iterator<Item = Result<Suspect>> + use<> {
-    let decoded = stored.locals(SUSPECTS).decoded(|key, _| Ok(postcard::from_bytes(&key[SUSPECTS.len()..])));
-    decoded
-        .map(|suspect| suspect.map_err(from_store)?.map_err(|_| Error::corrupt("the record of a conflict is damaged")))
+pub(super) fn suspects(
+    stored: &siding_store::Snapshot,
+) -> impl Iterator<Item = Result<Suspect>> + use<> {
+    let decoded = stored
+        .locals(SUSPECTS)
+        .decoded(|key, _| Ok(postcard::from_bytes(&key[SUSPECTS.len()..])));
+    decoded.map(|suspect| {
+        suspect
+            .map_err(from_store)?
+            .map_err(|_| Error::corrupt("the record of a conflict is damaged"))
+    })
 }

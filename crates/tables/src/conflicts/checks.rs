@@ -39,10 +39,25 @@ pub(crate) struct RowCheck {
 impl RowCheck {
     pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
         let inputs = condition.columns();
-        let cells = inputs.iter().map(|position| columns[*position].storage.cell).collect();
-        let judged = condition.conjuncts().into_iter().filter(|part| !part.any(&mut calls_beyond_the_row));
+        let cells = inputs
+            .iter()
+            .map(|position| columns[*position].storage.cell)
+            .collect();
+        let judged = condition
+            .conjuncts()
+            .into_iter()
+            .filter(|part| !part.any(&mut calls_beyond_the_row));
         let (calling_parts, parts) = judged.partition(|part| part.any(&mut calls_users_function));
-        Self { kind, name: name.to_owned(), parts, calling_parts, inputs, cells, since: None, created_at: None }
+        Self {
+            kind,
+            name: name.to_owned(),
+            parts,
+            calling_parts,
+            inputs,
+            cells,
+            since: None,
+            created_at: None,
+        }
     }
 
     /// Whether a part that calls no user's function is false for these values, or fails for them.
@@ -50,27 +65,45 @@ impl RowCheck {
         self.has_broken(&self.parts, document, |part, now| part.eval(row, &At(now)))
     }
 
-    fn has_broken(&self, parts: &[Expr], document: &Document, evaluate: impl Fn(&Expr, i64) -> Result<Value>) -> bool {
+    fn has_broken(
+        &self,
+        parts: &[Expr],
+        document: &Document,
+        evaluate: impl Fn(&Expr, i64) -> Result<Value>,
+    ) -> bool {
         let is_broken = |part, now| match evaluate(part, now) {
             Ok(result) => result.as_bool() == Some(false),
             Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
         };
         let moments = self.moments(document);
-        parts.iter().any(|part| moments.iter().all(|now| is_broken(part, *now))) && self.binds(document)
+        parts
+            .iter()
+            .any(|part| moments.iter().all(|now| is_broken(part, *now)))
+            && self.binds(document)
     }
 
     fn moments(&self, document: &Document) -> [i64; 3] {
         let moments = self.created_at.map_or([0, 0, u64::MAX], |created_at| {
             let writes = self.cells.iter().filter_map(|cell| document.cell(*cell));
-            let last = writes.map(|cell| cell.version.time.micros).fold(created_at, u64::max);
-            [last, last.saturating_sub(DAY_MICROS), last.saturating_add(DAY_MICROS)]
+            let last = writes
+                .map(|cell| cell.version.time.micros)
+                .fold(created_at, u64::max);
+            [
+                last,
+                last.saturating_sub(DAY_MICROS),
+                last.saturating_add(DAY_MICROS),
+            ]
         });
         moments.map(super::timestamp)
     }
 
     /// Whether the row must obey the condition. As in PostgreSQL, a write to any column ends its exemption.
     fn binds(&self, document: &Document) -> bool {
-        self.since.is_none_or(|since| document.columns().any(|cell| cell.version.time.micros > since))
+        self.since.is_none_or(|since| {
+            document
+                .columns()
+                .any(|cell| cell.version.time.micros > since)
+        })
     }
 }
 
@@ -80,8 +113,11 @@ fn calls_users_function(node: &Expr) -> bool {
 
 /// A user's function is volatile unless it says otherwise, so what counts for it is what it does when it is run.
 fn calls_beyond_the_row(node: &Expr) -> bool {
-    let ExprKind::Call { function, .. } = &node.kind else { return false };
-    !calls_users_function(node) && (function.volatility == Volatility::Volatile || matches!(function.body, Body::Host))
+    let ExprKind::Call { function, .. } = &node.kind else {
+        return false;
+    };
+    !calls_users_function(node)
+        && (function.volatility == Volatility::Volatile || matches!(function.body, Body::Host))
 }
 
 /// No session, at a given time.
@@ -101,7 +137,10 @@ pub(crate) struct Hearing<'a> {
 
 impl<'a> Hearing<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
-        Self { snapshot, judge: OnceCell::new() }
+        Self {
+            snapshot,
+            judge: OnceCell::new(),
+        }
     }
 
     /// Whether the row is listed for this check, on account of any of its parts.
@@ -109,26 +148,54 @@ impl<'a> Hearing<'a> {
         Ok(check.is_broken_by(row, document) || self.has_broken_call(check, row, document)?)
     }
 
-    pub fn has_broken_call(&self, check: &RowCheck, row: &[Value], document: &Document) -> Result<bool> {
+    pub fn has_broken_call(
+        &self,
+        check: &RowCheck,
+        row: &[Value],
+        document: &Document,
+    ) -> Result<bool> {
         let reader = &self.snapshot.reader;
-        let Some(interpreter) = reader.interpreter.as_ref().filter(|_| !check.calling_parts.is_empty()) else {
+        let Some(interpreter) = reader
+            .interpreter
+            .as_ref()
+            .filter(|_| !check.calling_parts.is_empty())
+        else {
             return Ok(false);
         };
-        let judge = self.judge.get_or_init(|| interpreter.judge(&reader.interrupt)).as_ref().map_err(Clone::clone)?;
-        let is_broken = check.has_broken(&check.calling_parts, document, |part, now| judge.evaluate(part, row, now));
+        let judge = self
+            .judge
+            .get_or_init(|| interpreter.judge(&reader.interrupt))
+            .as_ref()
+            .map_err(Clone::clone)?;
+        let is_broken = check.has_broken(&check.calling_parts, document, |part, now| {
+            judge.evaluate(part, row, now)
+        });
         reader.interrupt.check().map(|()| is_broken)
     }
 
     /// Whether a committed row breaks any such part.
     pub fn finds_fault(&self, key: RowKey) -> Result<bool> {
-        let document = self.snapshot.stored.document(key).map_err(crate::from_store)?;
-        let Some(table) = self.snapshot.catalog().table(key.table.0).filter(|_| document.is_visible()) else {
+        let document = self
+            .snapshot
+            .stored
+            .document(key)
+            .map_err(crate::from_store)?;
+        let Some(table) = self
+            .snapshot
+            .catalog()
+            .table(key.table.0)
+            .filter(|_| document.is_visible())
+        else {
             return Ok(false);
         };
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, &document, &mut buffers);
-        table.layout.checks.iter().try_fold(false, |is_found, check| {
-            Ok(is_found || self.has_broken_call(check, row.with(&check.inputs), &document)?)
-        })
+        table
+            .layout
+            .checks
+            .iter()
+            .try_fold(false, |is_found, check| {
+                Ok(is_found || self.has_broken_call(check, row.with(&check.inputs), &document)?)
+            })
     }
 }

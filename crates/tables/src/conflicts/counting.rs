@@ -24,7 +24,11 @@ pub(super) enum Count {
 
 impl Count {
     fn and(self, entry: &[u8]) -> Result<Self> {
-        Ok(if self == Self::None { Self::One(keys::split(entry)?.1) } else { Self::Many })
+        Ok(if self == Self::None {
+            Self::One(keys::split(entry)?.1)
+        } else {
+            Self::Many
+        })
     }
 }
 
@@ -47,7 +51,14 @@ struct Walk {
 
 impl<'a> EntryCounter<'a> {
     pub fn new(stored: &'a Snapshot) -> Self {
-        Self { stored, last: None, walk: None, spare_cursor: None, penalty: 0, look_ups_left: 0 }
+        Self {
+            stored,
+            last: None,
+            walk: None,
+            spare_cursor: None,
+            penalty: 0,
+            look_ups_left: 0,
+        }
     }
 
     /// How many entries have this whole key.
@@ -72,7 +83,10 @@ impl<'a> EntryCounter<'a> {
         }
         let walk = self.walk.get_or_insert_with(|| {
             let end = Span::prefixed(&index_of(key).to_be_bytes()).end;
-            Walk { cursor: self.stored.entries(key, Some(&end), Direction::Forward), entry: Some(Vec::new()) }
+            Walk {
+                cursor: self.stored.entries(key, Some(&end), Direction::Forward),
+                entry: Some(Vec::new()),
+            }
         });
         let count = walk.count(key)?;
         if count.is_some() {
@@ -102,7 +116,9 @@ impl Walk {
     fn count(&mut self, key: &[u8]) -> Result<Option<Count>> {
         let mut count = Count::None;
         for _ in 0..STEPS_MAX {
-            let Some(entry) = &mut self.entry else { return Ok(Some(count)) };
+            let Some(entry) = &mut self.entry else {
+                return Ok(Some(count));
+            };
             if entry.starts_with(key) {
                 count = count.and(entry)?;
             } else if **entry > *key {

@@ -37,31 +37,72 @@ struct Subject {
 impl<'a> Describer<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
         let (names, flawed, conflicts) = Default::default();
-        Self { snapshot, catalog: snapshot.catalog(), hearing: Hearing::new(snapshot), names, flawed, conflicts }
+        Self {
+            snapshot,
+            catalog: snapshot.catalog(),
+            hearing: Hearing::new(snapshot),
+            names,
+            flawed,
+            conflicts,
+        }
     }
 
     pub fn add_suspect(&mut self, suspect: &Suspect, row: RowId) -> Result<()> {
         let (kind, table, name, columns) = match suspect {
             Suspect::Duplicate { key } => {
                 let index = self.catalog.index(index_of(key)).expect("it was verified");
-                let table = self.catalog.table(index.table).expect("an index has a table");
-                let place =
-                    table.indexes.iter().position(|other| other.oid == index.oid).expect("and the table has it");
-                ("unique", table, &index.name, &table.layout.indexes[place].inputs)
+                let table = self
+                    .catalog
+                    .table(index.table)
+                    .expect("an index has a table");
+                let place = table
+                    .indexes
+                    .iter()
+                    .position(|other| other.oid == index.oid)
+                    .expect("and the table has it");
+                (
+                    "unique",
+                    table,
+                    &index.name,
+                    &table.layout.indexes[place].inputs,
+                )
             }
             Suspect::Orphan { constraint, .. } => {
-                let link = self.catalog.link_by_oid(*constraint).expect("it was verified");
-                ("foreign_key", link.child, &link.constraint.name, &link.key.columns)
+                let link = self
+                    .catalog
+                    .link_by_oid(*constraint)
+                    .expect("it was verified");
+                (
+                    "foreign_key",
+                    link.child,
+                    &link.constraint.name,
+                    &link.key.columns,
+                )
             }
-            Suspect::Faulty { table, .. } => return self.add_flaws(RowKey::new(TableId(*table), row)),
+            Suspect::Faulty { table, .. } => {
+                return self.add_flaws(RowKey::new(TableId(*table), row));
+            }
         };
-        let Some(document) = self.document(table.key(row))? else { return Ok(()) };
-        self.add(kind, &visible(table, row, document)?, Some(name.clone()), &cells(table, columns))
+        let Some(document) = self.document(table.key(row))? else {
+            return Ok(());
+        };
+        self.add(
+            kind,
+            &visible(table, row, document)?,
+            Some(name.clone()),
+            &cells(table, columns),
+        )
     }
 
     pub fn add_flaws(&mut self, key: RowKey) -> Result<()> {
-        let Some(document) = self.document(key)?.filter(|_| self.flawed.insert(key)) else { return Ok(()) };
-        let Some(table) = self.catalog.table(key.table.0).filter(|_| document.is_visible()) else {
+        let Some(document) = self.document(key)?.filter(|_| self.flawed.insert(key)) else {
+            return Ok(());
+        };
+        let Some(table) = self
+            .catalog
+            .table(key.table.0)
+            .filter(|_| document.is_visible())
+        else {
             return self.add_loss(key, document);
         };
         let mut buffers = RowBuffers::default();
@@ -69,16 +110,22 @@ impl<'a> Describer<'a> {
         let mut flaws = flaws::in_row(&mut row);
         for (place, check) in table.layout.checks.iter().enumerate() {
             let flaw = Flaw::Check(place);
-            if !flaws.contains(&flaw) && self.hearing.has_broken_call(check, row.with(&check.inputs), &document)? {
+            if !flaws.contains(&flaw)
+                && self
+                    .hearing
+                    .has_broken_call(check, row.with(&check.inputs), &document)?
+            {
                 flaws.push(flaw);
             }
         }
         let mut subject = visible(table, key.row, document)?;
         for flaw in &flaws {
             let (kind, name, columns) = match *flaw {
-                Flaw::Null(position) => {
-                    ("not_null", format!("{}_{}_not_null", table.name, table.columns[position].name), vec![position])
-                }
+                Flaw::Null(position) => (
+                    "not_null",
+                    format!("{}_{}_not_null", table.name, table.columns[position].name),
+                    vec![position],
+                ),
                 Flaw::Check(place) => {
                     let check = &table.layout.checks[place];
                     (check.kind, check.name.clone(), check.inputs.clone())
@@ -91,8 +138,11 @@ impl<'a> Describer<'a> {
         if late.is_empty() {
             return Ok(());
         }
-        let values: Vec<_> =
-            late.iter().filter_map(|cell| subject.document.cell(*cell)).map(|cell| self.value(key, cell)).collect();
+        let values: Vec<_> = late
+            .iter()
+            .filter_map(|cell| subject.document.cell(*cell))
+            .map(|cell| self.value(key, cell))
+            .collect();
         subject.data.extend(values);
         self.add("schema", &subject, None, &late)
     }
@@ -103,47 +153,98 @@ impl<'a> Describer<'a> {
             Some(Loss::WriteToDroppedTable) => "schema",
             None => return Ok(()),
         };
-        let late = document.columns().filter(|cell| flaws::is_someones_write(&document, cell));
+        let late = document
+            .columns()
+            .filter(|cell| flaws::is_someones_write(&document, cell));
         let late = Vec::from_iter(late.map(|cell| cell.column));
         // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
-        let key_cells = self.catalog.table(key.table.0).map(|table| table.key_cells()).unwrap_or_default();
-        let is_shown = |cell: &Cell| cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column);
-        let shown = document.columns().filter(|cell| !cell.value.is_empty() && is_shown(cell));
+        let key_cells = self
+            .catalog
+            .table(key.table.0)
+            .map(|table| table.key_cells())
+            .unwrap_or_default();
+        let is_shown = |cell: &Cell| {
+            cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column)
+        };
+        let shown = document
+            .columns()
+            .filter(|cell| !cell.value.is_empty() && is_shown(cell));
         let data = shown.map(|cell| self.value(key, cell)).collect();
-        self.add(kind, &Subject { key, document, data }, None, &late)
+        self.add(
+            kind,
+            &Subject {
+                key,
+                document,
+                data,
+            },
+            None,
+            &late,
+        )
     }
 
     /// A row's document as the transaction has it, or `None` if the transaction has deleted it.
     fn document(&self, key: RowKey) -> Result<Option<Document>> {
         let stored = self.snapshot.stored.document(key).map_err(from_store)?;
-        let Some(table) = self.catalog.table(key.table.0).filter(|_| stored.is_visible()) else {
+        let Some(table) = self
+            .catalog
+            .table(key.table.0)
+            .filter(|_| stored.is_visible())
+        else {
             return Ok(Some(stored));
         };
-        let Some(version) = self.snapshot.version(table, key.row)? else { return Ok(None) };
-        let template = stored.cell(ColumnId::LOCATION).expect("a visible row has a location").clone();
+        let Some(version) = self.snapshot.version(table, key.row)? else {
+            return Ok(None);
+        };
+        let template = stored
+            .cell(ColumnId::LOCATION)
+            .expect("a visible row has a location")
+            .clone();
         let changes = version.changes().filter(|(column, _)| column.is_user());
-        let own =
-            changes.map(|(column, value)| Cell { column, value: CellValue::from_slice(value), ..template.clone() });
+        let own = changes.map(|(column, value)| Cell {
+            column,
+            value: CellValue::from_slice(value),
+            ..template.clone()
+        });
         let is_kept = |cell: &Cell| !cell.column.is_user() || version.change(cell.column).is_none();
-        Ok(Some(Document::from_cells(stored.into_cells().into_iter().filter(is_kept).chain(own).collect())))
+        Ok(Some(Document::from_cells(
+            stored
+                .into_cells()
+                .into_iter()
+                .filter(is_kept)
+                .chain(own)
+                .collect(),
+        )))
     }
 
     /// A cell under the name that its column has or last had.
     fn value(&self, key: RowKey, cell: &Cell) -> (String, Json) {
-        let mut columns = self.catalog.objects.parts(key.table.0).filter_map(|part| match &part.definition {
-            Some(Definition::Column(column)) => Some(column),
-            _ => None,
-        });
+        let mut columns =
+            self.catalog
+                .objects
+                .parts(key.table.0)
+                .filter_map(|part| match &part.definition {
+                    Some(Definition::Column(column)) => Some(column),
+                    _ => None,
+                });
         let column = columns.find(|column| column.storage.cell == cell.column);
-        let former =
-            || self.catalog.cells_ever(key.table.0).find(|(former, _)| *former == cell.column).map(|(_, name)| name);
+        let former = || {
+            self.catalog
+                .cells_ever(key.table.0)
+                .find(|(former, _)| *former == cell.column)
+                .map(|(_, name)| name)
+        };
         let name = column
             .map(|column| &*column.name)
             .or_else(former)
             .map_or_else(|| format!("column {}", cell.column.0), str::to_owned);
-        let typed = column.and_then(|column| Some((column.try_read(&cell.value).ok()?, column.data_type.clone())));
+        let typed = column.and_then(|column| {
+            Some((column.try_read(&cell.value).ok()?, column.data_type.clone()))
+        });
         let value = typed.or_else(|| cell::decode_untyped(&cell.value).ok());
-        (name, value.map_or(Json::Null, |(value, data_type)| to_json(&value, &data_type)))
+        (
+            name,
+            value.map_or(Json::Null, |(value, data_type)| to_json(&value, &data_type)),
+        )
     }
 
     /// The entry names whoever last wrote one of `cells`, or else the row.
@@ -154,36 +255,68 @@ impl<'a> Describer<'a> {
         constraint_name: Option<String>,
         cells: &[ColumnId],
     ) -> Result<()> {
-        let Subject { key, document, data } = subject;
-        let newest = cells.iter().filter_map(|cell| document.cell(*cell)).max_by_key(|cell| cell.version);
+        let Subject {
+            key,
+            document,
+            data,
+        } = subject;
+        let newest = cells
+            .iter()
+            .filter_map(|cell| document.cell(*cell))
+            .max_by_key(|cell| cell.version);
         let cell = newest.or(document.location_cell());
-        let written_by = cell.map(|cell| self.author(document, cell)).transpose()?.flatten();
+        let written_by = cell
+            .map(|cell| self.author(document, cell))
+            .transpose()?
+            .flatten();
         self.conflicts.push(Conflict {
             kind,
             table_name: self.table_name(key.table.0),
             constraint_name,
             row_id: key.row,
-            row_data: Json::object(data.iter().map(|(name, value)| (name.as_str(), value.clone()))).into(),
+            row_data: Json::object(
+                data.iter()
+                    .map(|(name, value)| (name.as_str(), value.clone())),
+            )
+            .into(),
             written_by,
-            written_at: cell.map_or(Value::Null, |cell| Value::TimestampTz(timestamp(cell.version.time.micros))),
+            written_at: cell.map_or(Value::Null, |cell| {
+                Value::TimestampTz(timestamp(cell.version.time.micros))
+            }),
         });
         Ok(())
     }
 
     fn author(&mut self, document: &Document, cell: &Cell) -> Result<Option<String>> {
-        let Some(node) = self.snapshot.stored.written_by(document, cell).map_err(from_store)? else { return Ok(None) };
+        let Some(node) = self
+            .snapshot
+            .stored
+            .written_by(document, cell)
+            .map_err(from_store)?
+        else {
+            return Ok(None);
+        };
         Ok(Some(match self.names.entry(node) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(new) => {
-                new.insert(Roster::new(&self.snapshot.stored).name(node).map_err(from_members)?).clone()
-            }
+            Entry::Vacant(new) => new
+                .insert(
+                    Roster::new(&self.snapshot.stored)
+                        .name(node)
+                        .map_err(from_members)?,
+                )
+                .clone(),
         }))
     }
 
     /// With its schema, unless that is `public`.
     fn table_name(&self, oid: Oid) -> Option<String> {
-        let Definition::Table(stored) = self.catalog.objects.any(oid)? else { return None };
-        let table = self.catalog.table(oid).map_or(stored, |table| &table.definition);
+        let Definition::Table(stored) = self.catalog.objects.any(oid)? else {
+            return None;
+        };
+        let table = self
+            .catalog
+            .table(oid)
+            .map_or(stored, |table| &table.definition);
         Some(match self.catalog.objects.any(table.schema) {
             Some(Definition::Schema(schema)) if schema.oid != PUBLIC_SCHEMA => {
                 format!("{}.{}", schema.name, table.name)
@@ -200,13 +333,22 @@ fn visible(table: &Arc<Table>, row: RowId, document: Document) -> Result<Subject
         .iter()
         .zip(&values)
         .map(|(column, value)| (column.name.clone(), to_json(value, &column.data_type)));
-    Ok(Subject { key: table.key(row), data: data.collect(), document })
+    Ok(Subject {
+        key: table.key(row),
+        data: data.collect(),
+        document,
+    })
 }
 
 fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {
-    columns.iter().map(|position| table.columns[*position].storage.cell).collect()
+    columns
+        .iter()
+        .map(|position| table.columns[*position].storage.cell)
+        .collect()
 }
 
 fn to_json(value: &Value, data_type: &Type) -> Json {
-    value.to_json(data_type, &NoSession).unwrap_or_else(|_| Json::String(value.to_text(data_type, &NoSession).into()))
+    value
+        .to_json(data_type, &NoSession)
+        .unwrap_or_else(|_| Json::String(value.to_text(data_type, &NoSession).into()))
 }

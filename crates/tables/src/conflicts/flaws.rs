@@ -39,16 +39,28 @@ pub(crate) enum Loss {
 
 /// A cell without a value takes one byte, or none once it is erased.
 fn is_null(bytes: &[u8]) -> bool {
-    bytes.is_empty() || bytes.len() == 1 && matches!(cell::decode_untyped(bytes), Ok((Value::Null, _)))
+    bytes.is_empty()
+        || bytes.len() == 1 && matches!(cell::decode_untyped(bytes), Ok((Value::Null, _)))
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
     let (table, document, mut flaws) = (row.table, row.document, SmallVec::new());
-    for (position, column) in table.columns.iter().enumerate().filter(|(_, it)| it.not_null || it.storage.retyped) {
-        let bytes = document.value(column.storage.cell).filter(|_| column.generated.is_none());
-        if column.storage.retyped && bytes.is_some_and(|bytes| !bytes.is_empty() && column.try_read(bytes).is_err()) {
+    for (position, column) in table
+        .columns
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| it.not_null || it.storage.retyped)
+    {
+        let bytes = document
+            .value(column.storage.cell)
+            .filter(|_| column.generated.is_none());
+        if column.storage.retyped
+            && bytes.is_some_and(|bytes| !bytes.is_empty() && column.try_read(bytes).is_err())
+        {
             flaws.push(Flaw::Unfit(column.storage.cell));
-        } else if column.not_null && bytes.map_or_else(|| row.with(&[position])[position].is_null(), is_null) {
+        } else if column.not_null
+            && bytes.map_or_else(|| row.with(&[position])[position].is_null(), is_null)
+        {
             flaws.push(Flaw::Null(position));
         }
     }
@@ -58,9 +70,19 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
         }
     }
     let is_late = |cell: &ColumnId| {
-        document.cell(*cell).is_some_and(|cell| is_someones_write(document, cell) && !is_null(&cell.value))
+        document
+            .cell(*cell)
+            .is_some_and(|cell| is_someones_write(document, cell) && !is_null(&cell.value))
     };
-    flaws.extend(table.layout.retired.iter().map(|(cell, _)| *cell).filter(is_late).map(Flaw::Retired));
+    flaws.extend(
+        table
+            .layout
+            .retired
+            .iter()
+            .map(|(cell, _)| *cell)
+            .filter(is_late)
+            .map(Flaw::Retired),
+    );
     flaws
 }
 
@@ -71,11 +93,19 @@ pub(crate) fn is_someones_write(document: &Document, cell: &Cell) -> bool {
 
 /// For a document that is not a visible row of a table that exists.
 pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document) -> Option<Loss> {
-    if !document.is_here() || document.is_deleted() && !document.columns().any(|cell| is_someones_write(document, cell))
+    if !document.is_here()
+        || document.is_deleted()
+            && !document
+                .columns()
+                .any(|cell| is_someones_write(document, cell))
     {
         return None;
     }
-    if catalog.objects.get(table).is_some_and(|table| table.is_dropped()) {
+    if catalog
+        .objects
+        .get(table)
+        .is_some_and(|table| table.is_dropped())
+    {
         return Some(Loss::WriteToDroppedTable);
     }
     document.is_deleted().then_some(Loss::UpdateOfDeletedRow)

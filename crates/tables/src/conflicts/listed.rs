@@ -23,31 +23,61 @@ pub(crate) struct Listed(Snapshot);
 
 impl Listed {
     pub fn before(own: &Snapshot) -> Self {
-        Self(Snapshot::committed(own.stored.clone(), &own.reader.interrupt, own.reader.interpreter.clone()))
+        Self(Snapshot::committed(
+            own.stored.clone(),
+            &own.reader.interrupt,
+            own.reader.interpreter.clone(),
+        ))
     }
 
     /// Of the rows that share a key, the first does not count, so that it still answers for the key.
     pub fn has(&self, table: Oid, row: RowId, rule: Rule) -> Result<bool> {
         let Self(snapshot) = self;
-        let Some(table) = snapshot.catalog().table(table) else { return Ok(false) };
-        let Some(values) = snapshot.row(table, row, &Vec::from_iter(0..table.columns.len()))? else { return Ok(false) };
+        let Some(table) = snapshot.catalog().table(table) else {
+            return Ok(false);
+        };
+        let Some(values) = snapshot.row(table, row, &Vec::from_iter(0..table.columns.len()))?
+        else {
+            return Ok(false);
+        };
         Ok(match rule {
-            Rule::NotNull(column) => {
-                table.position_of(column).is_some_and(|at| table.columns[at].not_null && values[at].is_null())
-            }
+            Rule::NotNull(column) => table
+                .position_of(column)
+                .is_some_and(|at| table.columns[at].not_null && values[at].is_null()),
             Rule::Unique(index) => {
                 let mut key = Vec::new();
-                table.index(index).is_some_and(|index| index.key(&values, &mut key) == Membership::Exclusive)
-                    && guilty_rows(snapshot, &Suspect::Duplicate { key })?.first().is_some_and(|first| *first != row)
+                table
+                    .index(index)
+                    .is_some_and(|index| index.key(&values, &mut key) == Membership::Exclusive)
+                    && guilty_rows(snapshot, &Suspect::Duplicate { key })?
+                        .first()
+                        .is_some_and(|first| *first != row)
             }
-            Rule::Constraint(oid) => match table.constraint(oid).filter(|constraint| constraint.validated) {
-                Some(constraint) if constraint.foreign_key().is_some() => {
-                    !guilty_rows(snapshot, &Suspect::Orphan { constraint: oid, row })?.is_empty()
-                }
+            Rule::Constraint(oid) => match table
+                .constraint(oid)
+                .filter(|constraint| constraint.validated)
+            {
+                Some(constraint) if constraint.foreign_key().is_some() => !guilty_rows(
+                    snapshot,
+                    &Suspect::Orphan {
+                        constraint: oid,
+                        row,
+                    },
+                )?
+                .is_empty(),
                 Some(constraint) => {
-                    let document = snapshot.stored.document(table.key(row)).map_err(from_store)?;
-                    let check = table.layout.checks.iter().find(|check| check.name == constraint.name);
-                    check.map_or(Ok(false), |check| Hearing::new(snapshot).lists(check, &values, &document))?
+                    let document = snapshot
+                        .stored
+                        .document(table.key(row))
+                        .map_err(from_store)?;
+                    let check = table
+                        .layout
+                        .checks
+                        .iter()
+                        .find(|check| check.name == constraint.name);
+                    check.map_or(Ok(false), |check| {
+                        Hearing::new(snapshot).lists(check, &values, &document)
+                    })?
                 }
                 None => false,
             },

@@ -28,9 +28,17 @@ pub(crate) enum Note<'a> {
     Unique { key: &'a [u8] },
     /// A row has begun to point to this key, which may have no row, or another than the one that it `follows`. The key
     /// is empty if no row could have it.
-    Child { constraint: Oid, key: &'a [u8], row: RowId, follows: Option<Digest> },
+    Child {
+        constraint: Oid,
+        key: &'a [u8],
+        row: RowId,
+        follows: Option<Digest>,
+    },
     /// A row has ceased to have these values, which children may point to.
-    Parent { constraint: Oid, referenced: Vec<Value> },
+    Parent {
+        constraint: Oid,
+        referenced: Vec<Value>,
+    },
     /// A row may need `upkeep`, or holds a plea for the values of a sequence.
     Unsettled(RowKey),
     /// A row may break a check that calls a user's function.
@@ -45,20 +53,32 @@ impl<'a> Note<'a> {
                 out.push(b'u');
                 out.extend_from_slice(key);
             }
-            Self::Child { constraint, key, row, follows } => {
+            Self::Child {
+                constraint,
+                key,
+                row,
+                follows,
+            } => {
                 out.push(if follows.is_some() { b'f' } else { b'c' });
                 out.extend_from_slice(&constraint.to_be_bytes());
                 out.extend_from_slice(key);
                 keys::push_row_id(out, *row);
                 out.extend(follows.iter().flatten());
             }
-            Self::Parent { constraint, referenced } => {
+            Self::Parent {
+                constraint,
+                referenced,
+            } => {
                 out.push(b'p');
                 out.extend_from_slice(&constraint.to_be_bytes());
                 row::encode(referenced, out);
             }
             Self::Unsettled(key) | Self::Unjudged(key) => {
-                out.push(if matches!(self, Self::Unsettled(_)) { b'r' } else { b'j' });
+                out.push(if matches!(self, Self::Unsettled(_)) {
+                    b'r'
+                } else {
+                    b'j'
+                });
                 out.extend_from_slice(&key.to_bytes());
             }
         }
@@ -67,7 +87,9 @@ impl<'a> Note<'a> {
 
     /// Starts with the key that the note has to be checked against, so notes sort by it into one pass through each index.
     pub fn probe(bytes: &[u8]) -> &[u8] {
-        bytes.get(if let [b'c' | b'f', ..] = bytes { 5 } else { 1 }..).unwrap_or_default()
+        bytes
+            .get(if let [b'c' | b'f', ..] = bytes { 5 } else { 1 }..)
+            .unwrap_or_default()
     }
 
     /// The row of a note that is [`Self::Unsettled`].
@@ -77,15 +99,27 @@ impl<'a> Note<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (tag, body) = bytes.split_first()?;
-        let (oid, mut rest) = body.split_first_chunk().map(|(oid, rest)| (Oid::from_be_bytes(*oid), rest))?;
+        let (oid, mut rest) = body
+            .split_first_chunk()
+            .map(|(oid, rest)| (Oid::from_be_bytes(*oid), rest))?;
         let child = |entry, follows| {
-            keys::split(entry).ok().map(|(key, row)| Self::Child { constraint: oid, key, row, follows })
+            keys::split(entry).ok().map(|(key, row)| Self::Child {
+                constraint: oid,
+                key,
+                row,
+                follows,
+            })
         };
         match tag {
             b'u' => Some(Self::Unique { key: body }),
             b'c' => child(rest, None),
-            b'f' => rest.split_last_chunk().and_then(|(entry, follows)| child(entry, Some(*follows))),
-            b'p' => Some(Self::Parent { constraint: oid, referenced: row::decode(&mut rest).ok()? }),
+            b'f' => rest
+                .split_last_chunk()
+                .and_then(|(entry, follows)| child(entry, Some(*follows))),
+            b'p' => Some(Self::Parent {
+                constraint: oid,
+                referenced: row::decode(&mut rest).ok()?,
+            }),
             b'r' => RowKey::from_bytes(body).map(Self::Unsettled),
             b'j' => RowKey::from_bytes(body).map(Self::Unjudged),
             _ => None,

@@ -16,10 +16,16 @@ use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
-pub(crate) const FILLED_AT: Time = Time { era: 0, micros: 1000 };
+pub(crate) const FILLED_AT: Time = Time {
+    era: 0,
+    micros: 1000,
+};
 
 /// The columns that a row has yet to be given a default in.
-pub(crate) fn unfilled<'a>(table: &'a Table, document: &'a Document) -> impl Iterator<Item = usize> + 'a {
+pub(crate) fn unfilled<'a>(
+    table: &'a Table,
+    document: &'a Document,
+) -> impl Iterator<Item = usize> + 'a {
     let columns = table.columns.iter().enumerate();
     columns
         .filter(|(_, it)| it.storage.needs_filling && document.cell(it.storage.cell).is_none())
@@ -34,31 +40,66 @@ pub(super) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut Draft) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
-        let Some(table) = self.snapshot.catalog().table(key.table.0).filter(|_| document.is_visible()) else {
+        let Some(table) = self
+            .snapshot
+            .catalog()
+            .table(key.table.0)
+            .filter(|_| document.is_visible())
+        else {
             return Ok(());
         };
         self.fill(table, key, &document, draft)?;
         if let Some(location) = self.rightful_location(table, &document)? {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
-            draft.update::<&[u8]>(key, &document, location, []).map_err(from_store)?;
-            draft.adopt(key, scopes::withdrawal(&document, location.scope, |_| true)).map_err(from_store)?;
+            draft
+                .update::<&[u8]>(key, &document, location, [])
+                .map_err(from_store)?;
+            draft
+                .adopt(key, scopes::withdrawal(&document, location.scope, |_| true))
+                .map_err(from_store)?;
         }
         Ok(())
     }
 
-    fn fill(&self, table: &Table, key: RowKey, document: &Document, draft: &mut Draft) -> Result<()> {
+    fn fill(
+        &self,
+        table: &Table,
+        key: RowKey,
+        document: &Document,
+        draft: &mut Draft,
+    ) -> Result<()> {
         let interpreter = self.snapshot.reader.interpreter.as_ref();
-        let Some((interpreter, Location { scope, .. })) = interpreter.zip(document.location()) else { return Ok(()) };
-        let version = Version { time: FILLED_AT, author: self.store.writers()[0] };
+        let Some((interpreter, Location { scope, .. })) = interpreter.zip(document.location())
+        else {
+            return Ok(());
+        };
+        let version = Version {
+            time: FILLED_AT,
+            author: self.store.writers()[0],
+        };
         let mut cells = Vec::new();
         for position in unfilled(table, document) {
             match interpreter.default_of(&table.columns[position]) {
                 Ok(value) => {
-                    let (column, value) = (table.columns[position].storage.cell, cell::to_vec(&value).into());
-                    cells.push(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None });
+                    let (column, value) = (
+                        table.columns[position].storage.cell,
+                        cell::to_vec(&value).into(),
+                    );
+                    cells.push(Cell {
+                        scope,
+                        column,
+                        version,
+                        place: Place::MIN,
+                        erased: false,
+                        value,
+                        seal: None,
+                    });
                 }
-                Err(error) if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE].contains(&error.state) => {
+                Err(error)
+                    if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE]
+                        .contains(&error.state) =>
+                {
                     return Err(error);
                 }
                 Err(error) => tracing::warn!(
@@ -68,7 +109,9 @@ impl Upkeep<'_> {
                 ),
             }
         }
-        draft.adopt(key, Document::from_cells(cells)).map_err(from_store)
+        draft
+            .adopt(key, Document::from_cells(cells))
+            .map_err(from_store)
     }
 
     /// `None` if the row is there already, or there is no telling.
@@ -78,21 +121,34 @@ impl Upkeep<'_> {
         if let ScopeRule::Column(position) = table.scope
             && scopes::is_misplaced(&mut row)
         {
-            let (value, data_type) = (&row.with(&[position])[position], &table.columns[position].data_type);
+            let (value, data_type) = (
+                &row.with(&[position])[position],
+                &table.columns[position].data_type,
+            );
             return Ok(Some(Location::of(scopes::scope_of(value, data_type))));
         }
         let (catalog, mut key) = (self.snapshot.catalog(), Vec::new());
         let link = table.scope_key.as_ref().and_then(|it| catalog.link(it));
-        let Some(link) = link.filter(|link| link.parent_key(row.with(&link.key.columns), &mut key) == Reference::Key)
-        else {
+        let Some(link) = link.filter(|link| {
+            link.parent_key(row.with(&link.key.columns), &mut key) == Reference::Key
+        }) else {
             return Ok(None);
         };
-        let parents = self.snapshot.rows_with_key(link.parent, link.index.oid, &key)?.collect::<Result<Vec<_>>>()?;
+        let parents = self
+            .snapshot
+            .rows_with_key(link.parent, link.index.oid, &key)?
+            .collect::<Result<Vec<_>>>()?;
         let followed = document.location().and_then(|location| location.parent);
-        if parents.iter().any(|parent| followed == Some(link.parent.key(*parent))) {
+        if parents
+            .iter()
+            .any(|parent| followed == Some(link.parent.key(*parent)))
+        {
             return Ok(None);
         }
         let mut locator = Locator::new(catalog, self.snapshot, Default::default());
-        parents.first().map(|parent| locator.under(link.parent, *parent)).transpose()
+        parents
+            .first()
+            .map(|parent| locator.under(link.parent, *parent))
+            .transpose()
     }
 }

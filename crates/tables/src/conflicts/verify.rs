@@ -37,7 +37,9 @@ pub(crate) enum Suspect {
 impl Suspect {
     /// The orphan, if the parent that it lacks is the one that it takes its scope from.
     pub fn follower(&self, catalog: &Catalog) -> Option<RowKey> {
-        let Self::Orphan { constraint, row } = self else { return None };
+        let Self::Orphan { constraint, row } = self else {
+            return None;
+        };
         let link = catalog.link_by_oid(*constraint)?;
         link.decides_scope().then(|| link.child.key(*row))
     }
@@ -78,38 +80,73 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
             Note::Unique { key } if counter.count(key)? == Count::Many => {
                 suspects.insert(Suspect::Duplicate { key: key.to_vec() });
             }
-            Note::Child { constraint, key, row, follows } => {
-                let is_suspect = match if key.is_empty() { Count::None } else { counter.count(key)? } {
+            Note::Child {
+                constraint,
+                key,
+                row,
+                follows,
+            } => {
+                let is_suspect = match if key.is_empty() {
+                    Count::None
+                } else {
+                    counter.count(key)?
+                } {
                     Count::None => true,
-                    Count::One(parent) => follows.is_some_and(|followed| followed != digest(parent)),
+                    Count::One(parent) => {
+                        follows.is_some_and(|followed| followed != digest(parent))
+                    }
                     Count::Many => follows.is_some(),
                 };
                 suspects.extend(is_suspect.then_some(Suspect::Orphan { constraint, row }));
             }
-            Note::Parent { constraint, referenced } => lost_parents.entry(constraint).or_default().push(referenced),
+            Note::Parent {
+                constraint,
+                referenced,
+            } => lost_parents.entry(constraint).or_default().push(referenced),
             Note::Unjudged(key) if hearing.finds_fault(key)? => {
-                suspects.insert(Suspect::Faulty { table: key.table.0, row: key.row });
+                suspects.insert(Suspect::Faulty {
+                    table: key.table.0,
+                    row: key.row,
+                });
             }
             Note::Unique { .. } | Note::Unsettled(_) | Note::Unjudged(_) => {}
         }
     }
     for (constraint, mut lost) in lost_parents {
-        let Some(link) = catalog.link_by_oid(constraint) else { continue };
+        let Some(link) = catalog.link_by_oid(constraint) else {
+            continue;
+        };
         lost.retain(|referenced| referenced.len() == link.key.columns.len());
-        suspects.extend(children_of(snapshot, link, &lost)?.into_iter().map(|row| Suspect::Orphan { constraint, row }));
+        suspects.extend(
+            children_of(snapshot, link, &lost)?
+                .into_iter()
+                .map(|row| Suspect::Orphan { constraint, row }),
+        );
     }
     Ok(suspects)
 }
 
 /// With no index on the child's columns, one scan serves all the parents.
 fn children_of(snapshot: &Snapshot, link: Link, parents: &[Vec<Value>]) -> Result<Vec<RowId>> {
-    if parents.first().is_none_or(|referenced| link.child_range(referenced).is_some()) {
-        let children =
-            parents.iter().map(|referenced| snapshot.children(link, referenced)?.collect::<Result<Vec<_>>>());
+    if parents
+        .first()
+        .is_none_or(|referenced| link.child_range(referenced).is_some())
+    {
+        let children = parents.iter().map(|referenced| {
+            snapshot
+                .children(link, referenced)?
+                .collect::<Result<Vec<_>>>()
+        });
         return Ok(children.collect::<Result<Vec<_>>>()?.concat());
     }
-    let wanted: HashSet<_> = parents.iter().map(|referenced| link.key_of(referenced)).collect();
-    let (mut scan, mut row) = (snapshot.scan(link.child, &link.key.columns)?, link.child.empty_row());
+    let wanted: HashSet<_> = parents
+        .iter()
+        .map(|referenced| link.key_of(referenced))
+        .collect();
+    let (mut scan, mut row) = (
+        snapshot.scan(link.child, &link.key.columns)?,
+        link.child.empty_row(),
+    );
     let (mut children, mut key) = (Vec::new(), Vec::new());
     while let Some(id) = scan.next(&mut row)? {
         if link.parent_key(&row, &mut key) == Reference::Key && wanted.contains(&key) {
@@ -124,18 +161,24 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
     let (catalog, mut found_key) = (snapshot.catalog(), Vec::new());
     match suspect {
         Suspect::Duplicate { key } => {
-            let Some((index, table)) = catalog.index(index_of(key)).and_then(|it| Some((it, catalog.table(it.table)?)))
+            let Some((index, table)) = catalog
+                .index(index_of(key))
+                .and_then(|it| Some((it, catalog.table(it.table)?)))
             else {
                 return Ok(Vec::new());
             };
             // The index may have been defined differently when the key was noted, so each row's key is made afresh.
-            let (all, span) = (Vec::from_iter(0..table.columns.len()), crate::keys::Span::prefixed(key));
+            let (all, span) = (
+                Vec::from_iter(0..table.columns.len()),
+                crate::keys::Span::prefixed(key),
+            );
             let (mut scan, mut row) = (Scan::new(snapshot, table, &all), table.empty_row());
             scan.start_span(index.oid, false, false, |_, _, place| *place = span)?;
             let mut rows = Vec::new();
             while let Some(id) = scan.next(&mut row)? {
                 rows.extend(
-                    (index.key(&row, &mut found_key) == Membership::Exclusive && found_key == *key).then_some(id),
+                    (index.key(&row, &mut found_key) == Membership::Exclusive && found_key == *key)
+                        .then_some(id),
                 );
             }
             Ok(if rows.len() > 1 { rows } else { Vec::new() })
@@ -144,16 +187,21 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             let Some(link) = catalog.link_by_oid(*constraint) else {
                 return Ok(Vec::new());
             };
-            let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else { return Ok(Vec::new()) };
+            let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else {
+                return Ok(Vec::new());
+            };
             let is_orphan = match link.parent_key(&values, &mut found_key) {
                 Reference::None => false,
                 Reference::Key => snapshot.parent(&link, &found_key)?.is_none(),
                 Reference::Impossible => true,
             };
-            Ok(Vec::from_iter((is_orphan && must_obey(snapshot, link, *row)?).then_some(*row)))
+            Ok(Vec::from_iter(
+                (is_orphan && must_obey(snapshot, link, *row)?).then_some(*row),
+            ))
         }
         Suspect::Faulty { table, row } => {
-            let is_guilty = Hearing::new(snapshot).finds_fault(RowKey::new(TableId(*table), *row))?;
+            let is_guilty =
+                Hearing::new(snapshot).finds_fault(RowKey::new(TableId(*table), *row))?;
             Ok(Vec::from_iter(is_guilty.then_some(*row)))
         }
     }
@@ -161,8 +209,17 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
 
 /// A foreign key that is `NOT VALID` binds only the children whose key was written after it.
 fn must_obey(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
-    let Some(since) = snapshot.catalog().binding_since(link.constraint) else { return Ok(true) };
-    let document = snapshot.stored.document(link.child.key(child)).map_err(from_store)?;
-    let mut cells = link.key.columns.iter().filter_map(|it| document.cell(link.child.columns[*it].storage.cell));
+    let Some(since) = snapshot.catalog().binding_since(link.constraint) else {
+        return Ok(true);
+    };
+    let document = snapshot
+        .stored
+        .document(link.child.key(child))
+        .map_err(from_store)?;
+    let mut cells = link
+        .key
+        .columns
+        .iter()
+        .filter_map(|it| document.cell(link.child.columns[*it].storage.cell));
     Ok(cells.any(|cell| cell.version.time.micros > since))
 }

@@ -33,18 +33,42 @@ pub(crate) struct Mode {
 
 impl Mode {
     /// For unique keys and the names of objects.
-    pub const CLAIM: Self = Self { bit: 1, conflicts: 1, queues: true, key: None };
+    pub const CLAIM: Self = Self {
+        bit: 1,
+        conflicts: 1,
+        queues: true,
+        key: None,
+    };
 
     /// Held, on top of a [`RowLock`], by whoever has really updated or deleted a row.
-    pub const WRITTEN: Self = Self { bit: 0b1_0000, conflicts: 0, queues: false, key: None };
+    pub const WRITTEN: Self = Self {
+        bit: 0b1_0000,
+        conflicts: 0,
+        queues: false,
+        key: None,
+    };
 
     /// Taken for a moment to wait for a row's writer, but not for those who have only locked it.
-    pub const AFTER_WRITER: Self = Self { bit: 0b10_0000, conflicts: Self::WRITTEN.bit, queues: false, key: None };
+    pub const AFTER_WRITER: Self = Self {
+        bit: 0b10_0000,
+        conflicts: Self::WRITTEN.bit,
+        queues: false,
+        key: None,
+    };
 
     /// A session's holds have bits of their own, so that the end of a transaction leaves them.
     pub fn advisory(key: AdvisoryKey, shared: bool, for_session: bool) -> Self {
-        let (bit, conflicts) = if shared { (0b01, 0b1010) } else { (0b10, 0b1111) };
-        Self { bit: if for_session { bit << 2 } else { bit }, conflicts, queues: true, key: Some(key) }
+        let (bit, conflicts) = if shared {
+            (0b01, 0b1010)
+        } else {
+            (0b10, 0b1111)
+        };
+        Self {
+            bit: if for_session { bit << 2 } else { bit },
+            conflicts,
+            queues: true,
+            key: Some(key),
+        }
     }
 }
 
@@ -60,7 +84,12 @@ impl From<TableLock> for Mode {
             TableLock::Exclusive => 0b1111_1110,
             TableLock::AccessExclusive => 0b1111_1111,
         };
-        Self { bit: 1 << lock as u8, conflicts, queues: true, key: None }
+        Self {
+            bit: 1 << lock as u8,
+            conflicts,
+            queues: true,
+            key: None,
+        }
     }
 }
 
@@ -72,6 +101,11 @@ impl From<RowLock> for Mode {
             RowLock::NoKeyUpdate => 0b1110,
             RowLock::Update => 0b1111,
         };
-        Self { bit: 1 << lock as u8, conflicts, queues: lock >= RowLock::NoKeyUpdate, key: None }
+        Self {
+            bit: 1 << lock as u8,
+            conflicts,
+            queues: lock >= RowLock::NoKeyUpdate,
+            key: None,
+        }
     }
 }

@@ -18,7 +18,11 @@ const KEY: &[u8] = b"original";
 /// Whether the folder was ever put back from a copy, or cloned, while it had no peers.
 pub(super) fn was_copied(store: &Store) -> Result<bool> {
     let (path, snapshot) = (store.folder().join(FILE), store.snapshot());
-    let identity = || path.metadata().ok().map(|file| to_bytes(&(file.ino(), file.ctime(), file.ctime_nsec())));
+    let identity = || {
+        path.metadata()
+            .ok()
+            .map(|file| to_bytes(&(file.ino(), file.ctime(), file.ctime_nsec())))
+    };
     if let Some(first) = snapshot.local(KEY).map_err(from_store)? {
         return Ok(identity() != Some(first));
     }

@@ -26,7 +26,9 @@ pub(super) struct Anchor {
 impl Anchor {
     /// A peer may have written anything, and arithmetic on places must not overflow.
     pub fn is_plausible(&self) -> bool {
-        [self.limit, self.floor].iter().all(|place| (0..1 << 66).contains(place))
+        [self.limit, self.floor]
+            .iter()
+            .all(|place| (0..1 << 66).contains(place))
     }
 }
 
@@ -71,12 +73,25 @@ pub(crate) struct Counter {
 impl Counter {
     pub fn new(sequence: &Sequence) -> Self {
         let (is_called, furthest, lent, has_borrowed, loans, anchor, has_news) = Default::default();
-        Self { last: sequence.start, is_called, furthest, lent, has_borrowed, loans, anchor, has_news }
+        Self {
+            last: sequence.start,
+            is_called,
+            furthest,
+            lent,
+            has_borrowed,
+            loans,
+            anchor,
+            has_news,
+        }
     }
 
     /// Counts as PostgreSQL does, with no thought of other nodes.
     pub fn next_plain(&mut self, sequence: &Sequence) -> Result<i64> {
-        let next = if self.is_called { self.last.checked_add(sequence.increment) } else { Some(self.last) };
+        let next = if self.is_called {
+            self.last.checked_add(sequence.increment)
+        } else {
+            Some(self.last)
+        };
         self.last = match next.filter(|next| (sequence.minimum..=sequence.maximum).contains(next)) {
             Some(next) => next,
             None if !sequence.cycle => return Err(reached_end(sequence)),
@@ -89,7 +104,14 @@ impl Counter {
 
     fn anchor(&self, sequence: &Sequence, lanes: &Lanes) -> Anchor {
         let (limit, floor) = (lanes.plain_end, lanes.plain_end);
-        self.anchor.unwrap_or(Anchor { id: 0, owner: 0, value: sequence.start, is_called: false, limit, floor })
+        self.anchor.unwrap_or(Anchor {
+            id: 0,
+            owner: 0,
+            value: sequence.start,
+            is_called: false,
+            limit,
+            floor,
+        })
     }
 
     pub(super) fn anchor_id(&self) -> u64 {
@@ -99,18 +121,24 @@ impl Counter {
     /// Takes in the anchor that the fleet has.
     pub(super) fn follow(&mut self, anchor: Anchor, lanes: &Lanes) {
         if self.anchor.is_none_or(|known| known.id != anchor.id) {
-            (self.last, self.is_called, self.has_borrowed) = (anchor.value, anchor.is_called, false);
+            (self.last, self.is_called, self.has_borrowed) =
+                (anchor.value, anchor.is_called, false);
         }
         if self.anchor_id() != anchor.id {
-            self.lent.retain(|(first, _)| lanes.place(*first) >= anchor.floor);
+            self.lent
+                .retain(|(first, _)| lanes.place(*first) >= anchor.floor);
         }
         self.anchor = Some(anchor);
     }
 
     /// Takes in values that were lent under the anchor with this id.
     pub(super) fn borrow(&mut self, stretches: &[Stretch], anchor_id: u64, lanes: &Lanes) {
-        let floor = self.anchor.filter(|anchor| anchor.id != anchor_id).map_or(0, |anchor| anchor.floor);
-        let is_usable = |(first, last): &&Stretch| (floor..=lanes.place(*last)).contains(&lanes.place(*first));
+        let floor = self
+            .anchor
+            .filter(|anchor| anchor.id != anchor_id)
+            .map_or(0, |anchor| anchor.floor);
+        let is_usable =
+            |(first, last): &&Stretch| (floor..=lanes.place(*last)).contains(&lanes.place(*first));
         self.lent.extend(stretches.iter().filter(is_usable));
     }
 
@@ -127,10 +155,19 @@ impl Counter {
         if is_owner && (node.is_alone)() {
             // Nodes that join later must know to start above this.
             let limit = place + lanes.round_len().min(lanes.planned_end / 16 + 1);
-            (self.anchor, self.has_news) = (Some(Anchor { limit, floor: anchor.floor.max(limit), ..anchor }), true);
+            (self.anchor, self.has_news) = (
+                Some(Anchor {
+                    limit,
+                    floor: anchor.floor.max(limit),
+                    ..anchor
+                }),
+                true,
+            );
             return self.next_plain(sequence);
         }
-        self.take(sequence, lanes, node, 1).map(|(value, _)| value).ok_or_else(|| ran_out(sequence))
+        self.take(sequence, lanes, node, 1)
+            .map(|(value, _)| value)
+            .ok_or_else(|| ran_out(sequence))
     }
 
     fn next_place(&self, lanes: &Lanes) -> Place {
@@ -138,31 +175,60 @@ impl Counter {
     }
 
     /// The values that this node has yet to use. None of the ranges is empty.
-    fn ahead(&self, sequence: &Sequence, lanes: &Lanes, node: Node) -> impl Iterator<Item = (Source, Range<Place>)> {
+    fn ahead(
+        &self,
+        sequence: &Sequence,
+        lanes: &Lanes,
+        node: Node,
+    ) -> impl Iterator<Item = (Source, Range<Place>)> {
         let anchor = self.anchor(sequence, lanes);
-        let plain = (anchor.owner == node.seat && !self.has_borrowed).then(|| self.next_place(lanes)..anchor.limit);
-        let end = 1 + if anchor.floor <= lanes.planned_end { lanes.planned_end } else { lanes.end };
+        let plain = (anchor.owner == node.seat && !self.has_borrowed)
+            .then(|| self.next_place(lanes)..anchor.limit);
+        let end = 1 + if anchor.floor <= lanes.planned_end {
+            lanes.planned_end
+        } else {
+            lanes.end
+        };
         let (lanes, slot) = (*lanes, node.slot);
-        let first_block = slot.map(|slot| lanes.block_from(slot, self.resumes_at(sequence, &lanes)));
-        let blocks = std::iter::successors(first_block, move |block| Some(lanes.block_from(slot?, block.end)));
+        let first_block =
+            slot.map(|slot| lanes.block_from(slot, self.resumes_at(sequence, &lanes)));
+        let blocks = std::iter::successors(first_block, move |block| {
+            Some(lanes.block_from(slot?, block.end))
+        });
         let blocks = blocks
             .take_while(move |block| block.start < end)
             .take(ROUNDS as usize + 1)
             .map(move |block| (Source::Block, block.start..block.end.min(end)));
-        let lent =
-            self.lent.iter().map(move |(first, last)| (Source::Loan, lanes.place(*first)..lanes.place(*last) + 1));
-        let all = plain.map(|plain| (Source::Plain, plain)).into_iter().chain(blocks).chain(lent);
-        all.map(move |(source, it)| (source, it.start..it.end.min(lanes.end + 1))).filter(|(_, it)| !it.is_empty())
+        let lent = self
+            .lent
+            .iter()
+            .map(move |(first, last)| (Source::Loan, lanes.place(*first)..lanes.place(*last) + 1));
+        let all = plain
+            .map(|plain| (Source::Plain, plain))
+            .into_iter()
+            .chain(blocks)
+            .chain(lent);
+        all.map(move |(source, it)| (source, it.start..it.end.min(lanes.end + 1)))
+            .filter(|(_, it)| !it.is_empty())
     }
 
     /// How many values this node has yet to use.
     pub(super) fn left(&self, sequence: &Sequence, lanes: &Lanes, node: Node) -> u64 {
-        let count: Place = self.ahead(sequence, lanes, node).map(|(_, range)| lanes.count(&range)).sum();
+        let count: Place = self
+            .ahead(sequence, lanes, node)
+            .map(|(_, range)| lanes.count(&range))
+            .sum();
         count.try_into().unwrap_or(u64::MAX)
     }
 
     /// Takes the next values, as many of `most` as follow each other.
-    fn take(&mut self, sequence: &Sequence, lanes: &Lanes, node: Node, most: Place) -> Option<Stretch> {
+    fn take(
+        &mut self,
+        sequence: &Sequence,
+        lanes: &Lanes,
+        node: Node,
+        most: Place,
+    ) -> Option<Stretch> {
         let (source, range) = self.ahead(sequence, lanes, node).next()?;
         let last = range.start + (lanes.count(&range).min(most) - 1) * lanes.step;
         let stretch = (lanes.value(range.start)?, lanes.value(last)?);
@@ -172,8 +238,15 @@ impl Counter {
             Source::Block => self.furthest = Some(self.last),
             Source::Loan => {
                 self.has_borrowed = true;
-                let used = self.lent.iter().position(|(first, _)| *first == stretch.0).expect("it came from there");
-                match lanes.value(last + lanes.step).filter(|_| last + lanes.step < range.end) {
+                let used = self
+                    .lent
+                    .iter()
+                    .position(|(first, _)| *first == stretch.0)
+                    .expect("it came from there");
+                match lanes
+                    .value(last + lanes.step)
+                    .filter(|_| last + lanes.step < range.end)
+                {
                     Some(next) => self.lent[used].0 = next,
                     None => _ = self.lent.remove(used),
                 }
@@ -184,9 +257,18 @@ impl Counter {
 
     /// Takes the next `count` values, for another node. Not the last ones: `setval(max(id))` is common, and would then
     /// leave no node anything.
-    pub(super) fn lend(&mut self, sequence: &Sequence, lanes: &Lanes, node: Node, count: u64) -> Vec<Stretch> {
+    pub(super) fn lend(
+        &mut self,
+        sequence: &Sequence,
+        lanes: &Lanes,
+        node: Node,
+        count: u64,
+    ) -> Vec<Stretch> {
         let (mut stretches, mut rest) = (Vec::new(), Place::from(count));
-        while let Some((first, last)) = (rest > 0).then(|| self.take(sequence, lanes, node, rest)).flatten() {
+        while let Some((first, last)) = (rest > 0)
+            .then(|| self.take(sequence, lanes, node, rest))
+            .flatten()
+        {
             rest -= lanes.count(&(lanes.place(first)..lanes.place(last) + 1));
             stretches.push((first, last));
         }
@@ -195,13 +277,22 @@ impl Counter {
 
     fn resumes_at(&self, sequence: &Sequence, lanes: &Lanes) -> Place {
         let floor = self.anchor(sequence, lanes).floor;
-        self.furthest.map_or(floor, |furthest| floor.max(lanes.place(furthest) + 1))
+        self.furthest
+            .map_or(floor, |furthest| floor.max(lanes.place(furthest) + 1))
     }
 
     /// Passes over `count` values, in the plain lane and in the blocks alike. At the end of the blocks it starts again.
-    pub(super) fn leap(&mut self, sequence: &Sequence, lanes: &Lanes, (seat, slot): (u64, u16), count: Place) {
+    pub(super) fn leap(
+        &mut self,
+        sequence: &Sequence,
+        lanes: &Lanes,
+        (seat, slot): (u64, u16),
+        count: Place,
+    ) {
         if self.anchor(sequence, lanes).owner == seat {
-            self.last = lanes.value(lanes.place(self.last) + count * lanes.step).unwrap_or(self.last);
+            self.last = lanes
+                .value(lanes.place(self.last) + count * lanes.step)
+                .unwrap_or(self.last);
         }
         let mut place = lanes.skip(slot, self.resumes_at(sequence, lanes), count);
         if place + lanes.round_len() > lanes.planned_end {
@@ -212,16 +303,18 @@ impl Counter {
 }
 
 fn reached_end(sequence: &Sequence) -> Error {
-    let (end, value) =
-        if sequence.increment > 0 { ("maximum", sequence.maximum) } else { ("minimum", sequence.minimum) };
+    let (end, value) = if sequence.increment > 0 {
+        ("maximum", sequence.maximum)
+    } else {
+        ("minimum", sequence.minimum)
+    };
     error!(
         SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
         "nextval: reached {end} value of sequence \"{}\" ({value})", sequence.name
     )
 }
 
-pub(super) const REMEDY: &str =
-    "Connect it to a depot, which lends it more. Or, on a depot, change the column and its sequence to bigint.";
+pub(super) const REMEDY: &str = "Connect it to a depot, which lends it more. Or, on a depot, change the column and its sequence to bigint.";
 
 fn ran_out(sequence: &Sequence) -> Error {
     let name = &sequence.name;
@@ -242,7 +335,8 @@ mod tests {
     use super::*;
 
     fn sequence(start: i64, increment: i64, limit: i64) -> (Sequence, Lanes) {
-        let (name, data_type, minimum, maximum) = ("s".into(), Type::INT8, start.min(limit), start.max(limit));
+        let (name, data_type, minimum, maximum) =
+            ("s".into(), Type::INT8, start.min(limit), start.max(limit));
         let sequence = Sequence {
             oid: 0,
             schema: 0,
@@ -261,15 +355,33 @@ mod tests {
     }
 
     fn node(slot: u16) -> Node<'static> {
-        Node { seat: slot.into(), slot: Some(slot), is_alone: &|| false }
+        Node {
+            seat: slot.into(),
+            slot: Some(slot),
+            is_alone: &|| false,
+        }
     }
 
-    fn values((sequence, lanes): &(Sequence, Lanes), slot: u16, is_alone: bool) -> impl Iterator<Item = i64> {
+    fn values(
+        (sequence, lanes): &(Sequence, Lanes),
+        slot: u16,
+        is_alone: bool,
+    ) -> impl Iterator<Item = i64> {
         let mut counter = Counter::new(sequence);
         std::iter::from_fn(move || {
-            let next =
-                counter.next(sequence, lanes, Node { seat: slot.into(), slot: Some(slot), is_alone: &|| is_alone });
-            next.inspect_err(|error| assert_eq!(error.state, SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED)).ok()
+            let next = counter.next(
+                sequence,
+                lanes,
+                Node {
+                    seat: slot.into(),
+                    slot: Some(slot),
+                    is_alone: &|| is_alone,
+                },
+            );
+            next.inspect_err(|error| {
+                assert_eq!(error.state, SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED)
+            })
+            .ok()
         })
     }
 
@@ -281,28 +393,47 @@ mod tests {
 
     #[test]
     fn no_two_slots_ever_share_a_value() {
-        for definition in
-            [sequence(1, 1, 32767), sequence(1, 1, 300_000), sequence(100, 7, 900_000), sequence(-1, -2, -200_000)]
-        {
+        for definition in [
+            sequence(1, 1, 32767),
+            sequence(1, 1, 300_000),
+            sequence(100, 7, 900_000),
+            sequence(-1, -2, -200_000),
+        ] {
             let mut seen = HashSet::new();
             for slot in 0..SLOTS {
                 assert!(values(&definition, slot, false).all(|value| seen.insert(value)));
             }
-            assert!(seen.iter().all(|value| (value - definition.0.start) % definition.0.increment == 0));
+            assert!(
+                seen.iter()
+                    .all(|value| (value - definition.0.start) % definition.0.increment == 0)
+            );
         }
     }
 
     #[test]
     fn values_that_are_lent_on_and_back_are_used_once_and_none_is_lost() {
         for (sequence, lanes) in [sequence(1, 1, 300_000), sequence(-1, -7, -900_000)] {
-            let nodes = [node(0), node(4000), node(77), Node { slot: None, ..node(5000) }];
+            let nodes = [
+                node(0),
+                node(4000),
+                node(77),
+                Node {
+                    slot: None,
+                    ..node(5000)
+                },
+            ];
             let (mut counters, mut seen) = (nodes.map(|_| Counter::new(&sequence)), HashSet::new());
-            let all: u64 = nodes.iter().map(|node| counters[0].left(&sequence, &lanes, *node)).sum();
+            let all: u64 = nodes
+                .iter()
+                .map(|node| counters[0].left(&sequence, &lanes, *node))
+                .sum();
             for turn in 0..2000 {
                 let (giver, taker) = (turn % 4, turn / 4 % 4);
-                let stretches = counters[giver].lend(&sequence, &lanes, nodes[giver], turn as u64 % 97);
+                let stretches =
+                    counters[giver].lend(&sequence, &lanes, nodes[giver], turn as u64 % 97);
                 counters[taker].borrow(&stretches, 0, &lanes);
-                let used = (0..turn % 61).map_while(|_| counters[taker].next(&sequence, &lanes, nodes[taker]).ok());
+                let used = (0..turn % 61)
+                    .map_while(|_| counters[taker].next(&sequence, &lanes, nodes[taker]).ok());
                 used.for_each(|value| assert!(seen.insert(value)));
             }
             for (counter, node) in counters.iter_mut().zip(nodes) {
@@ -330,7 +461,10 @@ mod tests {
                 counter.leap(&sequence, &lanes, (slot.into(), slot), (1 << 31) - run);
                 let value = counter.next(&sequence, &lanes, node(slot)).unwrap();
                 assert!(value < 1 << 53);
-                assert_eq!(lanes.block_from(slot, lanes.place(value)).start, lanes.place(value));
+                assert_eq!(
+                    lanes.block_from(slot, lanes.place(value)).start,
+                    lanes.place(value)
+                );
             }
         }
     }

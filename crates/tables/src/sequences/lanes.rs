@@ -50,7 +50,11 @@ pub(super) struct Lanes {
 /// Depots are where rows are made in bulk, and a small fleet has values to spare. So the slots of nodes that issue
 /// invites are roomy, and so are the first few.
 fn roomy_rank(slot: u16) -> Option<Place> {
-    let (slot, from_top, territory) = (Place::from(slot), Place::from(SLOTS - slot), TERRITORY as Place);
+    let (slot, from_top, territory) = (
+        Place::from(slot),
+        Place::from(SLOTS - slot),
+        TERRITORY as Place,
+    );
     let first_few = ROOMY_SLOTS - Place::from(SLOTS) / territory;
     match slot < first_few {
         true => Some(slot),
@@ -63,13 +67,29 @@ impl Lanes {
     pub fn new(sequence: &Sequence, column_max: i64) -> Self {
         let direction = Place::from(sequence.increment.signum());
         let place = |value: i64| (Place::from(value) - Place::from(sequence.start)) * direction;
-        let end = place(if direction > 0 { sequence.maximum } else { sequence.minimum });
+        let end = place(if direction > 0 {
+            sequence.maximum
+        } else {
+            sequence.minimum
+        });
         let preferred = place(column_max.min(EXACT_MAX) * sequence.increment.signum());
-        let planned_end = if preferred > 0 { end.min(preferred) } else { end };
+        let planned_end = if preferred > 0 {
+            end.min(preferred)
+        } else {
+            end
+        };
         let plain_end = ((planned_end + 1) / 4).clamp(1, PLAIN_MAX);
         let step = Place::from(sequence.increment).abs();
         let block = ((planned_end - plain_end) / ROUND_BLOCKS / ROUNDS / step).max(1) * step;
-        Self { start: sequence.start, direction, step, plain_end, block, planned_end, end }
+        Self {
+            start: sequence.start,
+            direction,
+            step,
+            plain_end,
+            block,
+            planned_end,
+            end,
+        }
     }
 
     /// Whether there are so many values that each run of a node can have its own.
@@ -83,7 +103,9 @@ impl Lanes {
 
     /// `None` past the sequence's end.
     pub fn value(&self, place: Place) -> Option<i64> {
-        i64::try_from(Place::from(self.start) + place * self.direction).ok().filter(|_| place <= self.end)
+        i64::try_from(Place::from(self.start) + place * self.direction)
+            .ok()
+            .filter(|_| place <= self.end)
     }
 
     /// How many values a range has that starts with one.
@@ -94,7 +116,13 @@ impl Lanes {
     /// How many values a slot has in all. With none, as many as a node is lent to begin with.
     pub fn share(&self, slot: Option<u16>) -> u64 {
         let small = self.block / self.step * ROUNDS.min(self.planned_end / self.round_len() + 1);
-        let share = slot.map_or(small / 8, |slot| if roomy_rank(slot).is_some() { small * ROOM } else { small });
+        let share = slot.map_or(small / 8, |slot| {
+            if roomy_rank(slot).is_some() {
+                small * ROOM
+            } else {
+                small
+            }
+        });
         share.try_into().unwrap_or(u64::MAX)
     }
 
@@ -104,11 +132,14 @@ impl Lanes {
 
     /// What is left from `from` on of the slot's first block that has anything left.
     pub fn block_from(&self, slot: u16, from: Place) -> Range<Place> {
-        let (first, count) =
-            roomy_rank(slot).map_or((ROOMY_SLOTS * ROOM + Place::from(slot), 1), |rank| (rank * ROOM, ROOM));
+        let (first, count) = roomy_rank(slot)
+            .map_or((ROOMY_SLOTS * ROOM + Place::from(slot), 1), |rank| {
+                (rank * ROOM, ROOM)
+            });
         let from = round_up(from, self.step);
         let first_start = round_up(self.plain_end, self.step) + first * self.block;
-        let rounds_past = (from - (first_start + count * self.block)).div_euclid(self.round_len()) + 1;
+        let rounds_past =
+            (from - (first_start + count * self.block)).div_euclid(self.round_len()) + 1;
         let start = first_start + rounds_past.max(0) * self.round_len();
         start.max(from)..start + count * self.block
     }

@@ -45,7 +45,10 @@ pub(super) struct Loan {
 }
 
 pub(super) fn key(sequence: Oid, seat: u64) -> RowKey {
-    RowKey::new(LOANS, RowId(u128::from(sequence) << 96 | stable_hash(&seat) >> 32))
+    RowKey::new(
+        LOANS,
+        RowId(u128::from(sequence) << 96 | stable_hash(&seat) >> 32),
+    )
 }
 
 pub(super) fn sequence_of(key: RowKey) -> Oid {
@@ -60,7 +63,9 @@ pub(super) fn loans(document: &Document) -> impl Iterator<Item = (u32, Loan)> {
 
 pub(super) fn open_plea(document: &Document) -> Option<Plea> {
     let plea: Plea = decode(document.value(PLEA)?).ok()?;
-    loans(document).all(|(_, loan)| loan.plea != plea.number).then_some(plea)
+    loans(document)
+        .all(|(_, loan)| loan.plea != plea.number)
+        .then_some(plea)
 }
 
 /// Whether some node should look at this document.
@@ -76,9 +81,19 @@ pub(super) fn plead(
     wanted: u64,
     left: u64,
 ) -> Result<()> {
-    let number = loans(seen).map(|(_, loan)| loan.plea.wrapping_add(1)).max().unwrap_or(0);
-    let plea = Plea { number, wanted: wanted.max(LOAN_MIN), left, addressee: own.inviter };
-    draft.update(key, seen, Location::GLOBAL, [(PLEA, to_bytes(&plea))]).map_err(from_store)
+    let number = loans(seen)
+        .map(|(_, loan)| loan.plea.wrapping_add(1))
+        .max()
+        .unwrap_or(0);
+    let plea = Plea {
+        number,
+        wanted: wanted.max(LOAN_MIN),
+        left,
+        addressee: own.inviter,
+    };
+    draft
+        .update(key, seen, Location::GLOBAL, [(PLEA, to_bytes(&plea))])
+        .map_err(from_store)
 }
 
 impl Plea {
@@ -94,8 +109,14 @@ impl Plea {
         anchor_id: u64,
         stretches: Vec<Stretch>,
     ) -> Result<()> {
-        let loan = Loan { plea: self.number, anchor_id, stretches };
+        let loan = Loan {
+            plea: self.number,
+            anchor_id,
+            stretches,
+        };
         let column = ColumnId(PLEA.0 + 1 + (stable_hash(&loan) % (1 << 28)) as u32);
-        draft.update(key, seen, Location::GLOBAL, [(column, to_bytes(&loan))]).map_err(from_store)
+        draft
+            .update(key, seen, Location::GLOBAL, [(column, to_bytes(&loan))])
+            .map_err(from_store)
     }
 }

@@ -52,9 +52,18 @@ struct Saved {
 pub(crate) fn note_restored(store: &Store) -> Result<()> {
     let snapshot = store.snapshot();
     let mut draft = store.draft(&snapshot);
-    for found in snapshot.locals(COUNTERS).decoded(|key, value| Ok((key.to_vec(), decode::<Saved>(value)))) {
+    for found in snapshot
+        .locals(COUNTERS)
+        .decoded(|key, value| Ok((key.to_vec(), decode::<Saved>(value))))
+    {
         let (key, saved) = found.map_err(from_store)?;
-        draft.put_local(&key, &to_bytes(&Saved { is_outlived: true, ..saved? }));
+        draft.put_local(
+            &key,
+            &to_bytes(&Saved {
+                is_outlived: true,
+                ..saved?
+            }),
+        );
     }
     store.commit(draft).map(drop).map_err(from_store)
 }
@@ -83,8 +92,17 @@ pub(super) struct Running {
 
 impl Running {
     fn new(subject: Subject, snapshot: &Snapshot) -> Result<Self> {
-        let (run, taken, saved_until, marked_until, turns, catalog_version, last_merge, owes_leap, pleaded_at) =
-            Default::default();
+        let (
+            run,
+            taken,
+            saved_until,
+            marked_until,
+            turns,
+            catalog_version,
+            last_merge,
+            owes_leap,
+            pleaded_at,
+        ) = Default::default();
         Ok(Self {
             counter: Counter::new(subject.sequence),
             lanes: subject.lanes(),
@@ -114,18 +132,35 @@ impl Running {
     pub fn load(subject: Subject, started_alone: bool) -> Result<Self> {
         let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
         let mut running = Self::new(subject, &snapshot)?;
-        let local = snapshot.local(&running.local_key(oid)).map_err(from_store)?;
+        let local = snapshot
+            .local(&running.local_key(oid))
+            .map_err(from_store)?;
         let local: Option<Saved> = local.map(|bytes| decode(&bytes)).transpose()?;
-        let is_doubtful = local.as_ref().map_or(0, |local| local.replacement) != running.replacement;
+        let is_doubtful =
+            local.as_ref().map_or(0, |local| local.replacement) != running.replacement;
         let mut marks = Vec::new();
         for scope in snapshot.scopes().map_err(from_store)? {
             marks.extend(read::<Saved>(&snapshot, running.mark_key(oid, scope))?);
         }
         // A mark of the same run as a sound local record is only further ahead. One of a later run shows a lost future.
-        marks.retain(|mark| mark.counter.anchor.is_none_or(|anchor| anchor.is_plausible()));
-        marks
-            .retain(|mark| is_doubtful || local.as_ref().is_none_or(|local| local.is_outlived || mark.run > local.run));
-        let reach = |saved: &Saved| (saved.run, saved.turns, saved.taken.saturating_add(saved.ahead));
+        marks.retain(|mark| {
+            mark.counter
+                .anchor
+                .is_none_or(|anchor| anchor.is_plausible())
+        });
+        marks.retain(|mark| {
+            is_doubtful
+                || local
+                    .as_ref()
+                    .is_none_or(|local| local.is_outlived || mark.run > local.run)
+        });
+        let reach = |saved: &Saved| {
+            (
+                saved.run,
+                saved.turns,
+                saved.taken.saturating_add(saved.ahead),
+            )
+        };
         if let Some(saved) = marks.into_iter().chain(local).max_by_key(reach) {
             (running.counter, running.run) = (saved.counter, saved.run.saturating_add(1));
             for _ in 0..saved.ahead.min(*SAVED_AHEAD.end()) {
@@ -152,25 +187,40 @@ impl Running {
 
     /// Where there are so many values, a node that has no slot shares one, and leaps to anywhere in it.
     fn slot(&self) -> Option<u16> {
-        self.own_slot().or(self.lanes.is_wide().then(|| (self.seat() % u64::from(SLOTS)) as u16))
+        self.own_slot().or(self
+            .lanes
+            .is_wide()
+            .then(|| (self.seat() % u64::from(SLOTS)) as u16))
     }
 
     fn leap(&mut self, sequence: &Sequence) {
-        if let Some(slot) = self.slot().filter(|_| self.lanes.is_wide() && !sequence.cycle) {
-            let most = self.own_slot().map_or((self.lanes.share(Some(slot)) / 2).into(), |_| LEAP_MAX);
-            self.counter.leap(sequence, &self.lanes, (self.seat(), slot), rand::random_range(1..most));
+        if let Some(slot) = self
+            .slot()
+            .filter(|_| self.lanes.is_wide() && !sequence.cycle)
+        {
+            let most = self
+                .own_slot()
+                .map_or((self.lanes.share(Some(slot)) / 2).into(), |_| LEAP_MAX);
+            self.counter.leap(
+                sequence,
+                &self.lanes,
+                (self.seat(), slot),
+                rand::random_range(1..most),
+            );
             self.turn();
         }
     }
 
     /// For when the values to come have changed, so that nothing which was saved or marked covers them.
     pub fn turn(&mut self) {
-        (self.saved_until, self.marked_until, self.turns) = (self.taken, self.taken, self.turns + 1);
+        (self.saved_until, self.marked_until, self.turns) =
+            (self.taken, self.taken, self.turns + 1);
     }
 
     /// Takes in a changed definition, another node's `setval`, and loans.
     pub fn refresh(&mut self, subject: Subject) -> Result<()> {
-        if self.catalog_version.replace(subject.catalog.version()) != Some(subject.catalog.version())
+        if self.catalog_version.replace(subject.catalog.version())
+            != Some(subject.catalog.version())
             && let before = std::mem::replace(&mut self.lanes, subject.lanes())
             && before != self.lanes
         {
@@ -192,10 +242,13 @@ impl Running {
     }
 
     fn follow_anchor(&mut self, subject: Subject, snapshot: &Snapshot) -> Result<()> {
-        let anchor: Option<Anchor> = read(snapshot, anchor_key(subject.sequence.oid))?.filter(Anchor::is_plausible);
+        let anchor: Option<Anchor> =
+            read(snapshot, anchor_key(subject.sequence.oid))?.filter(Anchor::is_plausible);
         // A node that stopped just after a commit does not know that its news has been told.
         self.counter.has_news &= self.counter.anchor != anchor;
-        if let Some(anchor) = anchor.filter(|_| !self.counter.has_news && self.counter.anchor != anchor) {
+        if let Some(anchor) =
+            anchor.filter(|_| !self.counter.has_news && self.counter.anchor != anchor)
+        {
             self.counter.follow(anchor, &self.lanes);
             self.turn();
         }
@@ -205,7 +258,10 @@ impl Running {
     fn follow_fleet(&mut self, subject: Subject, roster: &Roster) -> Result<()> {
         // A node that started alone, and has peers that another run invited, may be a copy from before that run.
         if self.owes_leap && roster.is_larger_than(1) {
-            if !roster.was_first_invite_by(&subject.store.writers()).map_err(from_members)? {
+            if !roster
+                .was_first_invite_by(&subject.store.writers())
+                .map_err(from_members)?
+            {
                 self.leap(subject.sequence);
             }
             self.owes_leap = false;
@@ -222,11 +278,14 @@ impl Running {
     }
 
     fn take_loans(&mut self, subject: Subject, snapshot: &Snapshot) -> Result<()> {
-        let document = snapshot.document(loans::key(subject.sequence.oid, self.seat())).map_err(from_store)?;
+        let document = snapshot
+            .document(loans::key(subject.sequence.oid, self.seat()))
+            .map_err(from_store)?;
         for (id, loan) in loans::loans(&document) {
             if !self.counter.loans.contains(&id) {
                 self.counter.loans.push(id);
-                self.counter.borrow(&loan.stretches, loan.anchor_id, &self.lanes);
+                self.counter
+                    .borrow(&loan.stretches, loan.anchor_id, &self.lanes);
                 self.pleaded_at = None;
                 self.turn();
             }
@@ -236,12 +295,19 @@ impl Running {
 
     fn count(&mut self, subject: Subject) -> Result<i64> {
         let is_alone = || !Roster::new(&subject.store.snapshot()).is_larger_than(1);
-        let node = Node { is_alone: &is_alone, ..self.node() };
+        let node = Node {
+            is_alone: &is_alone,
+            ..self.node()
+        };
         self.counter.next(subject.sequence, &self.lanes, node)
     }
 
     fn node(&self) -> Node<'static> {
-        Node { seat: self.seat(), slot: self.slot(), is_alone: &|| false }
+        Node {
+            seat: self.seat(),
+            slot: self.slot(),
+            is_alone: &|| false,
+        }
     }
 
     /// The next value, and perhaps a warning for the client. `None` if there is none yet, but a loan may be on its way.
@@ -250,8 +316,11 @@ impl Running {
         if self.taken >= self.saved_until {
             let ahead = (self.taken / 8).clamp(*SAVED_AHEAD.start(), *SAVED_AHEAD.end());
             self.save(subject, ahead)?;
-            let left = self.left(subject).filter(|left| *left < self.wanted() / 2 + ahead);
-            left.into_iter().try_for_each(|left| self.plead(subject, left))?;
+            let left = self
+                .left(subject)
+                .filter(|left| *left < self.wanted() / 2 + ahead);
+            left.into_iter()
+                .try_for_each(|left| self.plead(subject, left))?;
             let name = &subject.sequence.name;
             warning = left
                 .filter(|left| left.saturating_sub(ahead) < self.lanes.share(self.slot()) / 4)
@@ -260,7 +329,10 @@ impl Running {
         let value = self.count(subject);
         if value.is_err() && self.left(subject) == Some(0) {
             self.plead(subject, 0)?;
-            if self.pleaded_at.is_some_and(|at| at.elapsed() < ANSWER_PATIENCE) {
+            if self
+                .pleaded_at
+                .is_some_and(|at| at.elapsed() < ANSWER_PATIENCE)
+            {
                 return Ok(None);
             }
         }
@@ -270,8 +342,12 @@ impl Running {
 
     /// `None` where it does not matter, because nobody lends such values.
     fn left(&self, subject: Subject) -> Option<u64> {
-        let is_shared = subject.has_loans(&self.lanes) && Roster::new(&subject.store.snapshot()).is_larger_than(1);
-        is_shared.then(|| self.counter.left(subject.sequence, &self.lanes, self.node()))
+        let is_shared = subject.has_loans(&self.lanes)
+            && Roster::new(&subject.store.snapshot()).is_larger_than(1);
+        is_shared.then(|| {
+            self.counter
+                .left(subject.sequence, &self.lanes, self.node())
+        })
     }
 
     /// Doubling what a bulk load has taken so far keeps it ahead of the round trips.
@@ -280,10 +356,25 @@ impl Running {
     }
 
     fn plead(&mut self, subject: Subject, left: u64) -> Result<()> {
-        let is_due = subject.restart.is_none() && self.pleaded_at.is_none_or(|at| at.elapsed() > PLEA_INTERVAL);
-        let Some(own) = self.member.as_ref().filter(|own| is_due && own.shut_out.is_none()) else { return Ok(()) };
-        let (key, snapshot) = (loans::key(subject.sequence.oid, own.seat), subject.store.snapshot());
-        let (seen, mut draft) = (snapshot.document(key).map_err(from_store)?, subject.store.draft(&snapshot));
+        let is_due = subject.restart.is_none()
+            && self
+                .pleaded_at
+                .is_none_or(|at| at.elapsed() > PLEA_INTERVAL);
+        let Some(own) = self
+            .member
+            .as_ref()
+            .filter(|own| is_due && own.shut_out.is_none())
+        else {
+            return Ok(());
+        };
+        let (key, snapshot) = (
+            loans::key(subject.sequence.oid, own.seat),
+            subject.store.snapshot(),
+        );
+        let (seen, mut draft) = (
+            snapshot.document(key).map_err(from_store)?,
+            subject.store.draft(&snapshot),
+        );
         loans::plead(&mut draft, (key, &seen), own, self.wanted(), left)?;
         draft.skip_gate();
         subject.store.commit(draft).map_err(from_store)?;
@@ -296,20 +387,39 @@ impl Running {
     pub fn lend(&mut self, subject: Subject, key: RowKey) -> Result<()> {
         let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
         let seen = snapshot.document(key).map_err(from_store)?;
-        let Some((plea, left)) = loans::open_plea(&seen).zip(self.left(subject)) else { return Ok(()) };
+        let Some((plea, left)) = loans::open_plea(&seen).zip(self.left(subject)) else {
+            return Ok(());
+        };
         let count = plea.granted(left);
         if count == 0 || key == loans::key(oid, self.seat()) {
             return Ok(());
         }
-        let stretches = self.counter.lend(subject.sequence, &self.lanes, self.node(), count);
+        let stretches = self
+            .counter
+            .lend(subject.sequence, &self.lanes, self.node(), count);
         self.turn();
         let mut draft = subject.store.draft(&snapshot);
         draft.skip_gate();
-        plea.answer(&mut draft, (key, &seen), self.counter.anchor_id(), stretches)?;
+        plea.answer(
+            &mut draft,
+            (key, &seen),
+            self.counter.anchor_id(),
+            stretches,
+        )?;
         self.put(oid, 0, &mut draft);
-        write(&snapshot, &mut draft, self.mark_key(oid, ScopeId::GLOBAL), ScopeId::GLOBAL, &self.saved(0))?;
+        write(
+            &snapshot,
+            &mut draft,
+            self.mark_key(oid, ScopeId::GLOBAL),
+            ScopeId::GLOBAL,
+            &self.saved(0),
+        )?;
         subject.store.commit(draft).map_err(from_store)?;
-        if left - count < self.lanes.share(self.slot()) / 2 { self.plead(subject, left - count) } else { Ok(()) }
+        if left - count < self.lanes.share(self.slot()) / 2 {
+            self.plead(subject, left - count)
+        } else {
+            Ok(())
+        }
     }
 
     pub fn needs_mark(&self) -> bool {
@@ -317,22 +427,59 @@ impl Running {
     }
 
     /// Adds a mark to a commit that writes in `scope`, and tells how many taken values that will cover.
-    pub fn mark(&self, oid: Oid, scope: ScopeId, snapshot: &Snapshot, draft: &mut Draft) -> Result<u64> {
-        let ahead =
-            u64::try_from(self.lanes.block).unwrap_or(u64::MAX).clamp(*MARKED_AHEAD.start(), *MARKED_AHEAD.end());
-        write(snapshot, draft, self.mark_key(oid, scope), scope, &self.saved(ahead)).map(|()| self.taken + ahead)
+    pub fn mark(
+        &self,
+        oid: Oid,
+        scope: ScopeId,
+        snapshot: &Snapshot,
+        draft: &mut Draft,
+    ) -> Result<u64> {
+        let ahead = u64::try_from(self.lanes.block)
+            .unwrap_or(u64::MAX)
+            .clamp(*MARKED_AHEAD.start(), *MARKED_AHEAD.end());
+        write(
+            snapshot,
+            draft,
+            self.mark_key(oid, scope),
+            scope,
+            &self.saved(ahead),
+        )
+        .map(|()| self.taken + ahead)
     }
 
     fn saved(&self, ahead: u64) -> Saved {
-        let Self { run, turns, taken, replacement, .. } = *self;
-        Saved { run, turns, taken, ahead, replacement, is_outlived: false, counter: self.counter.clone() }
+        let Self {
+            run,
+            turns,
+            taken,
+            replacement,
+            ..
+        } = *self;
+        Saved {
+            run,
+            turns,
+            taken,
+            ahead,
+            replacement,
+            is_outlived: false,
+            counter: self.counter.clone(),
+        }
     }
 
     pub fn put(&self, oid: Oid, ahead: u64, draft: &mut Draft) {
         draft.put_local(&self.local_key(oid), &to_bytes(&self.saved(ahead)));
     }
 
-    pub fn save(&mut self, Subject { store, sequence, restart, .. }: Subject, ahead: u64) -> Result<()> {
+    pub fn save(
+        &mut self,
+        Subject {
+            store,
+            sequence,
+            restart,
+            ..
+        }: Subject,
+        ahead: u64,
+    ) -> Result<()> {
         if restart.is_none() {
             let mut draft = store.draft(&store.snapshot());
             self.put(sequence.oid, ahead, &mut draft);
@@ -344,11 +491,20 @@ impl Running {
 
     /// With the seat, so that a node that is enrolled again starts at the beginning of its new share.
     fn local_key(&self, sequence: Oid) -> Vec<u8> {
-        [COUNTERS, &sequence.to_be_bytes(), &self.seat().to_be_bytes()].concat()
+        [
+            COUNTERS,
+            &sequence.to_be_bytes(),
+            &self.seat().to_be_bytes(),
+        ]
+        .concat()
     }
 
     fn mark_key(&self, sequence: Oid, scope: ScopeId) -> RowKey {
-        let id = RowId::named(&[&scope.0.to_be_bytes(), &self.seat().to_be_bytes(), &sequence.to_be_bytes()]);
+        let id = RowId::named(&[
+            &scope.0.to_be_bytes(),
+            &self.seat().to_be_bytes(),
+            &sequence.to_be_bytes(),
+        ]);
         RowKey::new(MARKS, id)
     }
 }

@@ -25,30 +25,59 @@ const COLUMNS_MAX: i16 = 1600;
 impl Transaction {
     fn lock_exclusively(&self, table: Oid) -> Result<Arc<Table>> {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
-        self.catalog().table(table).cloned().ok_or_else(|| vanished(table))
+        self.catalog()
+            .table(table)
+            .cloned()
+            .ok_or_else(|| vanished(table))
     }
 
     /// Adds a column in which rows that do not know it, now or when they arrive, hold `missing`. No row is written.
     ///
     /// If `missing` is NULL although the column has a default, the caller is expected to call [`Self::fill_column`].
     /// See [`Database::start_upkeep`](crate::Database::start_upkeep) for those that arrive later.
-    pub fn add_column(&self, mut column: Column, missing: &Value, context: &dyn Context) -> Result<()> {
+    pub fn add_column(
+        &self,
+        mut column: Column,
+        missing: &Value,
+        context: &dyn Context,
+    ) -> Result<()> {
         self.lock_exclusively(column.table)?;
         let catalog = self.catalog();
-        let numbers = catalog.objects.parts(column.table).filter_map(|part| match &part.definition {
-            Some(Definition::Column(column)) => Some(column.number),
-            _ => None,
-        });
-        let shown = catalog.table(column.table).and_then(|table| table.columns.last()).map(|last| last.number);
+        let numbers =
+            catalog
+                .objects
+                .parts(column.table)
+                .filter_map(|part| match &part.definition {
+                    Some(Definition::Column(column)) => Some(column.number),
+                    _ => None,
+                });
+        let shown = catalog
+            .table(column.table)
+            .and_then(|table| table.columns.last())
+            .map(|last| last.number);
         column.number = numbers.chain(shown).max().unwrap_or(0).saturating_add(1);
         if column.number > COLUMNS_MAX {
-            bail!(TOO_MANY_COLUMNS, "tables can have at most {COLUMNS_MAX} columns");
+            bail!(
+                TOO_MANY_COLUMNS,
+                "tables can have at most {COLUMNS_MAX} columns"
+            );
         }
         // No node can have rows of a table that is still being created.
-        let is_shared = self.connection.0.catalog().table(column.table).is_some_and(|table| !table.is_temporary());
+        let is_shared = self
+            .connection
+            .0
+            .catalog()
+            .table(column.table)
+            .is_some_and(|table| !table.is_temporary());
         column.storage = Storage {
-            missing: if missing.is_null() { Vec::new() } else { cell::to_vec(missing) },
-            needs_filling: is_shared && missing.is_null() && (column.default.is_some() || column.identity.is_some()),
+            missing: if missing.is_null() {
+                Vec::new()
+            } else {
+                cell::to_vec(missing)
+            },
+            needs_filling: is_shared
+                && missing.is_null()
+                && (column.default.is_some() || column.identity.is_some()),
             ..Column::new(column.oid, column.table, "", column.data_type.clone()).storage
         };
         let definition = Definition::Column(column);
@@ -67,14 +96,23 @@ impl Transaction {
         self.rewrite(&self.latest(), &table, position, value)
     }
 
-    pub(super) fn change_column(&self, mut column: Column, old: &Column, context: &dyn Context) -> Result<()> {
+    pub(super) fn change_column(
+        &self,
+        mut column: Column,
+        old: &Column,
+        context: &dyn Context,
+    ) -> Result<()> {
         (column.number, column.storage) = (old.number, old.storage.clone());
         let table = self.lock_exclusively(column.table)?;
-        let position = table.position_of(column.oid).ok_or_else(|| vanished(column.oid))?;
+        let position = table
+            .position_of(column.oid)
+            .ok_or_else(|| vanished(column.oid))?;
         let (before, definition) = (self.latest(), Definition::Column(column.clone()));
         self.write_definition(definition.clone())?;
         if old.generated.is_some() && column.generated.is_none() {
-            self.rewrite(&before, &table, position, &mut |row| Ok(row[position].clone()))?;
+            self.rewrite(&before, &table, position, &mut |row| {
+                Ok(row[position].clone())
+            })?;
         }
         self.validate(&definition, Some(&Definition::Column(old.clone())), context)
     }
@@ -89,7 +127,9 @@ impl Transaction {
         convert: &mut dyn FnMut(&[Value]) -> Result<Value>,
     ) -> Result<()> {
         let table = self.lock_exclusively(column.table)?;
-        let position = table.position_of(column.oid).ok_or_else(|| vanished(column.oid))?;
+        let position = table
+            .position_of(column.oid)
+            .ok_or_else(|| vanished(column.oid))?;
         let (old, before) = (&table.columns[position], self.latest());
         (column.number, column.storage) = (old.number, old.storage.clone());
         if !is_cast {
@@ -120,19 +160,26 @@ impl Transaction {
         convert: &mut dyn FnMut(&[Value]) -> Result<Value>,
     ) -> Result<()> {
         let new = self.lock_exclusively(old.oid)?;
-        let (mut scan, mut decoder) =
-            (before.scan(old, &Vec::from_iter(0..old.columns.len()))?, Decoder::new(&new, &[position]));
+        let (mut scan, mut decoder) = (
+            before.scan(old, &Vec::from_iter(0..old.columns.len()))?,
+            Decoder::new(&new, &[position]),
+        );
         let (mut old_row, mut new_row) = (old.empty_row(), new.empty_row());
         let decides_scope = scopes::deciding_columns(&new) == [position];
         while let Some(row) = scan.next(&mut old_row)? {
             let value = convert(&old_row)?;
-            let version = before.version(old, row)?.expect("the same snapshot has just shown the row");
+            let version = before
+                .version(old, row)?
+                .expect("the same snapshot has just shown the row");
             decoder.decode(&version, &mut new_row)?;
             let mut changes = Vec::new();
             // A late value that did not fit the old type read as NULL. It is kept, and may fit the new one.
             let stays_null = value.is_null() && old_row[position].is_null();
             if !stays_null && !value.is_identical(&new_row[position]) {
-                let cells = (old.columns[position].storage.cell, new.columns[position].storage.cell);
+                let cells = (
+                    old.columns[position].storage.cell,
+                    new.columns[position].storage.cell,
+                );
                 conversions::push(&mut changes, &version, cells, &value);
                 new_row[position] = value;
             }
@@ -147,9 +194,17 @@ impl Transaction {
     }
 
     pub(super) fn prepare_to_drop(&self, catalog: &Catalog, column: &Column) -> Result<()> {
-        let table = catalog.table(column.table).ok_or_else(|| vanished(column.table))?;
-        if scopes::deciding_columns(table).iter().any(|position| table.columns[*position].oid == column.oid) {
-            return Err(scopes::still_needed(table, &format!("column {}", column.name)));
+        let table = catalog
+            .table(column.table)
+            .ok_or_else(|| vanished(column.table))?;
+        if scopes::deciding_columns(table)
+            .iter()
+            .any(|position| table.columns[*position].oid == column.oid)
+        {
+            return Err(scopes::still_needed(
+                table,
+                &format!("column {}", column.name),
+            ));
         }
         self.erase_cells(table, column.storage.cell);
         Ok(())
@@ -157,7 +212,11 @@ impl Transaction {
 
     /// Has the commit erase this cell in all the rows that there are now.
     fn erase_cells(&self, table: &Arc<Table>, cell: ColumnId) {
-        let sweep = Sweep { table: Arc::clone(table), seen: self.latest().stored, cell: Some(cell) };
+        let sweep = Sweep {
+            table: Arc::clone(table),
+            seen: self.latest().stored,
+            cell: Some(cell),
+        };
         let tick = self.connection.0.take_tick();
         self.state.lock().sweeps.push((tick, sweep));
     }

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Draft, Location, RowId, RowKey, ScopeId, TableId};
+use siding_store::{
+    Cell, CellValue, ColumnId, Document, Draft, Location, RowId, RowKey, ScopeId, TableId,
+};
 use siding_values::Result;
 
 use super::{Transaction, conversions};
@@ -40,7 +42,9 @@ impl Transaction {
     /// Either way it is over, and must not be used before [`Self::begin_again`].
     pub fn commit(&self) -> Result<()> {
         let mut is_committed = false;
-        let outcome = self.run_deferred_checks().and_then(|()| self.write_out(&mut is_committed));
+        let outcome = self
+            .run_deferred_checks()
+            .and_then(|()| self.write_out(&mut is_committed));
         self.end(is_committed);
         outcome
     }
@@ -57,7 +61,12 @@ impl Transaction {
         let has_written = self.connection.0.state.lock().tick != state.start
             || !state.sequences.is_empty()
             || !state.local.is_empty();
-        let restarts = BTreeMap::from_iter(state.restarts.iter().map(|(_, oid, restart)| (*oid, restart.clone())));
+        let restarts = BTreeMap::from_iter(
+            state
+                .restarts
+                .iter()
+                .map(|(_, oid, restart)| (*oid, restart.clone())),
+        );
         let (participant, sequences) = (state.participant.clone(), state.sequences.clone());
         drop(state);
         if !has_written {
@@ -67,15 +76,29 @@ impl Transaction {
 
         let (database, catalog) = (self.database(), self.catalog());
         let rescoped = self.rescoped_tables(&catalog);
-        let Drafted { mut draft, scope, touched } = self.draft(&catalog, &rescoped)?;
-        let news = database.sequences.announce(database.store(), &catalog, sequences, &restarts, scope, &mut draft)?;
+        let Drafted {
+            mut draft,
+            scope,
+            touched,
+        } = self.draft(&catalog, &rescoped)?;
+        let news = database.sequences.announce(
+            database.store(),
+            &catalog,
+            sequences,
+            &restarts,
+            scope,
+            &mut draft,
+        )?;
         let write = || {
             let mut outcome = Ok(());
-            database.sequences.commit_restarts(database.store(), &restarts, draft, |draft| {
-                outcome = database.store().commit(draft).map(drop);
-                *is_committed = matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
-                *is_committed
-            })?;
+            database
+                .sequences
+                .commit_restarts(database.store(), &restarts, draft, |draft| {
+                    outcome = database.store().commit(draft).map(drop);
+                    *is_committed =
+                        matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
+                    *is_committed
+                })?;
             outcome.map_err(from_store)
         };
         let outcome = match participant {
@@ -89,7 +112,13 @@ impl Transaction {
         }
         let state = self.state.lock();
         if *is_committed && !state.definitions.is_empty() {
-            self.connection.0.keep_temporary(&catalog, state.definitions.iter().map(|(_, oid, cells)| (*oid, cells)));
+            self.connection.0.keep_temporary(
+                &catalog,
+                state
+                    .definitions
+                    .iter()
+                    .map(|(_, oid, cells)| (*oid, cells)),
+            );
         }
         outcome
     }
@@ -98,30 +127,65 @@ impl Transaction {
         let latest = self.latest();
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
-        let mut draft = self.database().store().draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
-        state.local.iter().for_each(|(key, value)| draft.put_local(key, value));
+        let mut draft = self
+            .database()
+            .store()
+            .draft(state.first_checked.as_ref().unwrap_or(&latest.stored));
+        state
+            .local
+            .iter()
+            .for_each(|(key, value)| draft.put_local(key, value));
         draft.waited = *self.connection.interrupt().waited.lock();
         if state.keeps_notes {
             draft.keep_notes();
         }
         let mut definitions = BTreeMap::<Oid, Cells>::new();
-        for (_, oid, cells) in state.definitions.iter().filter(|(_, oid, _)| !identity::is_temporary(*oid)) {
+        for (_, oid, cells) in state
+            .definitions
+            .iter()
+            .filter(|(_, oid, _)| !identity::is_temporary(*oid))
+        {
             definitions.entry(*oid).or_default().extend(cells.clone());
         }
         let (sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
         drop(state);
 
         for (oid, cells) in definitions {
-            let seen = latest.stored.document(stored::key(oid)).map_err(from_store)?;
-            draft.update(stored::key(oid), &seen, Location::GLOBAL, cells).map_err(from_store)?;
+            let seen = latest
+                .stored
+                .document(stored::key(oid))
+                .map_err(from_store)?;
+            draft
+                .update(stored::key(oid), &seen, Location::GLOBAL, cells)
+                .map_err(from_store)?;
         }
-        let mut locator =
-            Locator::new(catalog, &latest, if rescoped.is_empty() { parents } else { Default::default() });
+        let mut locator = Locator::new(
+            catalog,
+            &latest,
+            if rescoped.is_empty() {
+                parents
+            } else {
+                Default::default()
+            },
+        );
         locator.rescoped = rescoped.to_vec();
-        let mut writer = RowWriter { draft, locator, sweeps: &sweeps, scope: None, touched: Vec::new() };
-        for oid in latest.writes.keys().filter(|oid| !identity::is_temporary(**oid)) {
+        let mut writer = RowWriter {
+            draft,
+            locator,
+            sweeps: &sweeps,
+            scope: None,
+            touched: Vec::new(),
+        };
+        for oid in latest
+            .writes
+            .keys()
+            .filter(|oid| !identity::is_temporary(**oid))
+        {
             // A table that another node has dropped meanwhile takes late writes like any other.
-            let table = catalog.table(*oid).cloned().unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
+            let table = catalog
+                .table(*oid)
+                .cloned()
+                .unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
             // Other nodes will judge these rows without this session's settings, so this one must too.
             if table.layout.calls_functions() {
                 writer.draft.keep_notes();
@@ -132,9 +196,20 @@ impl Transaction {
             .iter()
             .filter_map(|oid| catalog.table(*oid))
             .try_for_each(|table| writer.move_table(&latest, table))?;
-        let RowWriter { mut draft, scope, touched, .. } = writer;
-        for (place, (_, sweep)) in sweeps.iter().enumerate().filter(|(_, (_, sweep))| !sweep.table.is_temporary()) {
-            let deletes_all = |(_, later): &(Tick, Sweep)| later.table.oid == sweep.table.oid && later.cell.is_none();
+        let RowWriter {
+            mut draft,
+            scope,
+            touched,
+            ..
+        } = writer;
+        for (place, (_, sweep)) in sweeps
+            .iter()
+            .enumerate()
+            .filter(|(_, (_, sweep))| !sweep.table.is_temporary())
+        {
+            let deletes_all = |(_, later): &(Tick, Sweep)| {
+                later.table.oid == sweep.table.oid && later.cell.is_none()
+            };
             if !sweeps[place + 1..].iter().any(deletes_all) {
                 self.sweep(sweep, catalog, &mut draft)?;
             }
@@ -142,10 +217,19 @@ impl Transaction {
         for (_, dismissal) in dismissed {
             dismissal.write(&mut draft).map_err(from_store)?;
         }
-        Ok(Drafted { draft, scope, touched })
+        Ok(Drafted {
+            draft,
+            scope,
+            touched,
+        })
     }
 
-    fn sweep(&self, Sweep { table, seen, cell }: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
+    fn sweep(
+        &self,
+        Sweep { table, seen, cell }: &Sweep,
+        catalog: &Catalog,
+        draft: &mut Draft,
+    ) -> Result<()> {
         let keep = table.key_cells();
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
@@ -171,9 +255,19 @@ impl Transaction {
 }
 
 /// Erases these cells of a row that lives on. They keep their times, so that only a later write shows.
-pub(crate) fn erase(draft: &mut Draft, key: RowKey, seen: &Document, cells: &[ColumnId]) -> siding_store::Result<()> {
-    let Some(Location { scope, .. }) = seen.location() else { return Ok(()) };
-    let found = cells.iter().filter_map(|cell| seen.cell(*cell)).filter(|cell| !cell.erased);
+pub(crate) fn erase(
+    draft: &mut Draft,
+    key: RowKey,
+    seen: &Document,
+    cells: &[ColumnId],
+) -> siding_store::Result<()> {
+    let Some(Location { scope, .. }) = seen.location() else {
+        return Ok(());
+    };
+    let found = cells
+        .iter()
+        .filter_map(|cell| seen.cell(*cell))
+        .filter(|cell| !cell.erased);
     let erased = found.map(|cell| Cell {
         scope,
         version: cell.version.beyond_conversions(),
@@ -187,9 +281,16 @@ pub(crate) fn erase(draft: &mut Draft, key: RowKey, seen: &Document, cells: &[Co
 impl Table {
     /// The cells that a deleted row keeps, so that a late update can be listed with its key.
     pub(crate) fn key_cells(&self) -> Vec<ColumnId> {
-        let index = self.primary_key().or_else(|| self.indexes.iter().find(|index| index.unique));
-        let positions = index.into_iter().flat_map(|index| &index.keys).filter_map(|part| part.position());
-        positions.map(|position| self.columns[position].storage.cell).collect()
+        let index = self
+            .primary_key()
+            .or_else(|| self.indexes.iter().find(|index| index.unique));
+        let positions = index
+            .into_iter()
+            .flat_map(|index| &index.keys)
+            .filter_map(|part| part.position());
+        positions
+            .map(|position| self.columns[position].storage.cell)
+            .collect()
     }
 }
 
@@ -209,7 +310,12 @@ impl RowWriter<'_> {
         let erased = self.erased_cells(table);
         let mut last = None;
         loop {
-            let chunk: Vec<Write> = log.lock().rows(last, latest.tick).take(CHUNK_ROWS).cloned().collect();
+            let chunk: Vec<Write> = log
+                .lock()
+                .rows(last, latest.tick)
+                .take(CHUNK_ROWS)
+                .cloned()
+                .collect();
             for write in &chunk {
                 self.write_row(table, write, &keep, &erased)?;
             }
@@ -222,27 +328,49 @@ impl RowWriter<'_> {
     }
 
     fn erased_cells(&self, table: &Table) -> Vec<ColumnId> {
-        self.sweeps.iter().filter(|(_, it)| it.table.oid == table.oid).filter_map(|(_, it)| it.cell).collect()
+        self.sweeps
+            .iter()
+            .filter(|(_, it)| it.table.oid == table.oid)
+            .filter_map(|(_, it)| it.cell)
+            .collect()
     }
 
     /// Puts the rows that the transaction has not written where their table's rule says.
     fn move_table(&mut self, latest: &Snapshot, table: &Arc<Table>) -> Result<()> {
         let erased = self.erased_cells(table);
-        let rows = latest.has_stored_rows(table).then(|| latest.stored.rows(TableId(table.oid)).documents());
+        let rows = latest
+            .has_stored_rows(table)
+            .then(|| latest.stored.rows(TableId(table.oid)).documents());
         for row in rows.into_iter().flatten() {
             latest.reader.interrupt.check()?;
             let (key, seen) = row.map_err(from_store)?;
-            if latest.own_write(table, key.row).is_none_or(|write| !write.deleted && write.version.changes.is_none()) {
-                let location = self.locator.by_rule(table, &seen, seen.location().unwrap_or(Location::GLOBAL))?;
-                self.draft.update::<&[u8]>(key, &seen, location, []).map_err(from_store)?;
-                let withdrawal = scopes::withdrawal(&seen, location.scope, |cell| !erased.contains(&cell));
+            if latest
+                .own_write(table, key.row)
+                .is_none_or(|write| !write.deleted && write.version.changes.is_none())
+            {
+                let location = self.locator.by_rule(
+                    table,
+                    &seen,
+                    seen.location().unwrap_or(Location::GLOBAL),
+                )?;
+                self.draft
+                    .update::<&[u8]>(key, &seen, location, [])
+                    .map_err(from_store)?;
+                let withdrawal =
+                    scopes::withdrawal(&seen, location.scope, |cell| !erased.contains(&cell));
                 self.draft.adopt(key, withdrawal).map_err(from_store)?;
             }
         }
         Ok(())
     }
 
-    fn write_row(&mut self, table: &Arc<Table>, write: &Write, keep: &[ColumnId], erased: &[ColumnId]) -> Result<()> {
+    fn write_row(
+        &mut self,
+        table: &Arc<Table>,
+        write: &Write,
+        keep: &[ColumnId],
+        erased: &[ColumnId],
+    ) -> Result<()> {
         let (key, seen) = (table.key(write.row), write.version.seen()?);
         if write.deleted {
             return self.draft.delete(key, &seen, keep).map_err(from_store);
@@ -256,15 +384,26 @@ impl RowWriter<'_> {
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_written = |(cell, _): &(ColumnId, &[u8])| {
-            cell.is_user() && !erased.contains(cell) && converted.iter().all(|other| other.column != *cell)
+            cell.is_user()
+                && !erased.contains(cell)
+                && converted.iter().all(|other| other.column != *cell)
         };
-        self.draft.update(key, &seen, location, write.version.changes().filter(is_written)).map_err(from_store)?;
+        self.draft
+            .update(
+                key,
+                &seen,
+                location,
+                write.version.changes().filter(is_written),
+            )
+            .map_err(from_store)?;
         if self.locator.rescoped.contains(&table.oid) {
             let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
             converted.extend(scopes::withdrawal(&seen, location.scope, is_copied).into_cells());
         }
         if !converted.is_empty() {
-            self.draft.adopt(key, Document::from_cells(converted)).map_err(from_store)?;
+            self.draft
+                .adopt(key, Document::from_cells(converted))
+                .map_err(from_store)?;
         }
         Ok(())
     }

@@ -15,7 +15,9 @@ use siding_values::{NoSession, Result, Value};
 
 use super::rows::Change;
 use super::{Locked, LockedRow, Transaction};
-use crate::catalog::{Catalog, Constraint, Deferral, Enabled, Oid, ReferentialAction, Table, Trigger};
+use crate::catalog::{
+    Catalog, Constraint, Deferral, Enabled, Oid, ReferentialAction, Table, Trigger,
+};
 use crate::errors::schema_moved;
 use crate::keys::{Link, Membership, Reference};
 use crate::layout::Decoder;
@@ -43,7 +45,10 @@ enum Demand {
     /// The row, as it is by then, has its key to itself, or has a parent.
     Row(RowId),
     /// No child points to these values. Unless the action is RESTRICT, another parent may take them over.
-    NoChildren { referenced: Arc<[Value]>, restrict: bool },
+    NoChildren {
+        referenced: Arc<[Value]>,
+        restrict: bool,
+    },
 }
 
 /// What `SET CONSTRAINTS` has said.
@@ -76,7 +81,9 @@ impl Transaction {
         drop(state);
         if !checks.is_empty() {
             let catalog = self.catalog();
-            let deferred: Vec<_> = checks.extract_if(.., |check| self.waits(&catalog, check)).collect();
+            let deferred: Vec<_> = checks
+                .extract_if(.., |check| self.waits(&catalog, check))
+                .collect();
             self.state.lock().checks.extend(deferred);
             self.run_checks(&catalog, &checks)?;
         }
@@ -87,18 +94,32 @@ impl Transaction {
     pub fn set_constraints(&self, constraints: Option<&[Oid]>, deferred: bool) -> Result<()> {
         let mut state = self.state.lock();
         match constraints {
-            Some(constraints) => state.timing.deferred.extend(constraints.iter().map(|oid| (*oid, deferred))),
-            None => state.timing = Timing { all_deferred: Some(deferred), ..Timing::default() },
+            Some(constraints) => state
+                .timing
+                .deferred
+                .extend(constraints.iter().map(|oid| (*oid, deferred))),
+            None => {
+                state.timing = Timing {
+                    all_deferred: Some(deferred),
+                    ..Timing::default()
+                }
+            }
         }
         // They stay in the list, because rolling back to a savepoint may undo what made them pass.
-        let mut due = if deferred { Vec::new() } else { state.checks.clone() };
+        let mut due = if deferred {
+            Vec::new()
+        } else {
+            state.checks.clone()
+        };
         drop(state);
         let catalog = self.catalog();
         due.retain(|check| !self.waits(&catalog, check));
         self.run_checks(&catalog, &due)?;
         let settled = BTreeSet::from_iter(due.iter().map(|check| (check.tick, check.constraint)));
         let checks = &mut self.state.lock().checks;
-        let settled = checks.iter_mut().filter(|check| settled.contains(&(check.tick, check.constraint)));
+        let settled = checks
+            .iter_mut()
+            .filter(|check| settled.contains(&(check.tick, check.constraint)));
         settled.for_each(|check| check.pending_on = None);
         Ok(())
     }
@@ -125,7 +146,8 @@ impl Transaction {
     /// Whether a write to a table is checked against a foreign key of `child`. If not, the commit leaves notes as a merge does,
     /// so that orphans are listed here too. A row cannot do without the parent that it takes its scope from.
     fn enforces(&self, written: &Table, child: &Table, key: Oid) -> bool {
-        let enforces = !self.ignores_foreign_keys(written) || child.scope_key.as_ref().is_some_and(|it| it.oid == key);
+        let enforces = !self.ignores_foreign_keys(written)
+            || child.scope_key.as_ref().is_some_and(|it| it.oid == key);
         if !enforces {
             self.state.lock().keeps_notes = true;
         }
@@ -134,7 +156,11 @@ impl Transaction {
 
     /// Whether a write to this table has left a check that has yet to run.
     pub fn has_pending_checks(&self, table: Oid) -> bool {
-        self.state.lock().checks.iter().any(|check| check.pending_on == Some(table))
+        self.state
+            .lock()
+            .checks
+            .iter()
+            .any(|check| check.pending_on == Some(table))
     }
 
     /// Whether a constraint or constraint trigger is deferred at the moment.
@@ -143,18 +169,26 @@ impl Transaction {
             let timing = &self.state.lock().timing;
             timing.deferred.get(&oid).copied().or(timing.all_deferred)
         };
-        deferral != Deferral::NotDeferrable && chosen().unwrap_or(deferral == Deferral::InitiallyDeferred)
+        deferral != Deferral::NotDeferrable
+            && chosen().unwrap_or(deferral == Deferral::InitiallyDeferred)
     }
 
     fn waits(&self, catalog: &Catalog, check: &Check) -> bool {
-        let constraint = catalog.table(check.table).and_then(|table| table.constraint(check.constraint));
+        let constraint = catalog
+            .table(check.table)
+            .and_then(|table| table.constraint(check.constraint));
         !matches!(check.demand, Demand::NoChildren { restrict: true, .. })
-            && constraint.is_some_and(|constraint| self.is_deferred(constraint.oid, constraint.deferral))
+            && constraint
+                .is_some_and(|constraint| self.is_deferred(constraint.oid, constraint.deferral))
     }
 
     pub(super) fn run_deferred_checks(&self) -> Result<()> {
         let checks = std::mem::take(&mut self.state.lock().checks);
-        if checks.is_empty() { Ok(()) } else { self.run_checks(&self.catalog(), &checks) }
+        if checks.is_empty() {
+            Ok(())
+        } else {
+            self.run_checks(&self.catalog(), &checks)
+        }
     }
 
     /// Queues what a write that has just been logged leaves to be checked.
@@ -162,16 +196,29 @@ impl Transaction {
         let table = change.table;
         let pending_on = Some(table.oid);
         let queue = |table, constraint, demand| {
-            self.state.lock().checks.push(Check { tick, table, constraint, demand, pending_on })
+            self.state.lock().checks.push(Check {
+                tick,
+                table,
+                constraint,
+                demand,
+                pending_on,
+            })
         };
-        if table.constraints.iter().any(|it| it.deferral != Deferral::NotDeferrable && it.index().is_some()) {
+        if table
+            .constraints
+            .iter()
+            .any(|it| it.deferral != Deferral::NotDeferrable && it.index().is_some())
+        {
             change.new_keys(|index, _| {
-                table.deferrable(index).inspect(|constraint| queue(table.oid, *constraint, Demand::Row(change.row)));
+                table
+                    .deferrable(index)
+                    .inspect(|constraint| queue(table.oid, *constraint, Demand::Row(change.row)));
                 Ok(())
             })?;
         }
         for (constraint, key) in table.foreign_keys() {
-            let has_value = |new: &[Value]| key.columns.iter().any(|position| !new[*position].is_null());
+            let has_value =
+                |new: &[Value]| key.columns.iter().any(|position| !new[*position].is_null());
             if change.new.is_some_and(has_value)
                 && change.touches(&key.columns)
                 && self.enforces(table, table, constraint.oid)
@@ -184,22 +231,40 @@ impl Transaction {
         let catalog = self.catalog();
         for constraint in catalog.references_to(table.oid) {
             let fits = |link: Link| {
-                link.parent.extends(table) && link.key.parent_columns.iter().all(|position| *position < old.len())
+                link.parent.extends(table)
+                    && link
+                        .key
+                        .parent_columns
+                        .iter()
+                        .all(|position| *position < old.len())
             };
             if !catalog.link(constraint).is_none_or(fits) {
                 return Err(schema_moved());
             }
-            let Some(link) = catalog.link(constraint).filter(|link| change.touches(&link.key.parent_columns)) else {
+            let Some(link) = catalog
+                .link(constraint)
+                .filter(|link| change.touches(&link.key.parent_columns))
+            else {
                 continue;
             };
             self.forget_parents();
             let referenced = link.referenced(old);
-            let restrict = if change.new.is_some() { link.key.on_update } else { link.key.on_delete }
-                == ReferentialAction::Restrict;
-            let is_free =
-                referenced.iter().any(Value::is_null) || restrict && self.has_other_parent(&link, &referenced)?;
+            let restrict = if change.new.is_some() {
+                link.key.on_update
+            } else {
+                link.key.on_delete
+            } == ReferentialAction::Restrict;
+            let is_free = referenced.iter().any(Value::is_null)
+                || restrict && self.has_other_parent(&link, &referenced)?;
             if !is_free && self.enforces(table, link.child, constraint.oid) {
-                queue(constraint.table, constraint.oid, Demand::NoChildren { referenced: referenced.into(), restrict });
+                queue(
+                    constraint.table,
+                    constraint.oid,
+                    Demand::NoChildren {
+                        referenced: referenced.into(),
+                        restrict,
+                    },
+                );
             }
         }
         Ok(())
@@ -209,14 +274,24 @@ impl Transaction {
         let mut buffers = Buffers::default();
         for check in checks {
             self.reader.interrupt.check()?;
-            let Some(table) = catalog.table(check.table) else { continue };
-            let Some(constraint) = table.constraint(check.constraint) else { continue };
+            let Some(table) = catalog.table(check.table) else {
+                continue;
+            };
+            let Some(constraint) = table.constraint(check.constraint) else {
+                continue;
+            };
             match (&check.demand, catalog.link(constraint)) {
-                (Demand::Row(row), Some(link)) => self.check_parent(catalog, link, *row, &mut buffers)?,
-                (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
-                (Demand::NoChildren { referenced, restrict }, Some(link)) => {
-                    self.check_children(catalog, link, referenced, *restrict)?
+                (Demand::Row(row), Some(link)) => {
+                    self.check_parent(catalog, link, *row, &mut buffers)?
                 }
+                (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
+                (
+                    Demand::NoChildren {
+                        referenced,
+                        restrict,
+                    },
+                    Some(link),
+                ) => self.check_children(catalog, link, referenced, *restrict)?,
                 (Demand::NoChildren { .. }, None) => {}
             }
         }
@@ -224,21 +299,47 @@ impl Transaction {
     }
 
     fn check_key(&self, table: &Arc<Table>, constraint: &Constraint, row: RowId) -> Result<()> {
-        let Some(index) = constraint.index().and_then(|index| table.index(index)) else { return Ok(()) };
-        let Some(write) = self.own_write(table, row).filter(|write| !write.deleted) else { return Ok(()) };
+        let Some(index) = constraint.index().and_then(|index| table.index(index)) else {
+            return Ok(());
+        };
+        let Some(write) = self.own_write(table, row).filter(|write| !write.deleted) else {
+            return Ok(());
+        };
         let (values, mut key) = (Decoder::all(table).row(&write.version)?, Vec::new());
         if index.key(&values, &mut key) != Membership::Exclusive {
             return Ok(());
         }
-        self.require_unique(Change { table, row, old: None, new: Some(&values) }, index, &key, &NoSession)
+        self.require_unique(
+            Change {
+                table,
+                row,
+                old: None,
+                new: Some(&values),
+            },
+            index,
+            &key,
+            &NoSession,
+        )
     }
 
-    fn check_parent(&self, catalog: &Catalog, link: Link, row: RowId, buffers: &mut Buffers) -> Result<()> {
-        let Some(write) = self.own_write(link.child, row).filter(|write| !write.deleted) else { return Ok(()) };
+    fn check_parent(
+        &self,
+        catalog: &Catalog,
+        link: Link,
+        row: RowId,
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        let Some(write) = self
+            .own_write(link.child, row)
+            .filter(|write| !write.deleted)
+        else {
+            return Ok(());
+        };
         let Buffers { decoders, row, key } = buffers;
         row.resize(row.len().max(link.child.columns.len()), Value::Null);
-        let decoder =
-            decoders.entry(link.constraint.oid).or_insert_with(|| Decoder::new(link.child, &link.key.columns));
+        let decoder = decoders
+            .entry(link.constraint.oid)
+            .or_insert_with(|| Decoder::new(link.child, &link.key.columns));
         decoder.decode(&write.version, row)?;
         match link.parent_key(row, key) {
             Reference::None => Ok(()),
@@ -259,10 +360,21 @@ impl Transaction {
         Ok(has_heir)
     }
 
-    fn check_children(&self, catalog: &Catalog, link: Link, referenced: &[Value], restrict: bool) -> Result<()> {
+    fn check_children(
+        &self,
+        catalog: &Catalog,
+        link: Link,
+        referenced: &[Value],
+        restrict: bool,
+    ) -> Result<()> {
         self.lock_table(link.child.oid, TableLock::RowShare, Wait::Block)?;
         let mut held = None;
-        while let Some(child) = self.latest().children(link, referenced)?.next().transpose()? {
+        while let Some(child) = self
+            .latest()
+            .children(link, referenced)?
+            .next()
+            .transpose()?
+        {
             if held.is_none() && !restrict && self.has_other_parent(&link, referenced)? {
                 return Ok(());
             }
@@ -277,7 +389,11 @@ impl Transaction {
 
     /// For referential actions, after a parent with the values `parent` was deleted or its key updated: the children
     /// that this leaves without a parent, locked for update. A duplicate of the parent keeps them all.
-    pub fn referencing_rows(&self, foreign_key: &Constraint, parent: &[Value]) -> Result<Vec<LockedRow>> {
+    pub fn referencing_rows(
+        &self,
+        foreign_key: &Constraint,
+        parent: &[Value],
+    ) -> Result<Vec<LockedRow>> {
         let catalog = self.catalog();
         let link = catalog
             .link_by_oid(foreign_key.oid)
@@ -293,9 +409,13 @@ impl Transaction {
         let snapshot = self.pinned().unwrap_or_else(|| latest.clone());
         let (mut children, mut child_key) = (Vec::new(), Vec::new());
         for child in latest.children(link, &referenced)? {
-            if let Locked::Same(row) | Locked::Changed(row) =
-                self.lock_row(&snapshot, link.child, child?, RowLock::NoKeyUpdate, Wait::Block)?
-                && link.parent_key(&row.values, &mut child_key) == Reference::Key
+            if let Locked::Same(row) | Locked::Changed(row) = self.lock_row(
+                &snapshot,
+                link.child,
+                child?,
+                RowLock::NoKeyUpdate,
+                Wait::Block,
+            )? && link.parent_key(&row.values, &mut child_key) == Reference::Key
                 && child_key == key
             {
                 children.push(row);
@@ -308,13 +428,19 @@ impl Transaction {
     /// as in `SET id = id + 1`, does not inherit the children.
     fn had_duplicate(&self, link: &Link, key: &[u8]) -> Result<bool> {
         let latest = self.latest();
-        let before = crate::Snapshot { tick: self.start(), ..latest.clone() };
-        let earlier = before.rows_with_key(link.parent, link.index.oid, key)?.collect::<Result<Vec<_>>>()?;
+        let before = crate::Snapshot {
+            tick: self.start(),
+            ..latest.clone()
+        };
+        let earlier = before
+            .rows_with_key(link.parent, link.index.oid, key)?
+            .collect::<Result<Vec<_>>>()?;
         if earlier.len() < 2 {
             return Ok(false);
         }
         let mut now = latest.rows_with_key(link.parent, link.index.oid, key)?;
-        Ok(now.try_fold(false, |found, row| Ok::<_, siding_values::Error>(found || earlier.contains(&row?)))?
-            && self.hands_children_over(link, key)?)
+        Ok(now.try_fold(false, |found, row| {
+            Ok::<_, siding_values::Error>(found || earlier.contains(&row?))
+        })? && self.hands_children_over(link, key)?)
     }
 }

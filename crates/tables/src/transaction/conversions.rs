@@ -21,13 +21,24 @@ fn receipt_of(cell: ColumnId) -> ColumnId {
 }
 
 /// Adds to `changes` that the cell `to` of a row has this value, which was made from its cell `from`.
-pub(super) fn push(changes: &mut Vec<u8>, row: &RowVersion, (from, to): (ColumnId, ColumnId), value: &Value) {
+pub(super) fn push(
+    changes: &mut Vec<u8>,
+    row: &RowVersion,
+    (from, to): (ColumnId, ColumnId),
+    value: &Value,
+) {
     let value = cell::to_vec(value);
     push_change(changes, to, |out| out.extend(&value));
     // What the transaction itself has written is a new write in any form.
-    let source = if row.change(from).is_some() { source_of(row, from) } else { Some(from) };
+    let source = if row.change(from).is_some() {
+        source_of(row, from)
+    } else {
+        Some(from)
+    };
     if let Some(source) = source {
-        push_change(changes, receipt_of(to), |out| out.extend(source.0.to_le_bytes().iter().chain(&value)));
+        push_change(changes, receipt_of(to), |out| {
+            out.extend(source.0.to_le_bytes().iter().chain(&value))
+        });
     }
 }
 
@@ -44,11 +55,29 @@ pub(super) fn cells(row: &RowVersion, seen: &Document, scope: ScopeId) -> Vec<Ce
     }
     let conversion = |(column, value): (ColumnId, &[u8])| {
         let source = seen.cell(source_of(row, column)?);
-        let as_default = || Some(Version { time: FILLED_AT, ..seen.cell(ColumnId::LOCATION)?.version });
+        let as_default = || {
+            Some(Version {
+                time: FILLED_AT,
+                ..seen.cell(ColumnId::LOCATION)?.version
+            })
+        };
         // A value that was the column's default loses to any write, even one from before the row last moved.
-        let version = source.map(|source| source.version.converted()).or_else(as_default)?;
+        let version = source
+            .map(|source| source.version.converted())
+            .or_else(as_default)?;
         let value = CellValue::from_slice(value);
-        Some(Cell { scope, column, version, place: Place::MIN, erased: false, value, seal: None })
+        Some(Cell {
+            scope,
+            column,
+            version,
+            place: Place::MIN,
+            erased: false,
+            value,
+            seal: None,
+        })
     };
-    row.changes().filter(|(column, _)| column.is_user()).filter_map(conversion).collect()
+    row.changes()
+        .filter(|(column, _)| column.is_user())
+        .filter_map(conversion)
+        .collect()
 }

@@ -28,11 +28,16 @@ impl Transaction {
             _ if catalog.objects.get(oid).is_some() => true,
             Some(Definition::Enum(parent)) => parent.labels.iter().any(|label| label.oid == oid),
             Some(Definition::Domain(parent)) => parent.checks.iter().any(|check| check.oid == oid),
-            Some(Definition::Table(_)) if kind == ObjectKind::Column => catalog.has_cell(parent, cell_id(oid, 0)),
+            Some(Definition::Table(_)) if kind == ObjectKind::Column => {
+                catalog.has_cell(parent, cell_id(oid, 0))
+            }
             _ => false,
         };
-        let mut candidates = (0..u32::MAX).map(|generation| identity::oid(kind, parent, name, generation));
-        candidates.find(|oid| !is_taken(*oid)).ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
+        let mut candidates =
+            (0..u32::MAX).map(|generation| identity::oid(kind, parent, name, generation));
+        candidates
+            .find(|oid| !is_taken(*oid))
+            .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
     }
 
     /// Creates an object, or changes the one with its OID. Checks rights and that the name is free, takes the table's
@@ -41,8 +46,12 @@ impl Transaction {
         let old = self.catalog().definition(definition.oid());
         match (definition, &old) {
             (definition, Some(old)) if definition == *old => Ok(()),
-            (Definition::Column(column), None) => self.add_column(column, &siding_values::Value::Null, context),
-            (Definition::Column(column), Some(Definition::Column(old))) => self.change_column(column, old, context),
+            (Definition::Column(column), None) => {
+                self.add_column(column, &siding_values::Value::Null, context)
+            }
+            (Definition::Column(column), Some(Definition::Column(old))) => {
+                self.change_column(column, old, context)
+            }
             (definition, _) => {
                 self.write_definition(definition.clone())?;
                 if let (Definition::Sequence(sequence), None) = (&definition, &old) {
@@ -60,7 +69,10 @@ impl Transaction {
         // Before any wait, during which positions may change.
         let mut cells = stored::encode(&catalog.to_stored(definition.clone())?);
         if let Some(old) = &old
-            && catalog.objects.get(oid).is_some_and(|object| !object.cells.is_empty())
+            && catalog
+                .objects
+                .get(oid)
+                .is_some_and(|object| !object.cells.is_empty())
         {
             let old_cells = stored::encode(&catalog.to_stored(old.clone())?);
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
@@ -77,15 +89,28 @@ impl Transaction {
             self.require_free_name(&definition)?;
         }
         let catalog = self.catalog();
-        let is_dropped = |oid| catalog.objects.get(oid).is_some_and(|object| object.is_dropped());
-        if let Some(gone) =
-            [oid, heading.parent].into_iter().find(|oid| is_dropped(*oid) && catalog.definition(*oid).is_none())
+        let is_dropped = |oid| {
+            catalog
+                .objects
+                .get(oid)
+                .is_some_and(|object| object.is_dropped())
+        };
+        if let Some(gone) = [oid, heading.parent]
+            .into_iter()
+            .find(|oid| is_dropped(*oid) && catalog.definition(*oid).is_none())
         {
             return Err(vanished(gone));
         }
         if old.is_none() && heading.is_part() {
-            let last = catalog.objects.parts(heading.parent).map(|part| part.rank()).max();
-            cells.insert(stored::RANK, stored::to_bytes(&last.map_or(0, |last| last.saturating_add(1))));
+            let last = catalog
+                .objects
+                .parts(heading.parent)
+                .map(|part| part.rank())
+                .max();
+            cells.insert(
+                stored::RANK,
+                stored::to_bytes(&last.map_or(0, |last| last.saturating_add(1))),
+            );
         }
         self.stage(oid, cells);
         Ok(())
@@ -99,10 +124,16 @@ impl Transaction {
         let lock = |oid, mode| self.lock_table(oid, mode, Wait::Block);
         match definition {
             Definition::Index(index) if is_new => lock(index.table, TableLock::Share),
-            Definition::Trigger(trigger) if is_new => lock(trigger.table, TableLock::ShareRowExclusive),
-            Definition::Constraint(Constraint { table, kind: ConstraintKind::ForeignKey(key), .. }) if is_new => {
-                [*table, key.parent].into_iter().try_for_each(|table| lock(table, TableLock::ShareRowExclusive))
+            Definition::Trigger(trigger) if is_new => {
+                lock(trigger.table, TableLock::ShareRowExclusive)
             }
+            Definition::Constraint(Constraint {
+                table,
+                kind: ConstraintKind::ForeignKey(key),
+                ..
+            }) if is_new => [*table, key.parent]
+                .into_iter()
+                .try_for_each(|table| lock(table, TableLock::ShareRowExclusive)),
             _ if heading.is_part() => lock(heading.parent, TableLock::AccessExclusive),
             Definition::Comment(_) | Definition::Schema(_) | Definition::Setting(_) => {
                 lock(heading.oid, TableLock::AccessExclusive)
@@ -114,20 +145,35 @@ impl Transaction {
     }
 
     fn require_free_name(&self, definition: &Definition) -> Result<()> {
-        let Heading { kind, oid, mut parent, name } = definition.heading();
+        let Heading {
+            kind,
+            oid,
+            mut parent,
+            name,
+        } = definition.heading();
         if kind == ObjectKind::Index {
-            parent = self.catalog().table(parent).ok_or_else(|| vanished(parent))?.schema;
+            parent = self
+                .catalog()
+                .table(parent)
+                .ok_or_else(|| vanished(parent))?
+                .schema;
         }
         if !is_temporary(oid) {
             self.acquire(Subject::Name(parent, name), Mode::CLAIM, Wait::Block)?;
         }
-        self.catalog().name_clash(definition, parent).map_or(Ok(()), Err)
+        self.catalog()
+            .name_clash(definition, parent)
+            .map_or(Ok(()), Err)
     }
 
     fn stage(&self, oid: Oid, cells: Cells) {
         let committed_version = self.connection.0.catalog().version();
         let catalog = self.catalog();
-        let catalog = Arc::new(catalog.with_addition(oid, &cells).unwrap_or_else(|| catalog.with([(oid, &cells)])));
+        let catalog = Arc::new(
+            catalog
+                .with_addition(oid, &cells)
+                .unwrap_or_else(|| catalog.with([(oid, &cells)])),
+        );
         let tick = self.connection.0.take_tick();
         self.forget_parents();
         let mut state = self.state.lock();
@@ -138,7 +184,9 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
-        let Some(definition) = self.catalog().definition(oid) else { return Ok(()) };
+        let Some(definition) = self.catalog().definition(oid) else {
+            return Ok(());
+        };
         self.lock_definition(&definition, false)?;
         let catalog = self.catalog();
         let mut cells = Cells::from([(stored::DROPPED, Vec::new())]);
@@ -147,7 +195,10 @@ impl Transaction {
             Definition::Table(_) => self.truncate(oid)?,
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
-                constraint.index().into_iter().for_each(|index| self.stage(index, cells.clone()));
+                constraint
+                    .index()
+                    .into_iter()
+                    .for_each(|index| self.stage(index, cells.clone()));
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
@@ -158,13 +209,25 @@ impl Transaction {
     }
 
     pub fn set_comment(&self, object: Oid, part: i16, text: Option<String>) -> Result<()> {
-        let oid = match self.catalog().comments().find(|comment| (comment.object, comment.part) == (object, part)) {
+        let oid = match self
+            .catalog()
+            .comments()
+            .find(|comment| (comment.object, comment.part) == (object, part))
+        {
             Some(comment) => comment.oid,
             None if text.is_none() => return Ok(()),
             None if is_temporary(object) => self.database().new_temporary_oid(),
             None => identity::oid(ObjectKind::Comment, object, "", part.cast_unsigned().into()),
         };
-        self.define(Definition::Comment(Comment { oid, object, part, text }), &siding_values::NoSession)
+        self.define(
+            Definition::Comment(Comment {
+                oid,
+                object,
+                part,
+                text,
+            }),
+            &siding_values::NoSession,
+        )
     }
 }
 
@@ -172,13 +235,22 @@ impl Catalog {
     /// The definition with OIDs for the positions of its columns.
     fn to_stored(&self, mut definition: Definition) -> Result<Definition> {
         let oid = definition.oid();
-        let column_oid = |table, position: usize| Some(self.table(table)?.columns.get(position)?.oid as usize);
-        if stored::map_columns(&mut definition, column_oid) { Ok(definition) } else { Err(vanished(oid)) }
+        let column_oid =
+            |table, position: usize| Some(self.table(table)?.columns.get(position)?.oid as usize);
+        if stored::map_columns(&mut definition, column_oid) {
+            Ok(definition)
+        } else {
+            Err(vanished(oid))
+        }
     }
 
     pub(crate) fn has_cell(&self, table: Oid, cell: siding_store::ColumnId) -> bool {
         self.table(table).is_some_and(|table| {
-            table.layout.retired_name(cell).is_some() || table.columns.iter().any(|column| column.storage.cell == cell)
+            table.layout.retired_name(cell).is_some()
+                || table
+                    .columns
+                    .iter()
+                    .any(|column| column.storage.cell == cell)
         })
     }
 
@@ -188,37 +260,66 @@ impl Catalog {
         let owner = self.relation(parent).map_or("", Relation::name);
         let relation = || self.relation_named(parent, name);
         let type_clash = || error!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
-        let relation_clash = || relation().map(|_| error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"));
+        let relation_clash =
+            || relation().map(|_| error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"));
         match definition {
-            Definition::Schema(_) => {
-                self.schema_named(name).map(|_| error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"))
-            }
+            Definition::Schema(_) => self
+                .schema_named(name)
+                .map(|_| error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists")),
             Definition::Index(_) | Definition::Sequence(_) => relation_clash(),
             Definition::Table(_) | Definition::View(_) => {
                 relation_clash().or_else(|| self.type_named(parent, name).map(|_| type_clash()))
             }
             Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_) => {
-                let has_row_type = matches!(relation(), Some(Relation::Table(_) | Relation::View(_)));
+                let has_row_type =
+                    matches!(relation(), Some(Relation::Table(_) | Relation::View(_)));
                 (has_row_type || self.type_named(parent, name).is_some()).then(type_clash)
             }
             Definition::Column(_) => {
                 let position = self.table(parent)?.position(name);
-                position.map(|_| error!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{owner}\" already exists"))
+                position.map(|_| {
+                    error!(
+                        DUPLICATE_COLUMN,
+                        "column \"{name}\" of relation \"{owner}\" already exists"
+                    )
+                })
             }
             Definition::Constraint(_) => {
-                let other = self.table(parent)?.constraints.iter().find(|other| other.name == name);
-                other.map(|_| error!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{owner}\" already exists"))
+                let other = self
+                    .table(parent)?
+                    .constraints
+                    .iter()
+                    .find(|other| other.name == name);
+                other.map(|_| {
+                    error!(
+                        DUPLICATE_OBJECT,
+                        "constraint \"{name}\" for relation \"{owner}\" already exists"
+                    )
+                })
             }
             Definition::Trigger(_) => {
-                let other = self.triggers(parent).iter().find(|other| other.name == name);
-                other.map(|_| error!(DUPLICATE_OBJECT, "trigger \"{name}\" for relation \"{owner}\" already exists"))
+                let other = self
+                    .triggers(parent)
+                    .iter()
+                    .find(|other| other.name == name);
+                other.map(|_| {
+                    error!(
+                        DUPLICATE_OBJECT,
+                        "trigger \"{name}\" for relation \"{owner}\" already exists"
+                    )
+                })
             }
             Definition::Function(function) => {
                 let other = self
                     .functions_named(parent, name)
                     .iter()
                     .find(|other| other.routine.has_inputs_of(&function.routine));
-                other.map(|_| error!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types"))
+                other.map(|_| {
+                    error!(
+                        DUPLICATE_FUNCTION,
+                        "function \"{name}\" already exists with same argument types"
+                    )
+                })
             }
             Definition::Comment(_) | Definition::Extension(_) | Definition::Setting(_) => None,
         }

@@ -44,27 +44,58 @@ pub struct LockedRow {
 }
 
 impl LockedRow {
-    pub(super) fn new(table: &Arc<Table>, id: RowId, version: RowVersion, tick: Option<Tick>) -> Result<Self> {
-        Ok(Self { id, values: Decoder::all(table).row(&version)?, table: Arc::clone(table), version, tick })
+    pub(super) fn new(
+        table: &Arc<Table>,
+        id: RowId,
+        version: RowVersion,
+        tick: Option<Tick>,
+    ) -> Result<Self> {
+        Ok(Self {
+            id,
+            values: Decoder::all(table).row(&version)?,
+            table: Arc::clone(table),
+            version,
+            tick,
+        })
     }
 
     /// The version that an older snapshot shows, which will do for KEY SHARE as long as the keys are the same.
     fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Self> {
-        let version = snapshot.version(&self.table, self.id)?.ok_or_else(|| concurrent("update"))?;
+        let version = snapshot
+            .version(&self.table, self.id)?
+            .ok_or_else(|| concurrent("update"))?;
         let seen = Self::new(&self.table, self.id, version, None)?;
-        let change = Change { table: &self.table, row: self.id, old: Some(&seen.values), new: Some(&self.values) };
-        if change.touches_key() { Err(concurrent("update")) } else { Ok(seen) }
+        let change = Change {
+            table: &self.table,
+            row: self.id,
+            old: Some(&seen.values),
+            new: Some(&self.values),
+        };
+        if change.touches_key() {
+            Err(concurrent("update"))
+        } else {
+            Ok(seen)
+        }
     }
 
     /// Fails unless the values are at the positions that `table` has for them.
     pub(super) fn require_layout_of(&self, table: &Table) -> Result<()> {
-        if self.table.extends(table) && table.extends(&self.table) { Ok(()) } else { Err(schema_moved()) }
+        if self.table.extends(table) && table.extends(&self.table) {
+            Ok(())
+        } else {
+            Err(schema_moved())
+        }
     }
 }
 
 impl Transaction {
     /// Takes a lock until the transaction ends or is rolled back past this point. False if it would have had to wait.
-    pub(super) fn acquire(&self, target: impl Into<Target>, mode: impl Into<Mode>, wait: Wait) -> Result<bool> {
+    pub(super) fn acquire(
+        &self,
+        target: impl Into<Target>,
+        mode: impl Into<Mode>,
+        wait: Wait,
+    ) -> Result<bool> {
         let (target, mode) = (target.into(), mode.into());
         let grant = self.request(target, mode, wait)?;
         if grant == Grant::New {
@@ -75,7 +106,9 @@ impl Transaction {
 
     fn request(&self, target: Target, mode: Mode, wait: Wait) -> Result<Grant> {
         let interrupt = (wait == Wait::Block).then_some(&*self.reader.interrupt);
-        self.database().locks.acquire(self.connection.0.id, target, mode, interrupt)
+        self.database()
+            .locks
+            .acquire(self.connection.0.id, target, mode, interrupt)
     }
 
     pub(super) fn locks_held(&self) -> usize {
@@ -88,7 +121,9 @@ impl Transaction {
         while state.locks.len() > place
             && let Some((target, bit)) = state.locks.pop()
         {
-            self.database().locks.release(self.connection.0.id, target, bit);
+            self.database()
+                .locks
+                .release(self.connection.0.id, target, bit);
         }
     }
 
@@ -100,8 +135,13 @@ impl Transaction {
         let place = self.locks_held();
         if !self.acquire(Subject::Relation(relation), mode, wait)? {
             let catalog = self.catalog();
-            let name = catalog.relation(relation).map_or("", |relation| relation.name());
-            bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
+            let name = catalog
+                .relation(relation)
+                .map_or("", |relation| relation.name());
+            bail!(
+                LOCK_NOT_AVAILABLE,
+                "could not obtain lock on relation \"{name}\""
+            );
         }
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
@@ -111,15 +151,33 @@ impl Transaction {
 
     /// Whether no other transaction can lock or write a row of the table.
     pub(super) fn is_private(&self, table: &Table) -> bool {
-        table.is_temporary() || self.state.lock().exclusive.iter().any(|(oid, _)| *oid == table.oid)
+        table.is_temporary()
+            || self
+                .state
+                .lock()
+                .exclusive
+                .iter()
+                .any(|(oid, _)| *oid == table.oid)
     }
 
     /// Takes an advisory lock, for the session or else for the transaction. False if it was skipped.
-    pub fn lock_advisory(&self, key: AdvisoryKey, shared: bool, for_session: bool, wait: Wait) -> Result<bool> {
-        let (target, mode) = (Target::from(Subject::Advisory(key)), Mode::advisory(key, shared, for_session));
+    pub fn lock_advisory(
+        &self,
+        key: AdvisoryKey,
+        shared: bool,
+        for_session: bool,
+        wait: Wait,
+    ) -> Result<bool> {
+        let (target, mode) = (
+            Target::from(Subject::Advisory(key)),
+            Mode::advisory(key, shared, for_session),
+        );
         let of_transaction = self.state.lock().advisory_locks;
         if of_transaction + self.connection.0.state.lock().advisory.len() >= ADVISORY_LOCKS_MAX {
-            bail!(OUT_OF_MEMORY, "a session can hold at most {ADVISORY_LOCKS_MAX} advisory locks");
+            bail!(
+                OUT_OF_MEMORY,
+                "a session can hold at most {ADVISORY_LOCKS_MAX} advisory locks"
+            );
         } else if !for_session {
             let before = self.locks_held();
             let is_granted = self.acquire(target, mode, wait)?;
@@ -129,7 +187,14 @@ impl Transaction {
         }
         let is_granted = self.request(target, mode, wait)? != Grant::Refused;
         if is_granted {
-            *self.connection.0.state.lock().advisory.entry((key, shared)).or_default() += 1;
+            *self
+                .connection
+                .0
+                .state
+                .lock()
+                .advisory
+                .entry((key, shared))
+                .or_default() += 1;
         }
         Ok(is_granted)
     }
@@ -144,28 +209,54 @@ impl Transaction {
         wait: Wait,
     ) -> Result<Locked> {
         let own = self.own_write(table, row);
-        if own.as_ref().is_some_and(|write| write.tick >= snapshot.tick || write.deleted) {
+        if own
+            .as_ref()
+            .is_some_and(|write| write.tick >= snapshot.tick || write.deleted)
+        {
             return Ok(Locked::WrittenHere);
         }
-        let is_new = own.as_ref().is_some_and(|write| write.version.base.is_none());
+        let is_new = own
+            .as_ref()
+            .is_some_and(|write| write.version.base.is_none());
         if !is_new && !self.is_private(table) && !self.acquire(Subject::Row(row), mode, wait)? {
             if wait == Wait::Fail {
-                bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{}\"", table.name);
+                bail!(
+                    LOCK_NOT_AVAILABLE,
+                    "could not obtain lock on row in relation \"{}\"",
+                    table.name
+                );
             }
             return Ok(Locked::Skipped);
         }
         if let Some(write) = own {
-            return Ok(Locked::Same(LockedRow::new(table, row, write.version, Some(write.tick))?));
+            return Ok(Locked::Same(LockedRow::new(
+                table,
+                row,
+                write.version,
+                Some(write.tick),
+            )?));
         }
 
         let (latest, is_repeatable) = (self.latest(), self.isolation() != Isolation::ReadCommitted);
         let Some(version) = latest.version(table, row)? else {
-            return if is_repeatable { Err(concurrent("delete")) } else { Ok(Locked::Deleted) };
+            return if is_repeatable {
+                Err(concurrent("delete"))
+            } else {
+                Ok(Locked::Deleted)
+            };
         };
         let is_same = latest.stored.sequence() == snapshot.stored.sequence()
-            || snapshot.version(table, row)?.is_some_and(|seen| seen.base == version.base);
+            || snapshot
+                .version(table, row)?
+                .is_some_and(|seen| seen.base == version.base);
         let locked = LockedRow::new(table, row, version, None)?;
-        let is_touched = || self.state.lock().watcher.as_ref().is_some_and(|watcher| watcher.has_missed(row));
+        let is_touched = || {
+            self.state
+                .lock()
+                .watcher
+                .as_ref()
+                .is_some_and(|watcher| watcher.has_missed(row))
+        };
         match is_repeatable {
             false if is_same => Ok(Locked::Same(locked)),
             false => Ok(Locked::Changed(locked)),
@@ -176,7 +267,15 @@ impl Transaction {
     }
 
     pub(super) fn own_write(&self, table: &Table, row: RowId) -> Option<crate::writes::Write> {
-        self.connection.0.state.lock().writes.get(&table.oid)?.lock().get(row, Tick::MAX).cloned()
+        self.connection
+            .0
+            .state
+            .lock()
+            .writes
+            .get(&table.oid)?
+            .lock()
+            .get(row, Tick::MAX)
+            .cloned()
     }
 
     /// Whether another transaction has updated or deleted the row, after waiting for it to end if `wait` says so.

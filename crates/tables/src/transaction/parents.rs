@@ -26,7 +26,11 @@ impl Transaction {
     /// The row of the parent table that has this key, which keeps it from now on. `None` too if the lock was skipped.
     pub(super) fn hold_parent(&self, link: &Link, key: &[u8], wait: Wait) -> Result<Option<RowId>> {
         if !link.parent.is_temporary()
-            && !self.acquire(Subject::Relation(link.parent.oid), TableLock::RowShare, wait)?
+            && !self.acquire(
+                Subject::Relation(link.parent.oid),
+                TableLock::RowShare,
+                wait,
+            )?
         {
             return Ok(None);
         }
@@ -34,7 +38,8 @@ impl Transaction {
         loop {
             let latest = self.latest();
             let parent = latest.parent(link, key)?;
-            let Some(row) = parent.filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
+            let Some(row) = parent
+                .filter(|row| held != Some(*row) && latest.own_write(link.parent, *row).is_none())
             else {
                 return Ok(parent);
             };
@@ -50,7 +55,9 @@ impl Transaction {
 
     /// Above READ COMMITTED, a parent must also be one that the transaction can see.
     fn sees_parent(&self, link: &Link, key: &[u8]) -> Result<Option<bool>> {
-        self.pinned().map(|pinned| Ok(pinned.parent(link, key)?.is_some())).transpose()
+        self.pinned()
+            .map(|pinned| Ok(pinned.parent(link, key)?.is_some()))
+            .transpose()
     }
 
     /// Whether a child may point to this key.
@@ -73,19 +80,28 @@ impl Transaction {
     pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
         const UNKNOWN: ScopeId = ScopeId(1);
         let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
-        let link = table.scope_key.as_ref().and_then(|key| catalog.link(key)).filter(|link| link.child.extends(table));
-        let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key) else {
+        let link = table
+            .scope_key
+            .as_ref()
+            .and_then(|key| catalog.link(key))
+            .filter(|link| link.child.extends(table));
+        let Some(link) = link.filter(|link| link.parent_key(values, &mut key) == Reference::Key)
+        else {
             return Ok(UNKNOWN);
         };
         if let Some(Some(location)) = self.state.lock().parents.get(&key) {
             return Ok(location.scope);
         }
         let parent = self.hold_parent(&link, &key, Wait::Skip)?;
-        let Some(parent) = parent.filter(|_| self.sees_parent(&link, &key).is_ok_and(|it| it != Some(false))) else {
+        let Some(parent) = parent.filter(|_| {
+            self.sees_parent(&link, &key)
+                .is_ok_and(|it| it != Some(false))
+        }) else {
             return Ok(UNKNOWN);
         };
         // If the parent has no place yet, the commit will say why.
-        let Ok(location) = Locator::new(&catalog, &self.latest(), KnownParents::default()).under(link.parent, parent)
+        let Ok(location) = Locator::new(&catalog, &self.latest(), KnownParents::default())
+            .under(link.parent, parent)
         else {
             return Ok(UNKNOWN);
         };

@@ -36,22 +36,32 @@ impl Transaction {
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
         let latest = self.latest();
         let catalog = latest.catalog();
-        let key = conflicts::flawed_row(&latest.stored, row)?.unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
+        let key = conflicts::flawed_row(&latest.stored, row)?
+            .unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
         let seen = latest.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
-            _ if key.table == DISMISSED_RELEASES => {
-                conflicts::incomplete(&latest.stored)?.iter().any(|entry| entry.row_id == row).then_some(Remedy::Record)
-            }
+            _ if key.table == DISMISSED_RELEASES => conflicts::incomplete(&latest.stored)?
+                .iter()
+                .any(|entry| entry.row_id == row)
+                .then_some(Remedy::Record),
             Some(table) if seen.is_visible() => {
-                let flaws = flaws::in_row(&mut LazyRow::new(table, &seen, &mut RowBuffers::default()));
+                let flaws =
+                    flaws::in_row(&mut LazyRow::new(table, &seen, &mut RowBuffers::default()));
                 let cells: Vec<_> = flaws.iter().filter_map(Flaw::late_cell).collect();
                 (!cells.is_empty()).then_some(Remedy::Erase(cells))
             }
-            table => Some(Remedy::Delete(table.map(|table| table.key_cells()).unwrap_or_default())),
+            table => Some(Remedy::Delete(
+                table.map(|table| table.key_cells()).unwrap_or_default(),
+            )),
         };
-        let Some(remedy) = remedy else { return Ok(false) };
+        let Some(remedy) = remedy else {
+            return Ok(false);
+        };
         let tick = self.connection.0.take_tick();
-        self.state.lock().dismissed.push((tick, Dismissal { key, seen, remedy }));
+        self.state
+            .lock()
+            .dismissed
+            .push((tick, Dismissal { key, seen, remedy }));
         Ok(true)
     }
 }
@@ -62,9 +72,12 @@ impl Dismissal {
         match remedy {
             Remedy::Delete(keep) => draft.delete(*key, seen, keep),
             Remedy::Erase(cells) => erase(draft, *key, seen, cells),
-            Remedy::Record => {
-                draft.update(*key, seen, Location::GLOBAL, [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))])
-            }
+            Remedy::Record => draft.update(
+                *key,
+                seen,
+                Location::GLOBAL,
+                [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))],
+            ),
         }
     }
 }

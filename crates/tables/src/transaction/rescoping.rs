@@ -21,14 +21,25 @@ use crate::scopes::{self, lineage};
 impl Transaction {
     /// `siding.set_scope_column` and `siding.set_scope_parent`.
     pub fn set_scope(&self, table: Oid, scope: ScopeRule) -> Result<()> {
-        let current = || self.catalog().table(table).cloned().ok_or_else(|| vanished(table));
+        let current = || {
+            self.catalog()
+                .table(table)
+                .cloned()
+                .ok_or_else(|| vanished(table))
+        };
         if current()?.scope == scope {
             return Ok(());
         }
-        self.write_definition(Definition::Table(TableDefinition { scope, ..current()?.definition.clone() }))?;
+        self.write_definition(Definition::Table(TableDefinition {
+            scope,
+            ..current()?.definition.clone()
+        }))?;
         let (catalog, table) = (self.catalog(), current()?);
         scopes::validate(&catalog, &table)?;
-        for follower in catalog.tables().filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid)) {
+        for follower in catalog
+            .tables()
+            .filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid))
+        {
             self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
         }
         self.require_movable_rows(&catalog, &table)
@@ -39,8 +50,10 @@ impl Transaction {
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
         while scan.next(&mut row)?.is_some() {
             if *latest.stored.holdings() != Holdings::Everything {
-                let error =
-                    error!(INSUFFICIENT_PRIVILEGE, "this node cannot move the rows of table \"{}\"", table.name);
+                let error = error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "this node cannot move the rows of table \"{}\"", table.name
+                );
                 return Err(error.with_hint("Set the scope on a node that holds everything."));
             }
             if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
@@ -53,22 +66,43 @@ impl Transaction {
     /// The tables whose rows the commit must put where they belong now.
     pub(super) fn rescoped_tables(&self, catalog: &Catalog) -> Vec<Oid> {
         let state = self.state.lock();
-        let written = state.definitions.iter().filter(|(.., cells)| cells.contains_key(&stored::SCOPE));
-        let tables = written.filter_map(|(_, oid, _)| catalog.table(*oid)).filter(|it| it.scope != ScopeRule::Global);
+        let written = state
+            .definitions
+            .iter()
+            .filter(|(.., cells)| cells.contains_key(&stored::SCOPE));
+        let tables = written
+            .filter_map(|(_, oid, _)| catalog.table(*oid))
+            .filter(|it| it.scope != ScopeRule::Global);
         let roots = Vec::from_iter(tables.map(|table| table.oid));
-        let follows = |table: &&Arc<Table>| lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid));
-        if roots.is_empty() { Vec::new() } else { catalog.tables().filter(follows).map(|table| table.oid).collect() }
+        let follows = |table: &&Arc<Table>| {
+            lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid))
+        };
+        if roots.is_empty() {
+            Vec::new()
+        } else {
+            catalog
+                .tables()
+                .filter(follows)
+                .map(|table| table.oid)
+                .collect()
+        }
     }
 
     /// After the commit. If this fails, the stubs only take space.
     pub(super) fn forget_stubs(&self, tables: &[Oid]) {
-        let (store, is_alone) = (self.database().store(), |now: &Snapshot| !Roster::new(now).is_larger_than(1));
+        let (store, is_alone) = (self.database().store(), |now: &Snapshot| {
+            !Roster::new(now).is_larger_than(1)
+        });
         let tables = Vec::from_iter(tables.iter().copied().map(TableId));
         if !tables.is_empty()
             && is_alone(&store.snapshot())
-            && let Err(error) = store.forget_former_scopes(&tables, is_alone).map_err(from_store)
+            && let Err(error) = store
+                .forget_former_scopes(&tables, is_alone)
+                .map_err(from_store)
         {
-            tracing::warn!("the rows that were given scopes will leave stubs on every node: {error}");
+            tracing::warn!(
+                "the rows that were given scopes will leave stubs on every node: {error}"
+            );
         }
     }
 }

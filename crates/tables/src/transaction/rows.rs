@@ -30,34 +30,59 @@ pub(super) struct Change<'a> {
 impl Change<'_> {
     /// Whether any of these columns has another value than before.
     pub fn touches(&self, columns: &[usize]) -> bool {
-        let Some((old, new)) = self.old.zip(self.new) else { return true };
-        columns.iter().any(|position| !old[*position].is_identical(&new[*position]))
+        let Some((old, new)) = self.old.zip(self.new) else {
+            return true;
+        };
+        columns
+            .iter()
+            .any(|position| !old[*position].is_identical(&new[*position]))
     }
 
     /// Whether it changes a key that children could point to.
     pub fn touches_key(&self) -> bool {
         let mut indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
-        indexes.any(|(index, layout)| index.unique && index.predicate.is_none() && self.touches(&layout.inputs))
+        indexes.any(|(index, layout)| {
+            index.unique && index.predicate.is_none() && self.touches(&layout.inputs)
+        })
     }
 }
 
 impl Transaction {
     /// Inserts a row, given as one value of the right type for each column, and fills in its generated columns.
     /// `context` evaluates CHECK constraints.
-    pub fn insert(&self, table: &Arc<Table>, values: &mut [Value], context: &dyn Context) -> Result<RowId> {
+    pub fn insert(
+        &self,
+        table: &Arc<Table>,
+        values: &mut [Value],
+        context: &dyn Context,
+    ) -> Result<RowId> {
         self.complete(table, None, values, context)?;
         let mut changes = Vec::with_capacity(256);
         let location = self.locate(table, values, &mut changes)?;
         for &(cell, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.
-            if !values[position].is_null() || !table.columns[position].storage.is_null_if_missing() {
-                push_change(&mut changes, cell, |out| cell::encode(&values[position], out));
+            if !values[position].is_null() || !table.columns[position].storage.is_null_if_missing()
+            {
+                push_change(&mut changes, cell, |out| {
+                    cell::encode(&values[position], out)
+                });
             }
         }
         let version = RowVersion::default().changed(&mut changes);
-        let scope = location.map_or_else(|| self.likely_scope(table, values), |location| Ok(location.scope))?;
-        let row = self.database().store().new_row_id(TableId(table.oid), scope);
-        let change = Change { table, row, old: None, new: Some(values) };
+        let scope = location.map_or_else(
+            || self.likely_scope(table, values),
+            |location| Ok(location.scope),
+        )?;
+        let row = self
+            .database()
+            .store()
+            .new_row_id(TableId(table.oid), scope);
+        let change = Change {
+            table,
+            row,
+            old: None,
+            new: Some(values),
+        };
         self.claim_keys(change, context)?;
         self.record(change, version)?;
         Ok(row)
@@ -73,25 +98,44 @@ impl Transaction {
     ) -> Result<()> {
         row.require_layout_of(table)?;
         // A trigger or cascade may have written the row since it was locked. Its changes to other columns stand.
-        if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
+        if let Some(write) = self
+            .own_write(table, row.id)
+            .filter(|write| Some(write.tick) != row.tick)
+        {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
                 if value.is_identical(&row.values[position]) {
                     value.clone_from(&newer.values[position]);
                 }
             }
-            return if write.deleted { Ok(()) } else { self.update(table, &newer, values, context) };
+            return if write.deleted {
+                Ok(())
+            } else {
+                self.update(table, &newer, values, context)
+            };
         }
 
         self.complete(table, Some(row), values, context)?;
-        let change = Change { table, row: row.id, old: Some(&row.values), new: Some(values) };
+        let change = Change {
+            table,
+            row: row.id,
+            old: Some(&row.values),
+            new: Some(values),
+        };
         let mut changes = Vec::new();
         if change.touches(scopes::deciding_columns(table)) {
             self.locate(table, values, &mut changes)?;
             self.forget_parents();
         }
-        for &(cell, position) in table.layout.cells.iter().filter(|(_, position)| change.touches(&[*position])) {
-            push_change(&mut changes, cell, |out| cell::encode(&values[position], out));
+        for &(cell, position) in table
+            .layout
+            .cells
+            .iter()
+            .filter(|(_, position)| change.touches(&[*position]))
+        {
+            push_change(&mut changes, cell, |out| {
+                cell::encode(&values[position], out)
+            });
         }
         self.lock_for_writing(change, &row.version)?;
         self.claim_keys(change, context)?;
@@ -100,11 +144,23 @@ impl Transaction {
 
     pub fn delete(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
         row.require_layout_of(table)?;
-        if let Some(write) = self.own_write(table, row.id).filter(|write| Some(write.tick) != row.tick) {
+        if let Some(write) = self
+            .own_write(table, row.id)
+            .filter(|write| Some(write.tick) != row.tick)
+        {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
-            return if write.deleted { Ok(()) } else { self.delete(table, &newer) };
+            return if write.deleted {
+                Ok(())
+            } else {
+                self.delete(table, &newer)
+            };
         }
-        let change = Change { table, row: row.id, old: Some(&row.values), new: None };
+        let change = Change {
+            table,
+            row: row.id,
+            old: Some(&row.values),
+            new: None,
+        };
         self.lock_for_writing(change, &row.version)?;
         self.record(change, row.version.clone())
     }
@@ -112,15 +168,29 @@ impl Transaction {
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
-        let table = self.catalog().table(table).cloned().ok_or_else(|| vanished(table))?;
-        let tick = self.connection.0.write(&table, |log, tick| log.truncate(tick))?;
+        let table = self
+            .catalog()
+            .table(table)
+            .cloned()
+            .ok_or_else(|| vanished(table))?;
+        let tick = self
+            .connection
+            .0
+            .write(&table, |log, tick| log.truncate(tick))?;
         self.forget_parents();
         let seen = self.latest().stored;
         let mut state = self.state.lock();
         if let Some(participant) = &state.participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        state.sweeps.push((tick, Sweep { table, seen, cell: None }));
+        state.sweeps.push((
+            tick,
+            Sweep {
+                table,
+                seen,
+                cell: None,
+            },
+        ));
         Ok(())
     }
 
@@ -138,22 +208,45 @@ impl Transaction {
             }
         }
         for (position, column) in table.columns.iter().enumerate() {
-            if column.not_null && values[position].is_null() && old.is_none_or(|old| !old.values[position].is_null()) {
-                return Err(Violation { catalog: &self.catalog(), table }.null(position, values, context));
+            if column.not_null
+                && values[position].is_null()
+                && old.is_none_or(|old| !old.values[position].is_null())
+            {
+                return Err(Violation {
+                    catalog: &self.catalog(),
+                    table,
+                }
+                .null(position, values, context));
             }
         }
         for constraint in &table.constraints {
-            let ConstraintKind::Check(condition) = &constraint.kind else { continue };
+            let ConstraintKind::Check(condition) = &constraint.kind else {
+                continue;
+            };
             let was_listed = || {
-                let check = table.layout.checks.iter().find(|check| check.name == constraint.name);
-                let Some((check, old)) = check.zip(old) else { return Ok(false) };
+                let check = table
+                    .layout
+                    .checks
+                    .iter()
+                    .find(|check| check.name == constraint.name);
+                let Some((check, old)) = check.zip(old) else {
+                    return Ok(false);
+                };
                 Hearing::new(&self.latest()).lists(check, &old.values, &old.version.seen()?)
             };
-            match condition.bound.eval(values, context).map(|result| result.as_bool() == Some(false)) {
+            match condition
+                .bound
+                .eval(values, context)
+                .map(|result| result.as_bool() == Some(false))
+            {
                 Ok(false) => {}
                 _ if was_listed()? => {}
                 Ok(true) => {
-                    return Err(Violation { catalog: &self.catalog(), table }.check(constraint, values, context));
+                    return Err(Violation {
+                        catalog: &self.catalog(),
+                        table,
+                    }
+                    .check(constraint, values, context));
                 }
                 Err(error) => return Err(error),
             }
@@ -161,22 +254,43 @@ impl Transaction {
         let mut indexes = table.indexes.iter();
         indexes.try_for_each(|index| {
             index.evaluate(values).or_else(|error| {
-                if old.is_some_and(|old| index.evaluate(&old.values).is_err()) { Ok(()) } else { Err(error) }
+                if old.is_some_and(|old| index.evaluate(&old.values).is_err()) {
+                    Ok(())
+                } else {
+                    Err(error)
+                }
             })
         })
     }
 
     /// Adds the row's location to `changes`, and gives it unless a parent decides.
-    pub(super) fn locate(&self, table: &Table, values: &[Value], changes: &mut Vec<u8>) -> Result<Option<Location>> {
-        if let Some(position) = scopes::deciding_columns(table).iter().find(|position| values[**position].is_null()) {
-            return Err(Violation { catalog: &self.catalog(), table }.null_scope(*position));
+    pub(super) fn locate(
+        &self,
+        table: &Table,
+        values: &[Value],
+        changes: &mut Vec<u8>,
+    ) -> Result<Option<Location>> {
+        if let Some(position) = scopes::deciding_columns(table)
+            .iter()
+            .find(|position| values[**position].is_null())
+        {
+            return Err(Violation {
+                catalog: &self.catalog(),
+                table,
+            }
+            .null_scope(*position));
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
-            ScopeRule::Column(position) => {
-                Some(scopes::held_location(&self.database().store().snapshot(), table, position, &values[position])?)
+            ScopeRule::Column(position) => Some(scopes::held_location(
+                &self.database().store().snapshot(),
+                table,
+                position,
+                &values[position],
+            )?),
+            ScopeRule::Parent(_) if table.scope_key.is_none() => {
+                return Err(scopes::parent_gone(table));
             }
-            ScopeRule::Parent(_) if table.scope_key.is_none() => return Err(scopes::parent_gone(table)),
             // The parent may yet be inserted or moved, so this waits for the commit.
             ScopeRule::Parent(_) => None,
         };
@@ -191,17 +305,27 @@ impl Transaction {
         if version.base.is_none() || self.is_private(change.table) {
             return Ok(());
         }
-        let mode = if change.new.is_none() || change.touches_key() { RowLock::Update } else { RowLock::NoKeyUpdate };
+        let mode = if change.new.is_none() || change.touches_key() {
+            RowLock::Update
+        } else {
+            RowLock::NoKeyUpdate
+        };
         self.acquire(Subject::Row(change.row), mode, Wait::Block)?;
-        self.acquire(Subject::Row(change.row), Mode::WRITTEN, Wait::Block).map(drop)
+        self.acquire(Subject::Row(change.row), Mode::WRITTEN, Wait::Block)
+            .map(drop)
     }
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
         let tick = self.log(change.table, change.row, version, change.new.is_none())?;
         self.queue_checks(change, tick)?;
-        let Some(participant) = self.state.lock().participant.clone() else { return Ok(()) };
+        let Some(participant) = self.state.lock().participant.clone() else {
+            return Ok(());
+        };
         let (mut footprint, mut key) = (participant.footprint.lock(), Vec::new());
-        footprint.write(change.table.oid, Some(&keys::flaw(change.table.key(change.row))));
+        footprint.write(
+            change.table.oid,
+            Some(&keys::flaw(change.table.key(change.row))),
+        );
         for values in change.old.into_iter().chain(change.new) {
             for index in &change.table.indexes {
                 if index.key(values, &mut key) != Membership::Absent {
@@ -212,7 +336,15 @@ impl Transaction {
         Ok(())
     }
 
-    pub(super) fn log(&self, table: &Arc<Table>, row: RowId, version: RowVersion, deleted: bool) -> Result<Tick> {
-        self.connection.0.write(table, |log, tick| log.push(row, tick, version, deleted))
+    pub(super) fn log(
+        &self,
+        table: &Arc<Table>,
+        row: RowId,
+        version: RowVersion,
+        deleted: bool,
+    ) -> Result<Tick> {
+        self.connection
+            .0
+            .write(table, |log, tick| log.push(row, tick, version, deleted))
     }
 }

@@ -33,7 +33,9 @@ impl Change<'_> {
             if index.unique
                 && self.touches(&layout.inputs)
                 && index.key(new, &mut key) == Membership::Exclusive
-                && !self.old.is_some_and(|old| index.key(old, &mut old_key) == Membership::Exclusive && old_key == key)
+                && !self.old.is_some_and(|old| {
+                    index.key(old, &mut old_key) == Membership::Exclusive && old_key == key
+                })
             {
                 visit(index, &key)?;
             }
@@ -63,9 +65,14 @@ impl Transaction {
                 && let Some(row) = self.claim(table, index, &key, None)?
             {
                 self.release_locks_from(held);
-                let is_hidden =
-                    self.pinned().map_or(Ok(false), |pinned| pinned.version(table, row).map(|it| it.is_none()))?;
-                return if is_hidden { Err(concurrent("update")) } else { Ok(Some(row)) };
+                let is_hidden = self.pinned().map_or(Ok(false), |pinned| {
+                    pinned.version(table, row).map(|it| it.is_none())
+                })?;
+                return if is_hidden {
+                    Err(concurrent("update"))
+                } else {
+                    Ok(Some(row))
+                };
             }
         }
         Ok(None)
@@ -87,14 +94,28 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<()> {
         let table = change.table;
-        let Some(other) = self.claim(table, index, key, Some(change.row))? else { return Ok(()) };
+        let Some(other) = self.claim(table, index, key, Some(change.row))? else {
+            return Ok(());
+        };
         // In no serial order could a transaction find a key free and then taken.
-        let has_looked =
-            self.state.lock().participant.as_ref().is_some_and(|it| it.footprint.lock().has_read(table.oid, key));
-        if has_looked && self.pinned().is_some_and(|pinned| matches!(pinned.version(table, other), Ok(None))) {
+        let has_looked = self
+            .state
+            .lock()
+            .participant
+            .as_ref()
+            .is_some_and(|it| it.footprint.lock().has_read(table.oid, key));
+        if has_looked
+            && self
+                .pinned()
+                .is_some_and(|pinned| matches!(pinned.version(table, other), Ok(None)))
+        {
             return Err(serializable::failure());
         }
-        Err(Violation { catalog: &self.catalog(), table }.duplicate(
+        Err(Violation {
+            catalog: &self.catalog(),
+            table,
+        }
+        .duplicate(
             index,
             change.new.expect("a key is of a new version"),
             context,
@@ -102,7 +123,13 @@ impl Transaction {
     }
 
     /// Claims a key, or else gives a row that has it.
-    fn claim(&self, table: &Arc<Table>, index: &Index, key: &[u8], except: Option<RowId>) -> Result<Option<RowId>> {
+    fn claim(
+        &self,
+        table: &Arc<Table>,
+        index: &Index,
+        key: &[u8],
+        except: Option<RowId>,
+    ) -> Result<Option<RowId>> {
         let is_private = self.is_private(table);
         loop {
             let held = self.locks_held();
@@ -111,7 +138,10 @@ impl Transaction {
             }
             let latest = self.latest();
             let mut rows = latest.rows_with_key(table, index.oid, key)?;
-            let Some(other) = rows.find(|row| row.as_ref().ok() != except.as_ref() || row.is_err()).transpose()? else {
+            let Some(other) = rows
+                .find(|row| row.as_ref().ok() != except.as_ref() || row.is_err())
+                .transpose()?
+            else {
                 return Ok(None);
             };
             // The row's writer may want the key again, so it is not held while waiting.

@@ -25,7 +25,9 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<()> {
         let catalog = self.catalog();
-        let Some(table) = catalog.table(definition.heading().parent) else { return Ok(()) };
+        let Some(table) = catalog.table(definition.heading().parent) else {
+            return Ok(());
+        };
         match (definition, old) {
             (Definition::Column(new), Some(Definition::Column(old)))
                 if new.not_null <= old.not_null && new.generated == old.generated =>
@@ -33,13 +35,23 @@ impl Transaction {
                 Ok(())
             }
             (Definition::Column(column), _) => {
-                column.generated.iter().try_for_each(|it| require_portable(&it.bound, "a generation expression"))?;
-                let position = table.position_of(column.oid).ok_or_else(|| vanished(column.oid))?;
+                column
+                    .generated
+                    .iter()
+                    .try_for_each(|it| require_portable(&it.bound, "a generation expression"))?;
+                let position = table
+                    .position_of(column.oid)
+                    .ok_or_else(|| vanished(column.oid))?;
                 let has_value = old.is_none() && !table.layout.missing[position].is_null();
-                if has_value { Ok(()) } else { self.validate_values(&catalog, table, position) }
+                if has_value {
+                    Ok(())
+                } else {
+                    self.validate_values(&catalog, table, position)
+                }
             }
             (Definition::Index(new), Some(Definition::Index(old)))
-                if (&new.keys, &new.predicate, new.unique) == (&old.keys, &old.predicate, old.unique) =>
+                if (&new.keys, &new.predicate, new.unique)
+                    == (&old.keys, &old.predicate, old.unique) =>
             {
                 Ok(())
             }
@@ -58,27 +70,49 @@ impl Transaction {
 
     /// Checks all that depends on a column whose values have changed. If its type differs from `old` in more than a
     /// modifier, CHECK constraints and expressions are left until they are defined anew.
-    pub(super) fn validate_column(&self, old: &Column, position: usize, context: &dyn Context) -> Result<()> {
+    pub(super) fn validate_column(
+        &self,
+        old: &Column,
+        position: usize,
+        context: &dyn Context,
+    ) -> Result<()> {
         let catalog = self.catalog();
-        let table = catalog.table(old.table).ok_or_else(|| vanished(old.table))?;
+        let table = catalog
+            .table(old.table)
+            .ok_or_else(|| vanished(old.table))?;
         self.validate_values(&catalog, table, position)?;
-        let reads =
-            |inputs: &[usize]| inputs.contains(&position) && table.columns[position].data_type.is(&old.data_type);
+        let reads = |inputs: &[usize]| {
+            inputs.contains(&position) && table.columns[position].data_type.is(&old.data_type)
+        };
         for (index, layout) in table.indexes.iter().zip(&table.layout.indexes) {
-            if reads(&layout.inputs) || index.keys.iter().any(|part| part.position() == Some(position)) {
+            if reads(&layout.inputs)
+                || index
+                    .keys
+                    .iter()
+                    .any(|part| part.position() == Some(position))
+            {
                 self.validate_index(&catalog, table, index.oid)?;
             }
         }
         for constraint in &table.constraints {
-            if matches!(&constraint.kind, ConstraintKind::Check(condition) if reads(&condition.bound.columns())) {
+            if matches!(&constraint.kind, ConstraintKind::Check(condition) if reads(&condition.bound.columns()))
+            {
                 self.validate_constraint(&catalog, table, constraint.oid, context)?;
             }
         }
-        let own =
-            table.foreign_keys().filter(|(_, key)| key.columns.contains(&position)).map(|(constraint, _)| constraint);
+        let own = table
+            .foreign_keys()
+            .filter(|(_, key)| key.columns.contains(&position))
+            .map(|(constraint, _)| constraint);
         let others = catalog.references_to(table.oid).iter();
-        let others = others.filter(|it| it.foreign_key().is_some_and(|key| key.parent_columns.contains(&position)));
-        for link in own.chain(others).filter_map(|constraint| catalog.link(constraint)) {
+        let others = others.filter(|it| {
+            it.foreign_key()
+                .is_some_and(|key| key.parent_columns.contains(&position))
+        });
+        for link in own
+            .chain(others)
+            .filter_map(|constraint| catalog.link(constraint))
+        {
             self.validate_constraint(&catalog, link.child, link.constraint.oid, context)?;
         }
         Ok(())
@@ -91,7 +125,11 @@ impl Transaction {
         mut visit: impl FnMut(&[Value]) -> Result<()>,
     ) -> Result<()> {
         let latest = self.latest();
-        let (mut scan, mut row, listed) = (latest.scan(table, columns)?, table.empty_row(), Listed::before(&latest));
+        let (mut scan, mut row, listed) = (
+            latest.scan(table, columns)?,
+            table.empty_row(),
+            Listed::before(&latest),
+        );
         while let Some(id) = scan.next(&mut row)? {
             if let Err(error) = visit(&row) {
                 if !listed.has(table.oid, id, rule)? {
@@ -103,44 +141,74 @@ impl Transaction {
         Ok(())
     }
 
-    fn validate_values(&self, catalog: &Catalog, table: &Arc<Table>, position: usize) -> Result<()> {
+    fn validate_values(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        position: usize,
+    ) -> Result<()> {
         let column = &table.columns[position];
         let null = || Violation { catalog, table }.existing_null(position);
         let rule = Rule::NotNull(column.oid);
         match &column.generated {
-            Some(generated) => self.for_each_row(table, (rule, &generated.bound.columns()), |row| {
-                let value = generated.bound.eval(row, &siding_values::NoSession)?;
-                if column.not_null && value.is_null() { Err(null()) } else { Ok(()) }
-            }),
+            Some(generated) => {
+                self.for_each_row(table, (rule, &generated.bound.columns()), |row| {
+                    let value = generated.bound.eval(row, &siding_values::NoSession)?;
+                    if column.not_null && value.is_null() {
+                        Err(null())
+                    } else {
+                        Ok(())
+                    }
+                })
+            }
             None if column.not_null => self.for_each_row(table, (rule, &[position]), |row| {
-                if row[position].is_null() { Err(null()) } else { Ok(()) }
+                if row[position].is_null() {
+                    Err(null())
+                } else {
+                    Ok(())
+                }
             }),
             None => Ok(()),
         }
     }
 
     fn validate_index(&self, catalog: &Catalog, table: &Arc<Table>, oid: Oid) -> Result<()> {
-        let place = table.indexes.iter().position(|index| index.oid == oid).ok_or_else(|| vanished(oid))?;
+        let place = table
+            .indexes
+            .iter()
+            .position(|index| index.oid == oid)
+            .ok_or_else(|| vanished(oid))?;
         let index = &table.indexes[place];
         let keys = index.keys.iter().filter_map(|part| match &part.source {
             KeySource::Expression(expression, _) => Some(expression),
             KeySource::Column(_) => None,
         });
         let expressions: Vec<_> = keys.chain(&index.predicate).collect();
-        expressions.iter().try_for_each(|expression| require_portable(&expression.bound, "an index"))?;
+        expressions
+            .iter()
+            .try_for_each(|expression| require_portable(&expression.bound, "an index"))?;
         if !index.unique && expressions.is_empty() {
             return Ok(());
         }
         // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
-        self.for_each_row(table, (Rule::Unique(oid), &table.layout.indexes[place].inputs), |row| {
-            index.evaluate(row)?;
-            let hash = |key: &[u8]| *blake3::hash(key).as_bytes().first_chunk::<16>().expect("a hash has 32 bytes");
-            if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
-                return Err(Violation { catalog, table }.existing_duplicate(index, row));
-            }
-            Ok(())
-        })
+        self.for_each_row(
+            table,
+            (Rule::Unique(oid), &table.layout.indexes[place].inputs),
+            |row| {
+                index.evaluate(row)?;
+                let hash = |key: &[u8]| {
+                    *blake3::hash(key)
+                        .as_bytes()
+                        .first_chunk::<16>()
+                        .expect("a hash has 32 bytes")
+                };
+                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
+                    return Err(Violation { catalog, table }.existing_duplicate(index, row));
+                }
+                Ok(())
+            },
+        )
     }
 
     fn validate_constraint(
@@ -161,15 +229,21 @@ impl Transaction {
                 table,
                 (Rule::Constraint(oid), &condition.bound.columns()),
                 |row| match condition.bound.eval(row, context)? {
-                    Value::Bool(false) => Err(Violation { catalog, table }.existing_check(constraint)),
+                    Value::Bool(false) => {
+                        Err(Violation { catalog, table }.existing_check(constraint))
+                    }
                     _ => Ok(()),
                 },
             );
         }
-        let Some(link) = catalog.link(constraint) else { return Ok(()) };
+        let Some(link) = catalog.link(constraint) else {
+            return Ok(());
+        };
         let (latest, mut found, mut key) = (self.latest(), HashSet::default(), Vec::new());
-        self.for_each_row(table, (Rule::Constraint(oid), &link.key.columns), |row| {
-            match link.parent_key(row, &mut key) {
+        self.for_each_row(
+            table,
+            (Rule::Constraint(oid), &link.key.columns),
+            |row| match link.parent_key(row, &mut key) {
                 Reference::None => Ok(()),
                 Reference::Key if found.contains(&key) => Ok(()),
                 Reference::Key if latest.parent(&link, &key)?.is_some() => {
@@ -177,19 +251,24 @@ impl Transaction {
                     Ok(())
                 }
                 Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
-            }
-        })
+            },
+        )
     }
 }
 
 /// Every node computes these for every row that it merges, and must get the same.
 fn require_portable(expression: &Expr, place: &str) -> Result<()> {
     if expression.volatility() != siding_values::Volatility::Immutable {
-        bail!(INVALID_OBJECT_DEFINITION, "functions in {place} must be marked IMMUTABLE");
+        bail!(
+            INVALID_OBJECT_DEFINITION,
+            "functions in {place} must be marked IMMUTABLE"
+        );
     }
     if !depends_on_row_alone(expression) {
         let error = Error::unsupported(format_args!("a user-defined function in {place}"));
-        return Err(error.with_hint("Only a function that is one immutable expression in SQL can be used."));
+        return Err(
+            error.with_hint("Only a function that is one immutable expression in SQL can be used.")
+        );
     }
     Ok(())
 }

@@ -18,8 +18,12 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::open(folder.path(), Options::default(), Database::empty_schema()).unwrap();
-        Self { database: Database::new(Arc::new(store)).unwrap(), _folder: folder }
+        let store =
+            Store::open(folder.path(), Options::default(), Database::empty_schema()).unwrap();
+        Self {
+            database: Database::new(Arc::new(store)).unwrap(),
+            _folder: folder,
+        }
     }
 
     pub fn begin(&self) -> Transaction {
@@ -39,10 +43,19 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
         scope: ScopeRule::Global,
         options: Vec::new(),
     };
-    transaction.define(Definition::Table(table), &NoSession).unwrap();
+    transaction
+        .define(Definition::Table(table), &NoSession)
+        .unwrap();
     for name in ["a", "b", "c"] {
-        let column = Column::new(transaction.new_oid(ObjectKind::Column, oid, name).unwrap(), oid, name, Type::INT4);
-        transaction.define(Definition::Column(column), &NoSession).unwrap();
+        let column = Column::new(
+            transaction.new_oid(ObjectKind::Column, oid, name).unwrap(),
+            oid,
+            name,
+            Type::INT4,
+        );
+        transaction
+            .define(Definition::Column(column), &NoSession)
+            .unwrap();
     }
     oid
 }
@@ -60,7 +73,9 @@ pub fn create_index(transaction: &Transaction, table: Oid, name: &str, keys: Vec
         nulls_not_distinct: false,
         options: Vec::new(),
     };
-    transaction.define(Definition::Index(index), &NoSession).unwrap();
+    transaction
+        .define(Definition::Index(index), &NoSession)
+        .unwrap();
 }
 
 pub fn drain(mut scan: Scan) -> Vec<(RowId, Vec<Value>)> {

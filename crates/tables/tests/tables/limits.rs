@@ -16,7 +16,11 @@ fn uncommitted_writes_stop_at_the_limit_and_give_their_memory_back() {
     let insert = |count: i64| {
         let transaction = fixture.begin();
         let table = transaction.catalog().table(oid).cloned().unwrap();
-        (0..count).try_for_each(|n| transaction.insert(&table, &mut vec![Value::Int(n); 3], &NoSession).map(drop))?;
+        (0..count).try_for_each(|n| {
+            transaction
+                .insert(&table, &mut vec![Value::Int(n); 3], &NoSession)
+                .map(drop)
+        })?;
         transaction.commit()
     };
     assert_eq!(insert(100_000).unwrap_err().state, SqlState::OUT_OF_MEMORY);
@@ -24,5 +28,10 @@ fn uncommitted_writes_stop_at_the_limit_and_give_their_memory_back() {
         insert(8000).unwrap();
     }
     let transaction = fixture.begin();
-    assert_eq!(transaction.snapshot().committed_rows(transaction.catalog().table(oid).unwrap()), 24_000);
+    assert_eq!(
+        transaction
+            .snapshot()
+            .committed_rows(transaction.catalog().table(oid).unwrap()),
+        24_000
+    );
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use siding_tables::catalog::{IndexKey, Oid, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, Table};
-use siding_tables::{Connection, Isolation, KeyRange, Locked, RowId, RowLock, Savepoint, Scan, Transaction, Wait};
+use siding_tables::{
+    Connection, Isolation, KeyRange, Locked, RowId, RowLock, Savepoint, Scan, Transaction, Wait,
+};
 use siding_values::{NoSession, Value};
 
 use crate::fixture::*;
@@ -32,20 +34,31 @@ impl Run {
     }
 
     fn value(&mut self) -> Value {
-        if self.random.random_ratio(1, 7) { Value::Null } else { Value::Int(self.random.random_range(-2..4)) }
+        if self.random.random_ratio(1, 7) {
+            Value::Null
+        } else {
+            Value::Int(self.random.random_range(-2..4))
+        }
     }
 
     fn step(&mut self, number: usize) {
         match self.random.random_range(0..100) {
             0..25 => {
                 let mut values = vec![self.value(), self.value(), self.value()];
-                self.rows.insert(self.transaction.insert(&self.table(), &mut values, &NoSession).unwrap(), values);
+                self.rows.insert(
+                    self.transaction
+                        .insert(&self.table(), &mut values, &NoSession)
+                        .unwrap(),
+                    values,
+                );
             }
             25..45 => self.change(false),
             45..55 => self.change(true),
             55..80 => self.open_cursor(),
             80..86 => self.close_cursors(),
-            86..90 => self.savepoints.push((self.transaction.savepoint(), self.rows.clone())),
+            86..90 => self
+                .savepoints
+                .push((self.transaction.savepoint(), self.rows.clone())),
             90..93 => self.roll_back_to_savepoint(),
             93..98 => self.end(!number.is_multiple_of(4)),
             98 => self.create_index(number),
@@ -57,10 +70,18 @@ impl Run {
     }
 
     fn change(&mut self, deletes: bool) {
-        let Some(id) = self.rows.keys().copied().choose(&mut self.random) else { return };
+        let Some(id) = self.rows.keys().copied().choose(&mut self.random) else {
+            return;
+        };
         let (table, snapshot) = (self.table(), self.transaction.snapshot());
-        let lock = || self.transaction.lock_row(&snapshot, &table, id, RowLock::Update, Wait::Block).unwrap();
-        let Locked::Same(row) = lock() else { panic!("nobody else writes") };
+        let lock = || {
+            self.transaction
+                .lock_row(&snapshot, &table, id, RowLock::Update, Wait::Block)
+                .unwrap()
+        };
+        let Locked::Same(row) = lock() else {
+            panic!("nobody else writes")
+        };
         assert_eq!(row.values, self.rows[&id]);
         if deletes {
             self.transaction.delete(&table, &row).unwrap();
@@ -69,58 +90,106 @@ impl Run {
         } else {
             let mut values = row.values.clone();
             values[self.random.random_range(0..3)] = self.value();
-            self.transaction.update(&table, &row, &mut values, &NoSession).unwrap();
+            self.transaction
+                .update(&table, &row, &mut values, &NoSession)
+                .unwrap();
             self.rows.insert(id, values);
         }
     }
 
     fn create_index(&mut self, number: usize) {
-        let keys = COLUMNS.into_iter().choose_multiple(&mut self.random, 2).into_iter().rev().map(IndexKey::column);
-        let keys =
-            keys.map(|key| IndexKey { descending: self.random.random(), nulls_first: self.random.random(), ..key });
-        create_index(&self.transaction, self.oid, &format!("i{number}"), keys.collect());
+        let keys = COLUMNS
+            .into_iter()
+            .choose_multiple(&mut self.random, 2)
+            .into_iter()
+            .rev()
+            .map(IndexKey::column);
+        let keys = keys.map(|key| IndexKey {
+            descending: self.random.random(),
+            nulls_first: self.random.random(),
+            ..key
+        });
+        create_index(
+            &self.transaction,
+            self.oid,
+            &format!("i{number}"),
+            keys.collect(),
+        );
     }
 
     fn bound(&mut self) -> Bound<Value> {
         let value = Value::Int(self.random.random_range(-3..5));
-        [Bound::Unbounded, Bound::Included(value.clone()), Bound::Excluded(value)]
-            .choose(&mut self.random)
-            .unwrap()
-            .clone()
+        [
+            Bound::Unbounded,
+            Bound::Included(value.clone()),
+            Bound::Excluded(value),
+        ]
+        .choose(&mut self.random)
+        .unwrap()
+        .clone()
     }
 
     fn open_cursor(&mut self) {
         let (table, snapshot) = (self.table(), self.transaction.snapshot());
         let mut expected: Vec<_> = self.rows.clone().into_iter().collect();
-        let Some(index) = table.indexes.choose(&mut self.random).filter(|_| self.random.random_ratio(4, 5)) else {
-            return self.cursors.push((snapshot.scan(&table, &COLUMNS).unwrap(), expected));
+        let Some(index) = table
+            .indexes
+            .choose(&mut self.random)
+            .filter(|_| self.random.random_ratio(4, 5))
+        else {
+            return self
+                .cursors
+                .push((snapshot.scan(&table, &COLUMNS).unwrap(), expected));
         };
-        let equal: Vec<_> = (0..self.random.random_range(0..2)).map(|_| self.value()).collect();
-        let (range, backwards) =
-            (KeyRange { lower: self.bound(), upper: self.bound(), ..KeyRange::equal(equal) }, self.random.random());
+        let equal: Vec<_> = (0..self.random.random_range(0..2))
+            .map(|_| self.value())
+            .collect();
+        let (range, backwards) = (
+            KeyRange {
+                lower: self.bound(),
+                upper: self.bound(),
+                ..KeyRange::equal(equal)
+            },
+            self.random.random(),
+        );
         let part = |row: &[Value], place: usize| row[index.keys[place].position().unwrap()].clone();
         let bounds = (range.lower.clone(), range.upper.clone());
         expected.retain(|(_, row)| {
             let next = part(row, range.equal.len());
-            range.equal.iter().enumerate().all(|(place, value)| part(row, place) == *value)
-                && (bounds == (Bound::Unbounded, Bound::Unbounded) || !next.is_null() && bounds.contains(&next))
+            range
+                .equal
+                .iter()
+                .enumerate()
+                .all(|(place, value)| part(row, place) == *value)
+                && (bounds == (Bound::Unbounded, Bound::Unbounded)
+                    || !next.is_null() && bounds.contains(&next))
         });
         for (place, key) in index.keys.iter().enumerate().rev() {
-            expected.sort_by(|(_, left), (_, right)| key.order().compare(&part(left, place), &part(right, place)));
+            expected.sort_by(|(_, left), (_, right)| {
+                key.order().compare(&part(left, place), &part(right, place))
+            });
         }
         if backwards {
             expected.reverse();
         }
-        self.cursors.push((snapshot.scan_index(&table, index.oid, &range, backwards, &COLUMNS).unwrap(), expected));
+        self.cursors.push((
+            snapshot
+                .scan_index(&table, index.oid, &range, backwards, &COLUMNS)
+                .unwrap(),
+            expected,
+        ));
     }
 
     fn close_cursors(&mut self) {
-        self.cursors.drain(..).for_each(|(scan, expected)| assert_eq!(drain(scan), expected));
+        self.cursors
+            .drain(..)
+            .for_each(|(scan, expected)| assert_eq!(drain(scan), expected));
     }
 
     fn roll_back_to_savepoint(&mut self) {
         self.close_cursors();
-        self.savepoints.truncate(self.random.random_range(0..=self.savepoints.len()) + 1);
+        self.savepoints
+            .truncate(self.random.random_range(0..=self.savepoints.len()) + 1);
         if let Some((savepoint, rows)) = self.savepoints.last() {
             self.transaction.roll_back_to(savepoint);
             self.rows = rows.clone();
@@ -147,8 +216,16 @@ fn run(schema: Oid, seed: u64) {
     let transaction = connection.begin(Isolation::ReadCommitted);
     let oid = create_table(&transaction, schema);
     let (rows, committed, savepoints, cursors) = Default::default();
-    let mut run =
-        Run { random: StdRng::seed_from_u64(seed), connection, transaction, oid, rows, committed, savepoints, cursors };
+    let mut run = Run {
+        random: StdRng::seed_from_u64(seed),
+        connection,
+        transaction,
+        oid,
+        rows,
+        committed,
+        savepoints,
+        cursors,
+    };
     run.create_index(0);
     run.end(true);
     (1..2000).for_each(|number| run.step(number));

@@ -6,7 +6,9 @@ use super::arithmetic::add_floats;
 use crate::cast::fit_integer;
 use crate::json::{write_json, write_string};
 use crate::value::check_length;
-use crate::{Accumulator, Array, Body, Call, Json, Library, Numeric, Result, Type, Value, bail, oid};
+use crate::{
+    Accumulator, Array, Body, Call, Json, Library, Numeric, Result, Type, Value, bail, oid,
+};
 
 const ORDERED: &str = "int2 int4 int8 float4 float8 numeric text bpchar citext oid date time timetz timestamp \
     timestamptz interval inet tid pg_lsn anyarray anyenum";
@@ -15,13 +17,22 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate("count() -> int8", || Box::new(Count(0)));
     library.aggregate("count(any) -> int8", || Box::new(Count(0)));
     library.aggregate("regr_count(float8, float8) -> int8", || Box::new(Count(0)));
-    library.aggregate("sum(T) -> int8 for int2 int4", || Box::new(IntegerSum::default()));
+    library.aggregate("sum(T) -> int8 for int2 int4", || {
+        Box::new(IntegerSum::default())
+    });
     library.aggregate("sum(int8) -> numeric", || Box::new(IntegerSum::default()));
     library.aggregate("avg(T) -> numeric for int2 int4 int8", || {
-        Box::new(IntegerSum { average: true, ..IntegerSum::default() })
+        Box::new(IntegerSum {
+            average: true,
+            ..IntegerSum::default()
+        })
     });
-    library.aggregate("sum(T) -> T for numeric float4 float8 interval", || Fold::start(add));
-    library.aggregate("avg(T) -> T for numeric float8 interval", || Box::new(Average::default()));
+    library.aggregate("sum(T) -> T for numeric float4 float8 interval", || {
+        Fold::start(add)
+    });
+    library.aggregate("avg(T) -> T for numeric float8 interval", || {
+        Box::new(Average::default())
+    });
     library.aggregate("avg(float4) -> float8", || Box::new(Average::default()));
 
     library.aggregate(&format!("min(T) -> T for {ORDERED}"), || {
@@ -30,14 +41,21 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate(&format!("max(T) -> T for {ORDERED}"), || {
         Fold::start(|most, next, _| Ok(better(most, next, Ordering::Greater)))
     });
-    library.aggregate("bool_and every(bool) -> bool", || Fold::start(|all, next, _| Ok(all.min(next).clone())));
-    library.aggregate("bool_or(bool) -> bool", || Fold::start(|any, next, _| Ok(any.max(next).clone())));
-    library
-        .aggregate("bit_and(T) -> T for int2 int4 int8", || Fold::start(|all, next, _| bits(all, next, |a, b| a & b)));
-    library
-        .aggregate("bit_or(T) -> T for int2 int4 int8", || Fold::start(|all, next, _| bits(all, next, |a, b| a | b)));
-    library
-        .aggregate("bit_xor(T) -> T for int2 int4 int8", || Fold::start(|all, next, _| bits(all, next, |a, b| a ^ b)));
+    library.aggregate("bool_and every(bool) -> bool", || {
+        Fold::start(|all, next, _| Ok(all.min(next).clone()))
+    });
+    library.aggregate("bool_or(bool) -> bool", || {
+        Fold::start(|any, next, _| Ok(any.max(next).clone()))
+    });
+    library.aggregate("bit_and(T) -> T for int2 int4 int8", || {
+        Fold::start(|all, next, _| bits(all, next, |a, b| a & b))
+    });
+    library.aggregate("bit_or(T) -> T for int2 int4 int8", || {
+        Fold::start(|all, next, _| bits(all, next, |a, b| a | b))
+    });
+    library.aggregate("bit_xor(T) -> T for int2 int4 int8", || {
+        Fold::start(|all, next, _| bits(all, next, |a, b| a ^ b))
+    });
 
     library.aggregate("bit_and(bit) -> bit", || {
         Fold::start(|all, next, _| super::bits::combine(all, next, "AND", |a, b| a && b))
@@ -49,15 +67,48 @@ pub(super) fn declare(library: &mut Library) {
         Fold::start(|all, next, _| super::bits::combine(all, next, "XOR", |a, b| a != b))
     });
 
-    library.aggregate("string_agg(T, T) -> T for text bytea", || Box::new(Concatenation(None))).accepts_null();
-    library.aggregate("array_agg(anynonarray) -> anyarray", || Collection::start(array)).accepts_null();
-    library.aggregate("array_agg(anyarray) -> anyarray", || Collection::start(stacked_array)).accepts_null();
-    library.aggregate("json_agg(anyelement) -> json", || Collection::start(json_array)).stable().accepts_null();
-    library.aggregate("jsonb_agg(anyelement) -> jsonb", || Collection::start(jsonb_array)).stable().accepts_null();
-    library.aggregate("json_object_agg(any, any) -> json", || Collection::start(json_object)).stable().accepts_null();
-    library.aggregate("jsonb_object_agg(any, any) -> jsonb", || Collection::start(json_object)).stable().accepts_null();
+    library
+        .aggregate("string_agg(T, T) -> T for text bytea", || {
+            Box::new(Concatenation(None))
+        })
+        .accepts_null();
+    library
+        .aggregate("array_agg(anynonarray) -> anyarray", || {
+            Collection::start(array)
+        })
+        .accepts_null();
+    library
+        .aggregate("array_agg(anyarray) -> anyarray", || {
+            Collection::start(stacked_array)
+        })
+        .accepts_null();
+    library
+        .aggregate("json_agg(anyelement) -> json", || {
+            Collection::start(json_array)
+        })
+        .stable()
+        .accepts_null();
+    library
+        .aggregate("jsonb_agg(anyelement) -> jsonb", || {
+            Collection::start(jsonb_array)
+        })
+        .stable()
+        .accepts_null();
+    library
+        .aggregate("json_object_agg(any, any) -> json", || {
+            Collection::start(json_object)
+        })
+        .stable()
+        .accepts_null();
+    library
+        .aggregate("jsonb_object_agg(any, any) -> jsonb", || {
+            Collection::start(json_object)
+        })
+        .stable()
+        .accepts_null();
 
-    let mut window = |signature: &str| drop(library.declare(signature, Body::Window).accepts_null());
+    let mut window =
+        |signature: &str| drop(library.declare(signature, Body::Window).accepts_null());
     window("row_number rank dense_rank() -> int8");
     window("percent_rank cume_dist() -> float8");
     window("first_value last_value lag lead(anyelement) -> anyelement");
@@ -114,14 +165,21 @@ struct Fold {
 
 impl Fold {
     fn start(step: Step) -> Box<dyn Accumulator> {
-        Box::new(Self { state: Value::Null, step })
+        Box::new(Self {
+            state: Value::Null,
+            step,
+        })
     }
 }
 
 impl Accumulator for Fold {
     fn add(&mut self, call: &Call) -> Result<()> {
         let next = call.value(0);
-        self.state = if self.state.is_null() { next.clone() } else { (self.step)(&self.state, next, call.result)? };
+        self.state = if self.state.is_null() {
+            next.clone()
+        } else {
+            (self.step)(&self.state, next, call.result)?
+        };
         Ok(())
     }
 
@@ -135,7 +193,11 @@ fn add(sum: &Value, next: &Value, ty: &Type) -> Result<Value> {
         (Value::Numeric(sum), Value::Numeric(next)) => sum.add(next).map(Value::from),
         (Value::Interval(sum), Value::Interval(next)) => sum.plus(*next).map(Value::from),
         (Value::Null, Value::Numeric(_) | Value::Interval(_)) => Ok(next.clone()),
-        _ => add_floats(sum.as_float().unwrap_or(0.0), next.as_float().unwrap_or(0.0), ty),
+        _ => add_floats(
+            sum.as_float().unwrap_or(0.0),
+            next.as_float().unwrap_or(0.0),
+            ty,
+        ),
     }
 }
 
@@ -149,7 +211,11 @@ fn better(best: &Value, next: &Value, wanted: Ordering) -> Value {
 }
 
 fn bits(all: &Value, next: &Value, combine: fn(i64, i64) -> i64) -> Result<Value> {
-    Ok(all.as_int().zip(next.as_int()).map(|(all, next)| combine(all, next)).into())
+    Ok(all
+        .as_int()
+        .zip(next.as_int())
+        .map(|(all, next)| combine(all, next))
+        .into())
 }
 
 #[derive(Default)]
@@ -216,7 +282,11 @@ pub(super) struct Collection {
 impl Collection {
     /// `finish` is only called if there were rows.
     pub fn start(finish: fn(&[Value], &Call) -> Result<Value>) -> Box<dyn Accumulator> {
-        Box::new(Self { values: Vec::new(), size: 64, finish })
+        Box::new(Self {
+            values: Vec::new(),
+            size: 64,
+            finish,
+        })
     }
 }
 
@@ -228,7 +298,11 @@ impl Accumulator for Collection {
     }
 
     fn finish(&self, call: &Call) -> Result<Value> {
-        if self.values.is_empty() { Ok(Value::Null) } else { (self.finish)(&self.values, call) }
+        if self.values.is_empty() {
+            Ok(Value::Null)
+        } else {
+            (self.finish)(&self.values, call)
+        }
     }
 
     fn memory_size(&self) -> usize {
@@ -242,8 +316,12 @@ fn array(values: &[Value], _: &Call) -> Result<Value> {
 
 fn stacked_array(rows: &[Value], _: &Call) -> Result<Value> {
     match rows[0].as_array() {
-        _ if rows.iter().any(Value::is_null) => bail!(NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays"),
-        Some(first) if first.elements().is_empty() => bail!(ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays"),
+        _ if rows.iter().any(Value::is_null) => {
+            bail!(NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays")
+        }
+        Some(first) if first.elements().is_empty() => {
+            bail!(ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays")
+        }
         _ => Array::stack(rows).map(Value::from),
     }
 }
@@ -252,7 +330,11 @@ fn json_array(values: &[Value], call: &Call) -> Result<Value> {
     let mut text = String::from("[");
     for (index, value) in values.iter().enumerate() {
         if index > 0 {
-            text.push_str(if matches!(value, Value::Array(_) | Value::Record(_)) { ", \n " } else { ", " });
+            text.push_str(if matches!(value, Value::Array(_) | Value::Record(_)) {
+                ", \n "
+            } else {
+                ", "
+            });
         }
         write_json(value, call.ty(0), ",", call.context, &mut text)?;
     }
@@ -260,7 +342,13 @@ fn json_array(values: &[Value], call: &Call) -> Result<Value> {
 }
 
 fn jsonb_array(values: &[Value], call: &Call) -> Result<Value> {
-    Json::Array(values.iter().map(|value| value.to_json(call.ty(0), call.context)).collect::<Result<_>>()?).checked()
+    Json::Array(
+        values
+            .iter()
+            .map(|value| value.to_json(call.ty(0), call.context))
+            .collect::<Result<_>>()?,
+    )
+    .checked()
 }
 
 fn json_object(values: &[Value], call: &Call) -> Result<Value> {
@@ -278,8 +366,13 @@ pub(super) fn write_key(key: &Value, ty: &Type, call: &Call, out: &mut String) -
     if key.is_null() {
         bail!(INVALID_PARAMETER_VALUE, "field name must not be null");
     }
-    if matches!(key, Value::Array(_) | Value::Record(_) | Value::Jsonb(_)) || ty.base().is(&Type::JSON) {
-        bail!(INVALID_PARAMETER_VALUE, "key value must be scalar, not array, composite, or json");
+    if matches!(key, Value::Array(_) | Value::Record(_) | Value::Jsonb(_))
+        || ty.base().is(&Type::JSON)
+    {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "key value must be scalar, not array, composite, or json"
+        );
     }
     let mut text = String::new();
     write_json(key, ty, ",", call.context, &mut text)?;

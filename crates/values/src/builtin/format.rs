@@ -5,33 +5,60 @@ use crate::value::check_length;
 use crate::{Call, Library, Result, Type, Value, bail, error, quote_identifier, quote_literal};
 
 pub(super) fn declare(library: &mut Library) {
-    library.scalar("concat(variadic any) -> text", |call| join(call, "")).stable().accepts_null();
+    library
+        .scalar("concat(variadic any) -> text", |call| join(call, ""))
+        .stable()
+        .accepts_null();
     library
         .scalar("concat_ws(text, variadic any) -> text", |call| {
-            if call.has(0) { join(call, call.text(0)) } else { Ok(Value::Null) }
+            if call.has(0) {
+                join(call, call.text(0))
+            } else {
+                Ok(Value::Null)
+            }
         })
         .stable()
         .accepts_null();
-    library.scalar("format(text) -> text", |call| format(call, &[])).stable();
     library
-        .scalar("format(text, variadic any) -> text", |call| format(call, &call.variadic().unwrap_or_default()))
+        .scalar("format(text) -> text", |call| format(call, &[]))
+        .stable();
+    library
+        .scalar("format(text, variadic any) -> text", |call| {
+            format(call, &call.variadic().unwrap_or_default())
+        })
         .stable()
         .accepts_null();
     library.scalar("quote_literal(text) -> text", quote);
-    library.scalar("quote_literal(anyelement) -> text", quote).stable();
-    library.scalar("quote_nullable(text) -> text", quote).accepts_null();
-    library.scalar("quote_nullable(anyelement) -> text", quote).stable().accepts_null();
+    library
+        .scalar("quote_literal(anyelement) -> text", quote)
+        .stable();
+    library
+        .scalar("quote_nullable(text) -> text", quote)
+        .accepts_null();
+    library
+        .scalar("quote_nullable(anyelement) -> text", quote)
+        .stable()
+        .accepts_null();
 }
 
 fn quote(call: &Call) -> Result<Value> {
-    let quoted = if call.has(0) { quote_literal(&cast_to_text(call, 0)?) } else { "NULL".to_owned() };
+    let quoted = if call.has(0) {
+        quote_literal(&cast_to_text(call, 0)?)
+    } else {
+        "NULL".to_owned()
+    };
     check_length(quoted.len()).map(|()| quoted.into())
 }
 
 fn join(call: &Call, separator: &str) -> Result<Value> {
-    let Some(values) = call.variadic() else { return Ok(Value::Null) };
+    let Some(values) = call.variadic() else {
+        return Ok(Value::Null);
+    };
     join_texts(
-        values.iter().filter(|(value, _)| !value.is_null()).map(|(value, ty)| value.to_text(ty, call.context)),
+        values
+            .iter()
+            .filter(|(value, _)| !value.is_null())
+            .map(|(value, ty)| value.to_text(ty, call.context)),
         separator,
     )
 }
@@ -54,13 +81,20 @@ struct Specifiers<'a> {
 
 impl<'a> Specifiers<'a> {
     fn take(&mut self, prefix: char) -> bool {
-        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+        self.rest
+            .strip_prefix(prefix)
+            .map(|rest| self.rest = rest)
+            .is_some()
     }
 
     fn number(&mut self) -> Result<Option<i64>> {
         let digits;
-        (digits, self.rest) = self.rest.split_at(self.rest.bytes().take_while(u8::is_ascii_digit).count());
-        let number = (!digits.is_empty()).then(|| digits.parse::<i32>()).transpose();
+        (digits, self.rest) = self
+            .rest
+            .split_at(self.rest.bytes().take_while(u8::is_ascii_digit).count());
+        let number = (!digits.is_empty())
+            .then(|| digits.parse::<i32>())
+            .transpose();
         number
             .map(|number| number.map(i64::from))
             .map_err(|_| error!(NUMERIC_VALUE_OUT_OF_RANGE, "number is out of range"))
@@ -70,7 +104,10 @@ impl<'a> Specifiers<'a> {
         let start = self.rest;
         match self.number()? {
             Some(0) if self.take('$') => {
-                bail!(INVALID_PARAMETER_VALUE, "format specifies argument 0, but arguments are numbered from 1")
+                bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "format specifies argument 0, but arguments are numbered from 1"
+                )
             }
             Some(position) if self.take('$') => Ok(Some(position)),
             _ => {
@@ -82,7 +119,9 @@ impl<'a> Specifiers<'a> {
 
     fn argument(&mut self, position: Option<i64>) -> Result<&'a (&'a Value, Type)> {
         self.next = position.map_or(self.next + 1, |position| position as usize);
-        self.values.get(self.next - 1).ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "too few arguments for format()"))
+        self.values
+            .get(self.next - 1)
+            .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "too few arguments for format()"))
     }
 
     /// The text of the specifier whose `%` was just read.
@@ -93,20 +132,31 @@ impl<'a> Specifiers<'a> {
             left = true;
         }
         let width = if self.take('*') {
-            let (value, ty) = self.position().and_then(|position| self.argument(position))?;
+            let (value, ty) = self
+                .position()
+                .and_then(|position| self.argument(position))?;
             crate::cast::convert((*value).clone(), ty, &Type::INT4, true, call.context)?.as_int()
         } else {
             self.number()?
         };
         let kind = match self.rest.chars().next() {
             Some(kind @ ('s' | 'I' | 'L')) if self.take(kind) => kind,
-            Some(other) => bail!(INVALID_PARAMETER_VALUE, "unrecognized format() type specifier \"{other}\""),
-            None => bail!(INVALID_PARAMETER_VALUE, "unterminated format() type specifier"),
+            Some(other) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "unrecognized format() type specifier \"{other}\""
+            ),
+            None => bail!(
+                INVALID_PARAMETER_VALUE,
+                "unterminated format() type specifier"
+            ),
         };
         let (value, ty) = self.argument(position)?;
         let text = match (kind, value.to_text(ty, call.context)) {
             ('I', _) if value.is_null() => {
-                bail!(NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier")
+                bail!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "null values cannot be formatted as an SQL identifier"
+                )
             }
             ('I', text) => quote_identifier(&text),
             ('L', _) if value.is_null() => "NULL".to_owned(),
@@ -115,18 +165,36 @@ impl<'a> Specifiers<'a> {
         };
         let width = width.unwrap_or(0);
         check_length(width.unsigned_abs() as usize)?;
-        let padding = " ".repeat((width.unsigned_abs() as usize).saturating_sub(text.chars().count()));
-        Ok(if left || width < 0 { text + &padding } else { padding + &text })
+        let padding =
+            " ".repeat((width.unsigned_abs() as usize).saturating_sub(text.chars().count()));
+        Ok(if left || width < 0 {
+            text + &padding
+        } else {
+            padding + &text
+        })
     }
 }
 
 fn format(call: &Call, values: &[(&Value, Type)]) -> Result<Value> {
-    let Some(template) = call.value(0).as_str() else { return Ok(Value::Null) };
-    let (mut specifiers, mut out) = (Specifiers { rest: template, values, next: 0 }, String::new());
+    let Some(template) = call.value(0).as_str() else {
+        return Ok(Value::Null);
+    };
+    let (mut specifiers, mut out) = (
+        Specifiers {
+            rest: template,
+            values,
+            next: 0,
+        },
+        String::new(),
+    );
     while let Some((plain, rest)) = specifiers.rest.split_once('%') {
         specifiers.rest = rest;
         out.push_str(plain);
-        out.push_str(&if specifiers.take('%') { "%".to_owned() } else { specifiers.expand(call)? });
+        out.push_str(&if specifiers.take('%') {
+            "%".to_owned()
+        } else {
+            specifiers.expand(call)?
+        });
         check_length(out.len())?;
     }
     Ok((out + specifiers.rest).into())

@@ -18,9 +18,15 @@ pub(super) fn declare(library: &mut Library) {
     }
     build::declare_edits(library);
     path::declare(library);
-    library.scalar("@> jsonb_contains(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(0).contains(call.jsonb(1)).into()));
-    library.scalar("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| Ok(call.jsonb(1).contains(call.jsonb(0)).into()));
-    library.scalar("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has_key(call.jsonb(0), call.text(1)).into()));
+    library.scalar("@> jsonb_contains(jsonb, jsonb) -> bool", |call| {
+        Ok(call.jsonb(0).contains(call.jsonb(1)).into())
+    });
+    library.scalar("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| {
+        Ok(call.jsonb(1).contains(call.jsonb(0)).into())
+    });
+    library.scalar("? jsonb_exists(jsonb, text) -> bool", |call| {
+        Ok(has_key(call.jsonb(0), call.text(1)).into())
+    });
     library.scalar("?| jsonb_exists_any(jsonb, text[]) -> bool", |call| {
         Ok(keys(call).any(|key| has_key(call.jsonb(0), key)).into())
     });
@@ -38,20 +44,39 @@ pub(super) fn declare(library: &mut Library) {
 
 /// `J` in a signature stands for `ty`.
 fn declare_readers(library: &mut Library, ty: &str) {
-    let mut scalar = |signature: &str, body| drop(library.scalar(&signature.replace('J', ty), body));
-    scalar("->(J, text) -> J", |call| part(call, node(call).member(call.text(1))?));
-    scalar("->>(J, text) -> text", |call| part(call, node(call).member(call.text(1))?));
+    let mut scalar =
+        |signature: &str, body| drop(library.scalar(&signature.replace('J', ty), body));
+    scalar("->(J, text) -> J", |call| {
+        part(call, node(call).member(call.text(1))?)
+    });
+    scalar("->>(J, text) -> text", |call| {
+        part(call, node(call).member(call.text(1))?)
+    });
     scalar("->(J, int4) -> J", element);
     scalar("->>(J, int4) -> text", element);
     scalar("#>(J, text[]) -> J", follow);
     scalar("#>>(J, text[]) -> text", follow);
-    scalar("J_extract_path(from_json J, variadic path_elems text[]) -> J", follow);
-    scalar("J_extract_path_text(from_json J, variadic path_elems text[]) -> text", follow);
+    scalar(
+        "J_extract_path(from_json J, variadic path_elems text[]) -> J",
+        follow,
+    );
+    scalar(
+        "J_extract_path_text(from_json J, variadic path_elems text[]) -> text",
+        follow,
+    );
     scalar("J_typeof(J) -> text", |call| Ok(node(call).kind().into()));
-    scalar("J_array_length(J) -> int4", |call| match node(call).open()? {
-        Shape::Array(elements) => Ok(elements.len().into()),
-        Shape::Object(_) => bail!(INVALID_PARAMETER_VALUE, "cannot get array length of a non-array"),
-        Shape::Scalar => bail!(INVALID_PARAMETER_VALUE, "cannot get array length of a scalar"),
+    scalar("J_array_length(J) -> int4", |call| {
+        match node(call).open()? {
+            Shape::Array(elements) => Ok(elements.len().into()),
+            Shape::Object(_) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "cannot get array length of a non-array"
+            ),
+            Shape::Scalar => bail!(
+                INVALID_PARAMETER_VALUE,
+                "cannot get array length of a scalar"
+            ),
+        }
     });
 
     let mut set = |signature: &str, body| drop(library.set(&signature.replace('J', ty), body));
@@ -59,13 +84,26 @@ fn declare_readers(library: &mut Library, ty: &str) {
         call.rows(elements(call, node(call))?.into_iter().map(Node::to_value))
     });
     set("J_array_elements_text(J) -> (value text)", |call| {
-        call.rows(elements(call, node(call))?.into_iter().map(Node::to_text).collect::<Result<Vec<_>>>()?)
+        call.rows(
+            elements(call, node(call))?
+                .into_iter()
+                .map(Node::to_text)
+                .collect::<Result<Vec<_>>>()?,
+        )
     });
     set("J_object_keys(J) -> text", |call| {
-        call.rows(members(call, node(call))?.iter().map(|(key, _)| Value::text(key)))
+        call.rows(
+            members(call, node(call))?
+                .iter()
+                .map(|(key, _)| Value::text(key)),
+        )
     });
-    set("J_each(J) -> (key text, value J)", |call| each(call, |node| Ok(node.to_value())));
-    set("J_each_text(J) -> (key text, value text)", |call| each(call, |node| node.to_text()));
+    set("J_each(J) -> (key text, value J)", |call| {
+        each(call, |node| Ok(node.to_value()))
+    });
+    set("J_each_text(J) -> (key text, value text)", |call| {
+        each(call, |node| node.to_text())
+    });
 }
 
 fn node<'a>(call: &Call<'a>) -> Node<'a> {
@@ -95,14 +133,22 @@ fn follow(call: &Call) -> Result<Value> {
 fn elements<'a>(call: &Call, node: Node<'a>) -> Result<Vec<Node<'a>>> {
     match node.open()? {
         Shape::Array(elements) => Ok(elements),
-        _ => bail!(INVALID_PARAMETER_VALUE, "cannot call {} on a non-array", call.function.name),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "cannot call {} on a non-array",
+            call.function.name
+        ),
     }
 }
 
 fn members<'a>(call: &Call, node: Node<'a>) -> Result<Vec<(Cow<'a, str>, Node<'a>)>> {
     match node.open()? {
         Shape::Object(members) => Ok(members),
-        _ => bail!(INVALID_PARAMETER_VALUE, "cannot call {} on a non-object", call.function.name),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "cannot call {} on a non-object",
+            call.function.name
+        ),
     }
 }
 

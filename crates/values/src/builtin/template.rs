@@ -11,13 +11,26 @@ use crate::{Library, Numeric, Result, Value};
 
 pub(super) fn declare(library: &mut Library) {
     library
-        .scalar("to_char(T, text) -> text for timestamp timestamptz interval", |call| {
-            format_time(call.value(0), call.text(1), call)
-        })
+        .scalar(
+            "to_char(T, text) -> text for timestamp timestamptz interval",
+            |call| format_time(call.value(0), call.text(1), call),
+        )
         .stable();
-    library.scalar("to_timestamp(text, text) -> timestamptz", read_time::to_timestamp).stable();
-    library.scalar("to_date(text, text) -> date", read_time::to_date).stable();
-    library.scalar("to_char(T, text) -> text for int4 int8 float4 float8 numeric", number::to_char).stable();
+    library
+        .scalar(
+            "to_timestamp(text, text) -> timestamptz",
+            read_time::to_timestamp,
+        )
+        .stable();
+    library
+        .scalar("to_date(text, text) -> date", read_time::to_date)
+        .stable();
+    library
+        .scalar(
+            "to_char(T, text) -> text for int4 int8 float4 float8 numeric",
+            number::to_char,
+        )
+        .stable();
     library
         .scalar("to_number(text, text) -> numeric", |call| {
             number::to_number(call.text(0), call.text(1)).map(Value::from)
@@ -41,12 +54,16 @@ fn parse<'a>(mut template: &'a str, keywords: &[&'static str]) -> Result<Vec<Ite
             .iter()
             .filter(|keyword| char::from(keyword.as_bytes()[0]) == first.to_ascii_uppercase())
             .find_map(|keyword| {
-                let written = template.get(..keyword.len()).filter(|written| is_spelling(written, keyword))?;
+                let written = template
+                    .get(..keyword.len())
+                    .filter(|written| is_spelling(written, keyword))?;
                 Some(Item::Keyword(keyword, written))
             });
         let (item, length) = match (keyword, first, template[first.len_utf8()..].chars().next()) {
             (Some(item @ Item::Keyword(keyword, _)), ..) if !quoted => (Some(item), keyword.len()),
-            (_, '\\', Some(next)) if quoted || next == '"' => (Some(Item::Literal(next)), 1 + next.len_utf8()),
+            (_, '\\', Some(next)) if quoted || next == '"' => {
+                (Some(Item::Literal(next)), 1 + next.len_utf8())
+            }
             (_, '"', _) => (None, 1),
             _ => (Some(Item::Literal(first)), first.len_utf8()),
         };
@@ -60,8 +77,10 @@ fn parse<'a>(mut template: &'a str, keywords: &[&'static str]) -> Result<Vec<Ite
 /// A keyword is all in capitals or all in small letters. The names of months and days may have one capital.
 fn is_spelling(written: &str, keyword: &str) -> bool {
     written == keyword
-        || (written.eq_ignore_ascii_case(keyword) && !written.bytes().any(|letter| letter.is_ascii_uppercase()))
-        || (written.eq_ignore_ascii_case(keyword) && ["Month", "Mon", "Day", "Dy"].contains(&written))
+        || (written.eq_ignore_ascii_case(keyword)
+            && !written.bytes().any(|letter| letter.is_ascii_uppercase()))
+        || (written.eq_ignore_ascii_case(keyword)
+            && ["Month", "Mon", "Day", "Dy"].contains(&written))
 }
 
 /// Text in the case in which its keyword was written.
@@ -85,12 +104,17 @@ fn ordinal_suffix(digits: &str) -> &'static str {
 }
 
 fn roman(number: &Numeric) -> Option<String> {
-    let mut rest = number.to_i64().filter(|number| (1..4000).contains(number))?;
+    let mut rest = number
+        .to_i64()
+        .filter(|number| (1..4000).contains(number))?;
     let values = [1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1];
-    let numerals = values.into_iter().zip("M CM D CD C XC L XL X IX V IV I".split(' ')).map(|(value, numeral)| {
-        let times = rest / value;
-        rest %= value;
-        numeral.repeat(times as usize)
-    });
+    let numerals = values
+        .into_iter()
+        .zip("M CM D CD C XC L XL X IX V IV I".split(' '))
+        .map(|(value, numeral)| {
+            let times = rest / value;
+            rest %= value;
+            numeral.repeat(times as usize)
+        });
     Some(numerals.collect())
 }

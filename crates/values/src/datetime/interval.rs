@@ -6,7 +6,8 @@ use std::cmp::Ordering;
 use jiff::tz::TimeZone;
 
 use super::{
-    Civil, DAY, HOUR, MINUTE, SECOND, checked_timestamp, is_finite, out_of_range, round_micros, split, to_local, to_utc,
+    Civil, DAY, HOUR, MINUTE, SECOND, checked_timestamp, is_finite, out_of_range, round_micros,
+    split, to_local, to_utc,
 };
 use crate::{Result, Type};
 
@@ -20,13 +21,21 @@ pub struct Interval {
 
 impl Interval {
     pub const fn from_micros(micros: i64) -> Self {
-        Self { months: 0, days: 0, micros }
+        Self {
+            months: 0,
+            days: 0,
+            micros,
+        }
     }
 
     /// Fails if a part does not fit.
     pub(crate) fn checked(months: i64, days: i64, micros: i128) -> Result<Self> {
         match (months.try_into(), days.try_into(), micros.try_into()) {
-            (Ok(months), Ok(days), Ok(micros)) => Ok(Self { months, days, micros }),
+            (Ok(months), Ok(days), Ok(micros)) => Ok(Self {
+                months,
+                days,
+                micros,
+            }),
             _ => Err(out_of_range("interval")),
         }
     }
@@ -60,11 +69,16 @@ impl Interval {
         let spilt_days = tidy(months.fract() * 30.0);
         let seconds = tidy((days.fract() + spilt_days.fract()) * 86_400.0);
         let carried_days = (seconds / 86_400.0).trunc();
-        let micros = (scale(self.micros as f64) + (seconds - carried_days * 86_400.0) * 1e6).round_ties_even();
+        let micros = (scale(self.micros as f64) + (seconds - carried_days * 86_400.0) * 1e6)
+            .round_ties_even();
         if !(months + days + micros).is_finite() {
             return Err(out_of_range("interval"));
         }
-        Self::checked(months as i64, (days.trunc() + spilt_days.trunc() + carried_days) as i64, micros as i128)
+        Self::checked(
+            months as i64,
+            (days.trunc() + spilt_days.trunc() + carried_days) as i64,
+            micros as i128,
+        )
     }
 
     /// Carries whole days out of the time, and whole months out of the days, leaving parts of one sign.
@@ -73,28 +87,48 @@ impl Interval {
         match (hours, days) {
             (true, true) => {
                 let total = self.total_micros();
-                Self::checked((total / day / 30) as i64, (total / day % 30) as i64, total % day)
+                Self::checked(
+                    (total / day / 30) as i64,
+                    (total / day % 30) as i64,
+                    total % day,
+                )
             }
             (true, false) => {
                 let total = i128::from(own_days) * day + micros;
                 Self::checked(months, (total / day) as i64, total % day)
             }
-            (false, _) => Self::checked((months * 30 + own_days) / 30, (months * 30 + own_days) % 30, micros),
+            (false, _) => Self::checked(
+                (months * 30 + own_days) / 30,
+                (months * 30 + own_days) % 30,
+                micros,
+            ),
         }
     }
 
     /// Drops what is finer than the type's smallest field and precision.
     pub(crate) fn constrain(self, ty: &Type) -> Self {
-        let Self { months, days, micros } = self;
+        let Self {
+            months,
+            days,
+            micros,
+        } = self;
         let (months, days, micros) = match ty.interval_fields() {
             Some((_, "year")) => (months / 12 * 12, 0, 0),
             Some((_, "month")) => (months, 0, 0),
             Some((_, "day")) => (months, days, 0),
             Some((_, "hour")) => (months, days, micros / HOUR * HOUR),
             Some((_, "minute")) => (months, days, micros / MINUTE * MINUTE),
-            _ => (months, days, round_micros(micros, ty.time_precision().unwrap_or(6))),
+            _ => (
+                months,
+                days,
+                round_micros(micros, ty.time_precision().unwrap_or(6)),
+            ),
         };
-        Self { months, days, micros }
+        Self {
+            months,
+            days,
+            micros,
+        }
     }
 
     /// The timestamp this long after another. Months and days are counted in the zone's calendar.
@@ -123,9 +157,18 @@ impl Interval {
         let ((later_day, later_time), (earlier_day, earlier_time)) = (split(later), split(earlier));
         let (later, earlier) = (Civil::of(later_day), Civil::of(earlier_day));
         let days = later.day - earlier.day - i64::from(later_time < earlier_time);
-        let months = (later.year - earlier.year) * 12 + later.month - earlier.month - i64::from(days < 0);
-        let days = if days < 0 { days + earlier.month_length() } else { days };
-        Self::checked(months, days, (later_time - earlier_time).rem_euclid(DAY).into())
+        let months =
+            (later.year - earlier.year) * 12 + later.month - earlier.month - i64::from(days < 0);
+        let days = if days < 0 {
+            days + earlier.month_length()
+        } else {
+            days
+        };
+        Self::checked(
+            months,
+            days,
+            (later_time - earlier_time).rem_euclid(DAY).into(),
+        )
     }
 
     /// The length as `extract(epoch ...)` counts it, with years of 365.25 days.

@@ -22,12 +22,20 @@ impl Sum {
         let bits = units.iter().fold(0, |bits, &unit| bits | 1 << unit as u32);
         let repeated = self.units & bits != 0;
         self.units |= bits;
-        if repeated { Err(Problem::Syntax) } else { Ok(()) }
+        if repeated {
+            Err(Problem::Syntax)
+        } else {
+            Ok(())
+        }
     }
 
     fn add(&mut self, negative: bool, number: &str, unit: Unit) -> Parsed<()> {
         let (whole, fraction) = decimal(number)?;
-        let (whole, fraction) = if negative { (-i128::from(whole), -fraction) } else { (whole.into(), fraction) };
+        let (whole, fraction) = if negative {
+            (-i128::from(whole), -fraction)
+        } else {
+            (whole.into(), fraction)
+        };
         let mut spill_days = |days: f64| {
             self.days += days as i128;
             self.micros += i128::from(fraction_of(days.fract(), DAY));
@@ -43,10 +51,12 @@ impl Sum {
             }
             (Unit::Quarter, ..) | (_, None, None) => return Err(Problem::Syntax),
             (_, Some(months), _) => {
-                self.months += whole * i128::from(months) + i128::from(fraction_of(fraction, months))
+                self.months +=
+                    whole * i128::from(months) + i128::from(fraction_of(fraction, months))
             }
             (_, _, Some(micros)) => {
-                self.micros += whole * i128::from(micros) + i128::from(fraction_of(fraction, micros))
+                self.micros +=
+                    whole * i128::from(micros) + i128::from(fraction_of(fraction, micros))
             }
         }
         Ok(())
@@ -54,7 +64,13 @@ impl Sum {
 
     fn add_clock(&mut self, negative: bool, micros: i128) -> Parsed<()> {
         self.micros += if negative { -micros } else { micros };
-        self.claim(&[Unit::Hour, Unit::Minute, Unit::Second, Unit::Millisecond, Unit::Microsecond])
+        self.claim(&[
+            Unit::Hour,
+            Unit::Minute,
+            Unit::Second,
+            Unit::Millisecond,
+            Unit::Microsecond,
+        ])
     }
 
     /// Adds `years-months`.
@@ -68,8 +84,16 @@ impl Sum {
     }
 
     fn finish(self, sign: i128) -> Parsed<Interval> {
-        match ((self.months * sign).try_into(), (self.days * sign).try_into(), (self.micros * sign).try_into()) {
-            (Ok(months), Ok(days), Ok(micros)) => Ok(Interval { months, days, micros }),
+        match (
+            (self.months * sign).try_into(),
+            (self.days * sign).try_into(),
+            (self.micros * sign).try_into(),
+        ) {
+            (Ok(months), Ok(days), Ok(micros)) => Ok(Interval {
+                months,
+                days,
+                micros,
+            }),
             _ => Err(Problem::FieldOverflow),
         }
     }
@@ -79,9 +103,14 @@ impl Sum {
 /// numbers, and a number before a time is days.
 fn parse_units(text: &str, fields: Option<(&str, &str)>, sql_standard: bool) -> Parsed<Interval> {
     let tokens = tokenise(text, |word| Unit::find(word).is_some())?;
-    let signs = tokens.iter().filter(|token| matches!(token, Token::Signed(..))).count();
+    let signs = tokens
+        .iter()
+        .filter(|token| matches!(token, Token::Signed(..)))
+        .count();
     let all_negative = sql_standard && signs == 1 && matches!(tokens[0], Token::Signed(true, _));
-    let mut unit = fields.and_then(|(_, smallest)| Unit::find(smallest)).unwrap_or(Unit::Second);
+    let mut unit = fields
+        .and_then(|(_, smallest)| Unit::find(smallest))
+        .unwrap_or(Unit::Second);
     let (mut sum, mut sign) = (Sum::default(), 1);
     for token in tokens.into_iter().rev() {
         let (negative, text) = match token {
@@ -105,11 +134,17 @@ fn parse_units(text: &str, fields: Option<(&str, &str)>, sql_standard: bool) -> 
         } else {
             sum.add(negative, text, unit)?;
             let fractional = unit == Unit::Second && decimal(text)?.1 != 0.0;
-            sum.claim(&[unit, Unit::Millisecond, Unit::Microsecond][..if fractional { 3 } else { 1 }])?;
+            sum.claim(
+                &[unit, Unit::Millisecond, Unit::Microsecond][..if fractional { 3 } else { 1 }],
+            )?;
             unit = if unit == Unit::Hour { Unit::Day } else { unit };
         }
     }
-    if sum.units == 0 { Err(Problem::Syntax) } else { sum.finish(sign) }
+    if sum.units == 0 {
+        Err(Problem::Syntax)
+    } else {
+        sum.finish(sign)
+    }
 }
 
 /// Reads what follows the `P` of `P1Y2M3DT4H5M6S`, `P0001-02-03T04:05:06` or `P00010203T040506`.
@@ -119,18 +154,39 @@ fn parse_iso(text: &str) -> Parsed<Interval> {
     let date_units = [('Y', Year), ('M', Month), ('D', Day), ('W', Week)];
     let time_units = [('H', Hour), ('M', Minute), ('S', Second)];
     let mut sum = Sum::default();
-    for (text, units, joint, packed) in [(date, &date_units[..], '-', 8), (time, &time_units[..], ':', 6)] {
-        let mut add = |number: &str, unit| sum.add(number.starts_with('-'), number.trim_start_matches('-'), unit);
+    for (text, units, joint, packed) in [
+        (date, &date_units[..], '-', 8),
+        (time, &time_units[..], ':', 6),
+    ] {
+        let mut add = |number: &str, unit| {
+            sum.add(
+                number.starts_with('-'),
+                number.trim_start_matches('-'),
+                unit,
+            )
+        };
         if text.ends_with(|last: char| last.is_ascii_alphabetic()) {
             for part in text.split_inclusive(|letter: char| letter.is_ascii_alphabetic()) {
-                let (_, unit) = units.iter().find(|(letter, _)| part.ends_with(*letter)).ok_or(Problem::Syntax)?;
+                let (_, unit) = units
+                    .iter()
+                    .find(|(letter, _)| part.ends_with(*letter))
+                    .ok_or(Problem::Syntax)?;
                 add(&part[..part.len() - 1], *unit)?;
             }
         } else if text.len() == packed && integer(text).is_ok() {
-            let parts = [&text[..packed - 4], &text[packed - 4..packed - 2], &text[packed - 2..]];
-            parts.into_iter().zip(units).try_for_each(|(part, (_, unit))| add(part, *unit))?;
+            let parts = [
+                &text[..packed - 4],
+                &text[packed - 4..packed - 2],
+                &text[packed - 2..],
+            ];
+            parts
+                .into_iter()
+                .zip(units)
+                .try_for_each(|(part, (_, unit))| add(part, *unit))?;
         } else if !text.is_empty() {
-            text.splitn(3, joint).zip(units).try_for_each(|(part, (_, unit))| add(part, *unit))?;
+            text.splitn(3, joint)
+                .zip(units)
+                .try_for_each(|(part, (_, unit))| add(part, *unit))?;
         }
     }
     sum.finish(1)
@@ -138,7 +194,11 @@ fn parse_iso(text: &str) -> Parsed<Interval> {
 
 impl Interval {
     /// `fields` are the largest and smallest that the type declares, which say what a bare number means.
-    pub(crate) fn parse(text: &str, fields: Option<(&str, &str)>, sql_standard: bool) -> Result<Self> {
+    pub(crate) fn parse(
+        text: &str,
+        fields: Option<(&str, &str)>,
+        sql_standard: bool,
+    ) -> Result<Self> {
         let parsed = match text.strip_prefix('P') {
             Some(rest) if !rest.is_empty() => parse_iso(rest),
             _ => parse_units(text, fields, sql_standard),
@@ -159,15 +219,31 @@ impl Interval {
     /// Years, months, days, hours, minutes and microseconds.
     fn fields(self) -> [i64; 6] {
         let (months, micros) = (i64::from(self.months), self.micros);
-        [months / 12, months % 12, self.days.into(), micros / HOUR, micros / MINUTE % 60, micros % MINUTE]
+        [
+            months / 12,
+            months % 12,
+            self.days.into(),
+            micros / HOUR,
+            micros / MINUTE % 60,
+            micros % MINUTE,
+        ]
     }
 
     fn write_postgres(self, out: &mut Vec<u8>) -> std::io::Result<()> {
         // After a negative part, a positive one says so.
         let (mut gap, mut plus) = ("", "");
-        for (count, unit) in self.fields().into_iter().zip(["year", "mon", "day"]).filter(|(count, _)| *count != 0) {
+        for (count, unit) in self
+            .fields()
+            .into_iter()
+            .zip(["year", "mon", "day"])
+            .filter(|(count, _)| *count != 0)
+        {
             let sign = if count > 0 { plus } else { "" };
-            write!(out, "{gap}{sign}{count} {unit}{}", if count == 1 { "" } else { "s" })?;
+            write!(
+                out,
+                "{gap}{sign}{count} {unit}{}",
+                if count == 1 { "" } else { "s" }
+            )?;
             (gap, plus) = (" ", if count < 0 { "+" } else { "" });
         }
         if gap.is_empty() || self.micros != 0 {
@@ -178,14 +254,24 @@ impl Interval {
     }
 
     fn write_verbose(self, out: &mut Vec<u8>) -> std::io::Result<()> {
-        let Some(first) = self.fields().into_iter().find(|&count| count != 0) else { return write!(out, "@ 0") };
+        let Some(first) = self.fields().into_iter().find(|&count| count != 0) else {
+            return write!(out, "@ 0");
+        };
         out.push(b'@');
-        for (count, unit) in self.fields().into_iter().zip(["year", "mon", "day", "hour", "min", "sec"]) {
+        for (count, unit) in self
+            .fields()
+            .into_iter()
+            .zip(["year", "mon", "day", "hour", "min", "sec"])
+        {
             let count = count * first.signum();
             if count != 0 {
                 out.push(b' ');
                 write_count(count, unit == "sec", out)?;
-                let one = if unit == "sec" { count.abs() == SECOND } else { count == 1 };
+                let one = if unit == "sec" {
+                    count.abs() == SECOND
+                } else {
+                    count == 1
+                };
                 write!(out, " {unit}{}", if one { "" } else { "s" })?;
             }
         }
@@ -195,14 +281,21 @@ impl Interval {
     fn write_standard(self, out: &mut Vec<u8>) -> std::io::Result<()> {
         let fields = self.fields();
         let [years, months, days, ..] = fields.map(i64::abs);
-        let (negative, positive) = (fields.iter().any(|&count| count < 0), fields.iter().any(|&count| count > 0));
+        let (negative, positive) = (
+            fields.iter().any(|&count| count < 0),
+            fields.iter().any(|&count| count > 0),
+        );
         let sign = |negative: bool| if negative { "-" } else { "+" };
         if !negative && !positive {
             return write!(out, "0");
         }
         if (negative && positive) || (self.months != 0 && (self.days, self.micros) != (0, 0)) {
             let signs = [self.months < 0, self.days < 0, self.micros < 0].map(sign);
-            write!(out, "{}{years}-{months} {}{days} {}", signs[0], signs[1], signs[2])?;
+            write!(
+                out,
+                "{}{years}-{months} {}{days} {}",
+                signs[0], signs[1], signs[2]
+            )?;
         } else {
             out.extend(negative.then_some(b'-'));
             if self.months != 0 {

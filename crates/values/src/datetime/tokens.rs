@@ -33,10 +33,16 @@ pub(super) enum Problem {
 pub(super) type Parsed<T> = Result<T, Problem>;
 
 /// `is_keyword` tells words such as `T` and `jan`, which end at a digit, from the start of a zone such as `EST5EDT`.
-pub(super) fn tokenise(text: &str, is_keyword: fn(&str) -> bool) -> Parsed<SmallVec<[Token<'_>; 8]>> {
+pub(super) fn tokenise(
+    text: &str,
+    is_keyword: fn(&str) -> bool,
+) -> Parsed<SmallVec<[Token<'_>; 8]>> {
     let bytes = text.as_bytes();
     let skip = |from: usize, matches: &dyn Fn(u8) -> bool| {
-        from + bytes[from..].iter().take_while(|&&byte| matches(byte)).count()
+        from + bytes[from..]
+            .iter()
+            .take_while(|&&byte| matches(byte))
+            .count()
     };
     let digit = |byte: u8| byte.is_ascii_digit();
     let (mut tokens, mut start) = (SmallVec::new(), 0);
@@ -47,17 +53,26 @@ pub(super) fn tokenise(text: &str, is_keyword: fn(&str) -> bool) -> Parsed<Small
                 let digits_end = skip(start, &digit);
                 match bytes.get(digits_end) {
                     Some(b':') => {
-                        end = skip(digits_end, &|byte| digit(byte) || byte == b':' || byte == b'.');
+                        end = skip(digits_end, &|byte| {
+                            digit(byte) || byte == b':' || byte == b'.'
+                        });
                         Token::Clock(&text[start..end])
                     }
                     Some(&joint @ (b'-' | b'/' | b'.')) => {
                         let second_end = skip(digits_end + 1, &digit);
                         let numeric = second_end > digits_end + 1;
-                        if joint == b'.' && (first == b'.' || bytes.get(second_end) != Some(&b'.')) {
+                        if joint == b'.' && (first == b'.' || bytes.get(second_end) != Some(&b'.'))
+                        {
                             end = second_end;
                             Token::Number(&text[start..end])
                         } else {
-                            let part = |byte: u8| if numeric { digit(byte) } else { byte.is_ascii_alphanumeric() };
+                            let part = |byte: u8| {
+                                if numeric {
+                                    digit(byte)
+                                } else {
+                                    byte.is_ascii_alphanumeric()
+                                }
+                            };
                             end = skip(digits_end, &|byte| part(byte) || byte == joint);
                             Token::Joined(&text[start..end])
                         }
@@ -75,8 +90,14 @@ pub(super) fn tokenise(text: &str, is_keyword: fn(&str) -> bool) -> Parsed<Small
                     Some(b'+' | b'0'..=b'9') => !is_keyword(&text[start..word_end]),
                     _ => false,
                 };
-                end = skip(word_end, &|byte| joined && (byte.is_ascii_alphanumeric() || b"+-/_.:".contains(&byte)));
-                if joined { Token::Joined(&text[start..end]) } else { Token::Word(&text[start..end]) }
+                end = skip(word_end, &|byte| {
+                    joined && (byte.is_ascii_alphanumeric() || b"+-/_.:".contains(&byte))
+                });
+                if joined {
+                    Token::Joined(&text[start..end])
+                } else {
+                    Token::Word(&text[start..end])
+                }
             }
             b'+' | b'-' => {
                 let after = skip(start + 1, &|byte| byte.is_ascii_whitespace());
@@ -113,9 +134,19 @@ pub(super) fn integer(text: &str) -> Parsed<i64> {
 
 /// Reads digits with a decimal point at most, as a whole number and a fraction.
 pub(super) fn decimal(text: &str) -> Parsed<(i64, f64)> {
-    let Some(point) = text.find('.') else { return Ok((integer(text)?, 0.0)) };
-    let whole = if point == 0 && text != "." { 0 } else { integer(&text[..point])? };
-    let fraction = if point + 1 == text.len() { Ok(0.0) } else { text[point..].parse() };
+    let Some(point) = text.find('.') else {
+        return Ok((integer(text)?, 0.0));
+    };
+    let whole = if point == 0 && text != "." {
+        0
+    } else {
+        integer(&text[..point])?
+    };
+    let fraction = if point + 1 == text.len() {
+        Ok(0.0)
+    } else {
+        text[point..].parse()
+    };
     Ok((whole, fraction.map_err(|_| Problem::Syntax)?))
 }
 
@@ -125,13 +156,18 @@ pub(super) fn fraction_of(fraction: f64, unit: i64) -> i64 {
 
 /// Reads `h:m`, `h:m:s[.f]` or `m:s.f` as microseconds. The hours are not bounded.
 pub(super) fn clock(text: &str, minutes_first: bool) -> Parsed<i128> {
-    let mut parts = text.splitn(3, ':').map(|part| if part.is_empty() { "0" } else { part });
+    let mut parts = text
+        .splitn(3, ':')
+        .map(|part| if part.is_empty() { "0" } else { part });
     let (hours, minutes, seconds) = match [parts.next(), parts.next(), parts.next()] {
-        [Some(minutes), Some(seconds), None] if minutes_first || seconds.contains('.') => ("0", minutes, seconds),
+        [Some(minutes), Some(seconds), None] if minutes_first || seconds.contains('.') => {
+            ("0", minutes, seconds)
+        }
         [Some(hours), Some(minutes), seconds] => (hours, minutes, seconds.unwrap_or("0")),
         _ => return Err(Problem::Syntax),
     };
-    let (hours, minutes, (seconds, fraction)) = (integer(hours)?, integer(minutes)?, decimal(seconds)?);
+    let (hours, minutes, (seconds, fraction)) =
+        (integer(hours)?, integer(minutes)?, decimal(seconds)?);
     if minutes > 59 || seconds > 60 {
         return Err(Problem::FieldOverflow);
     }

@@ -36,8 +36,12 @@ impl Unit {
         lower.copy_from_slice(name.as_bytes());
         lower.make_ascii_lowercase();
         Some(match str::from_utf8(lower).ok()? {
-            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecond" | "microseconds" => Self::Microsecond,
-            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds" => Self::Millisecond,
+            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecond" | "microseconds" => {
+                Self::Microsecond
+            }
+            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds" => {
+                Self::Millisecond
+            }
             "s" | "sec" | "secs" | "second" | "seconds" => Self::Second,
             "m" | "min" | "mins" | "minute" | "minutes" => Self::Minute,
             "h" | "hr" | "hrs" | "hour" | "hours" => Self::Hour,
@@ -64,11 +68,15 @@ impl Unit {
 
     /// The length of a week or anything shorter.
     pub fn micros(self) -> Option<i64> {
-        [1, 1000, SECOND, MINUTE, HOUR, DAY, 7 * DAY].get(self as usize).copied()
+        [1, 1000, SECOND, MINUTE, HOUR, DAY, 7 * DAY]
+            .get(self as usize)
+            .copied()
     }
 
     /// The length of a month or anything longer.
     pub fn months(self) -> Option<i64> {
-        [1, 3, 12, 120, 1200, 12_000].get((self as usize).checked_sub(Self::Month as usize)?).copied()
+        [1, 3, 12, 120, 1200, 12_000]
+            .get((self as usize).checked_sub(Self::Month as usize)?)
+            .copied()
     }
 }

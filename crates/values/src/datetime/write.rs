@@ -3,8 +3,8 @@
 use jiff::tz::TimeZone;
 
 use super::{
-    Civil, DAY_NAMES, HOUR, MINUTE, MONTH_NAMES, SECOND, abbreviation_at, historical_year, is_finite, is_finite_date,
-    offset_at, split, weekday,
+    Civil, DAY_NAMES, HOUR, MINUTE, MONTH_NAMES, SECOND, abbreviation_at, historical_year,
+    is_finite, is_finite_date, offset_at, split, weekday,
 };
 use crate::{DateOrder, DateStyle, Settings};
 
@@ -23,9 +23,18 @@ impl From<&Settings> for Style {
         let day_first = settings.date_order == DateOrder::DayMonthYear;
         match settings.date_style {
             DateStyle::Iso => Self::Iso,
-            DateStyle::Sql => Self::Traditional { joint: b'/', day_first },
-            DateStyle::Postgres => Self::Traditional { joint: b'-', day_first },
-            DateStyle::German => Self::Traditional { joint: b'.', day_first: true },
+            DateStyle::Sql => Self::Traditional {
+                joint: b'/',
+                day_first,
+            },
+            DateStyle::Postgres => Self::Traditional {
+                joint: b'-',
+                day_first,
+            },
+            DateStyle::German => Self::Traditional {
+                joint: b'.',
+                day_first: true,
+            },
         }
     }
 }
@@ -34,7 +43,10 @@ impl From<&Settings> for Style {
 pub(super) fn write_padded(number: u64, width: usize, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(number);
-    out.extend(std::iter::repeat_n(b'0', width.saturating_sub(digits.len())));
+    out.extend(std::iter::repeat_n(
+        b'0',
+        width.saturating_sub(digits.len()),
+    ));
     out.extend_from_slice(digits.as_bytes());
 }
 
@@ -65,9 +77,10 @@ pub(crate) fn write_offset(seconds_east: i32, always_minutes: bool, out: &mut Ve
     let seconds = u64::from(seconds_east.unsigned_abs());
     out.push(if seconds_east < 0 { b'-' } else { b'+' });
     write_padded(seconds / 3600, 2, out);
-    for (part, needed) in
-        [(seconds / 60 % 60, always_minutes || seconds % 3600 != 0), (seconds % 60, seconds % 60 != 0)]
-    {
+    for (part, needed) in [
+        (seconds / 60 % 60, always_minutes || seconds % 3600 != 0),
+        (seconds % 60, seconds % 60 != 0),
+    ] {
         if needed {
             out.push(b':');
             write_padded(part, 2, out);
@@ -76,11 +89,21 @@ pub(crate) fn write_offset(seconds_east: i32, always_minutes: bool, out: &mut Ve
 }
 
 fn write_day(date: Civil, style: Style, out: &mut Vec<u8>) {
-    let (year, month, day) = ((historical_year(date.year), 4), (date.month, 2), (date.day, 2));
+    let (year, month, day) = (
+        (historical_year(date.year), 4),
+        (date.month, 2),
+        (date.day, 2),
+    );
     let (parts, joint) = match style {
         Style::Iso | Style::Json => ([year, month, day], b'-'),
-        Style::Traditional { joint, day_first: true } => ([day, month, year], joint),
-        Style::Traditional { joint, day_first: false } => ([month, day, year], joint),
+        Style::Traditional {
+            joint,
+            day_first: true,
+        } => ([day, month, year], joint),
+        Style::Traditional {
+            joint,
+            day_first: false,
+        } => ([month, day, year], joint),
     };
     for (index, (part, width)) in parts.into_iter().enumerate() {
         out.extend((index > 0).then_some(joint));
@@ -89,8 +112,15 @@ fn write_day(date: Civil, style: Style, out: &mut Vec<u8>) {
 }
 
 fn write_spelt_out(date: Civil, time: i64, day_first: bool, out: &mut Vec<u8>) {
-    let (name, month) = (DAY_NAMES[weekday(date.days()) as usize], MONTH_NAMES[date.month as usize - 1]);
-    let day = if day_first { format!("{:02} {month:.3}", date.day) } else { format!("{month:.3} {:02}", date.day) };
+    let (name, month) = (
+        DAY_NAMES[weekday(date.days()) as usize],
+        MONTH_NAMES[date.month as usize - 1],
+    );
+    let day = if day_first {
+        format!("{:02} {month:.3}", date.day)
+    } else {
+        format!("{month:.3} {:02}", date.day)
+    };
     out.extend(format!("{name:.3} {day} ").bytes());
     write_time(time, out);
     out.push(b' ');
@@ -117,14 +147,23 @@ pub(crate) fn write_date(days: i32, style: Style, out: &mut Vec<u8>) {
 }
 
 /// Writes a `timestamp`, or with a zone a `timestamptz`.
-pub(crate) fn write_timestamp(timestamp: i64, zone: Option<&TimeZone>, style: Style, out: &mut Vec<u8>) {
+pub(crate) fn write_timestamp(
+    timestamp: i64,
+    zone: Option<&TimeZone>,
+    style: Style,
+    out: &mut Vec<u8>,
+) {
     if !is_finite(timestamp) {
         return write_infinity(timestamp < 0, out);
     }
     let offset = zone.map_or(0, |zone| offset_at(timestamp, zone));
     let (days, time) = split(timestamp.saturating_add(i64::from(offset) * SECOND));
     let date = Civil::of(days);
-    if let Style::Traditional { joint: b'-', day_first } = style {
+    if let Style::Traditional {
+        joint: b'-',
+        day_first,
+    } = style
+    {
         write_spelt_out(date, time, day_first, out);
     } else {
         write_day(date, style, out);
@@ -133,7 +172,9 @@ pub(crate) fn write_timestamp(timestamp: i64, zone: Option<&TimeZone>, style: St
     }
     match (zone, style) {
         (None, _) => {}
-        (Some(zone), Style::Traditional { .. }) => out.extend(format!(" {}", abbreviation_at(timestamp, zone)).bytes()),
+        (Some(zone), Style::Traditional { .. }) => {
+            out.extend(format!(" {}", abbreviation_at(timestamp, zone)).bytes())
+        }
         (Some(_), _) => write_offset(offset, style == Style::Json, out),
     }
     write_era(date, out);

@@ -38,13 +38,22 @@ pub(super) fn fixed(seconds_east: i32) -> Option<TimeZone> {
 /// A zone as it is named in a timestamp or after `AT TIME ZONE`, where abbreviations come first.
 pub(crate) fn find_zone(name: &str) -> Result<TimeZone> {
     static MEANINGS: LazyLock<BTreeMap<&str, &str>> = LazyLock::new(|| {
-        let entries = ABBREVIATIONS.split(' ').filter_map(|entry| entry.split_once('='));
-        entries.flat_map(|(names, meaning)| names.split(',').map(move |name| (name, meaning))).collect()
+        let entries = ABBREVIATIONS
+            .split(' ')
+            .filter_map(|entry| entry.split_once('='));
+        entries
+            .flat_map(|(names, meaning)| names.split(',').map(move |name| (name, meaning)))
+            .collect()
     });
     let meaning = MEANINGS.get(name.to_ascii_uppercase().as_str());
     (meaning.and_then(|minutes| fixed(minutes.parse::<i32>().ok()? * 60)))
         .or_else(|| named_zone(meaning.unwrap_or(&name)))
-        .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
+        .ok_or_else(|| {
+            error!(
+                INVALID_PARAMETER_VALUE,
+                "time zone \"{name}\" not recognized"
+            )
+        })
 }
 
 /// A zone of the IANA database, or a POSIX rule such as `UTC+3`, whose offset counts westwards.
@@ -54,21 +63,37 @@ fn named_zone(name: &str) -> Option<TimeZone> {
         let unnamed = !rule.starts_with(|first: char| first.is_ascii_alphabetic() || first == '<');
         let rule = if unnamed { format!("UTC{rule}") } else { rule };
         // A rule that names a summer time but no dates has those of the United States.
-        TimeZone::posix(&rule).or_else(|_| TimeZone::posix(&format!("{rule},M3.2.0,M11.1.0"))).ok()
+        TimeZone::posix(&rule)
+            .or_else(|_| TimeZone::posix(&format!("{rule},M3.2.0,M11.1.0")))
+            .ok()
     };
-    jiff::tz::TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown()).or_else(posix)
+    jiff::tz::TimeZoneDatabase::bundled()
+        .get(name)
+        .ok()
+        .filter(|zone| !zone.is_unknown())
+        .or_else(posix)
 }
 
 /// Reads a value of the `TimeZone` setting, and gives the zone with the name that `SHOW` reports.
 pub fn parse_time_zone(name: &str) -> Result<(TimeZone, String)> {
-    let invalid = || error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"TimeZone\": \"{name}\"");
-    let quoted = name.get(..8).filter(|word| word.eq_ignore_ascii_case("interval")).and(name.split('\'').nth(1));
+    let invalid = || {
+        error!(
+            INVALID_PARAMETER_VALUE,
+            "invalid value for parameter \"TimeZone\": \"{name}\""
+        )
+    };
+    let quoted = name
+        .get(..8)
+        .filter(|word| word.eq_ignore_ascii_case("interval"))
+        .and(name.split('\'').nth(1));
     let seconds = match (quoted, name.parse::<f64>()) {
         (Some(text), _) => Interval::parse(text, None, false)?.micros / SECOND,
         (None, Ok(hours)) if hours.is_finite() => (hours * 3600.0) as i64,
         _ => {
             let zone = named_zone(name).ok_or_else(invalid)?;
-            let shown = zone.iana_name().map_or_else(|| name.to_ascii_uppercase(), str::to_owned);
+            let shown = zone
+                .iana_name()
+                .map_or_else(|| name.to_ascii_uppercase(), str::to_owned);
             return Ok((zone, shown));
         }
     };
@@ -77,19 +102,33 @@ pub fn parse_time_zone(name: &str) -> Result<(TimeZone, String)> {
     let mut offset = Vec::new();
     super::write_offset(seconds, false, &mut offset);
     let offset = String::from_utf8_lossy(&offset);
-    Ok((zone, format!("<{offset}>{}{}", if seconds < 0 { '+' } else { '-' }, &offset[1..])))
+    Ok((
+        zone,
+        format!(
+            "<{offset}>{}{}",
+            if seconds < 0 { '+' } else { '-' },
+            &offset[1..]
+        ),
+    ))
 }
 
 /// An instant within `jiff`'s years at which the zone's rules are the same.
 fn instant(timestamp: i64) -> Timestamp {
     let (seconds, era) = (timestamp.div_euclid(SECOND), ERA * (DAY / SECOND));
-    let seconds = if seconds > 2 * era { era + seconds % era } else { seconds.max(-20 * era) };
-    Timestamp::from_second(seconds - i64::from(UNIX_EPOCH_DATE) * (DAY / SECOND)).expect("the year is within range")
+    let seconds = if seconds > 2 * era {
+        era + seconds % era
+    } else {
+        seconds.max(-20 * era)
+    };
+    Timestamp::from_second(seconds - i64::from(UNIX_EPOCH_DATE) * (DAY / SECOND))
+        .expect("the year is within range")
 }
 
 /// Seconds east of Greenwich at an instant.
 pub(crate) fn offset_at(utc: i64, zone: &TimeZone) -> i32 {
-    zone.to_fixed_offset().unwrap_or_else(|_| zone.to_offset(instant(utc))).seconds()
+    zone.to_fixed_offset()
+        .unwrap_or_else(|_| zone.to_offset(instant(utc)))
+        .seconds()
 }
 
 pub(crate) fn abbreviation_at(utc: i64, zone: &TimeZone) -> String {
@@ -102,7 +141,10 @@ pub(crate) fn offset_of_local(local: i64, zone: &TimeZone) -> i32 {
     if let Ok(offset) = zone.to_fixed_offset() {
         return offset.seconds();
     }
-    match zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(instant(local))).offset() {
+    match zone
+        .to_ambiguous_timestamp(Offset::UTC.to_datetime(instant(local)))
+        .offset()
+    {
         AmbiguousOffset::Unambiguous { offset }
         | AmbiguousOffset::Gap { before: offset, .. }
         | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds(),
@@ -110,12 +152,19 @@ pub(crate) fn offset_of_local(local: i64, zone: &TimeZone) -> i32 {
 }
 
 pub(crate) fn to_local(utc: i64, zone: &TimeZone) -> i64 {
-    if is_finite(utc) { utc.saturating_add(i64::from(offset_at(utc, zone)) * SECOND) } else { utc }
+    if is_finite(utc) {
+        utc.saturating_add(i64::from(offset_at(utc, zone)) * SECOND)
+    } else {
+        utc
+    }
 }
 
 pub(crate) fn to_utc(local: i64, zone: &TimeZone) -> Result<i64> {
     if !is_finite(local) {
         return Ok(local);
     }
-    checked_timestamp(0, local.saturating_sub(i64::from(offset_of_local(local, zone)) * SECOND))
+    checked_timestamp(
+        0,
+        local.saturating_sub(i64::from(offset_of_local(local, zone)) * SECOND),
+    )
 }

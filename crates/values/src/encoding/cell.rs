@@ -28,8 +28,8 @@ pub use super::view::View;
 use crate::datetime::{DAY, checked_date, checked_timestamp, is_finite, is_finite_date};
 use crate::value::{MAX_DEPTH, collect_bounded};
 use crate::{
-    Array, Coercion, Dimension, Error, Field, Inet, Interval, NoSession, Numeric, Range, Result, TimeTz, Type, Value,
-    cast, error, oid,
+    Array, Coercion, Dimension, Error, Field, Inet, Interval, NoSession, Numeric, Range, Result,
+    TimeTz, Type, Value, cast, error, oid,
 };
 
 pub(super) mod tag {
@@ -97,11 +97,15 @@ pub fn to_vec(value: &Value) -> Vec<u8> {
 pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
     match (View::of(bytes), ty.oid()) {
         (View::Tag(tag::NULL), _) => Ok(Value::Null),
-        (View::Integer(tag::INT, number), oid::INT2 | oid::INT4 | oid::INT8) => cast::fit_integer(Some(number), ty),
+        (View::Integer(tag::INT, number), oid::INT2 | oid::INT4 | oid::INT8) => {
+            cast::fit_integer(Some(number), ty)
+        }
         (View::Bytes(tag::TEXT, text), oid::TEXT | oid::VARCHAR)
             if ty.max_length().is_none_or(|most| text.len() <= most) =>
         {
-            crate::validate_utf8(text).map(Value::text).map_err(|_| damaged())
+            crate::validate_utf8(text)
+                .map(Value::text)
+                .map_err(|_| damaged())
         }
         (view @ View::Integer(tag::TIMESTAMPTZ, _), oid::TIMESTAMPTZ)
         | (view @ View::Integer(tag::DATE, _), oid::DATE)
@@ -110,7 +114,9 @@ pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
         {
             read(view, Detail::Stored, 0).ok_or_else(damaged)
         }
-        (View::Integer(tag @ tag::DECIMAL..tag::END, number), oid::NUMERIC) if fits(number, tag - tag::DECIMAL, ty) => {
+        (View::Integer(tag @ tag::DECIMAL..tag::END, number), oid::NUMERIC)
+            if fits(number, tag - tag::DECIMAL, ty) =>
+        {
             Ok(Numeric::new(number, (tag - tag::DECIMAL).into()).into())
         }
         (view, _) => decode_view(view, ty.base()),
@@ -121,7 +127,11 @@ pub fn decode(bytes: &[u8], ty: &Type) -> Result<Value> {
 #[inline]
 fn fits(mantissa: i64, scale: u8, ty: &Type) -> bool {
     ty.precision_and_scale().is_none_or(|(digits, declared)| {
-        declared == i32::from(scale) && mantissa.unsigned_abs().checked_ilog10().is_none_or(|log| (log as i32) < digits)
+        declared == i32::from(scale)
+            && mantissa
+                .unsigned_abs()
+                .checked_ilog10()
+                .is_none_or(|log| (log as i32) < digits)
     })
 }
 
@@ -140,7 +150,9 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
     let misfit = || error!(DATATYPE_MISMATCH, "a stored value is not of type {ty}");
     match view {
         View::Integer(tag::ENUM, oid) => {
-            let label = ty.as_enum().and_then(|ty| ty.labels.iter().find(|label| i64::from(label.oid) == oid));
+            let label = ty
+                .as_enum()
+                .and_then(|ty| ty.labels.iter().find(|label| i64::from(label.oid) == oid));
             label.cloned().map(Value::Enum).ok_or_else(misfit)
         }
         View::Bytes(tag::ARRAY, mut payload) if let Some(element) = ty.element() => {
@@ -151,8 +163,14 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
         View::Bytes(tag::RECORD, payload) => {
             // Fields that were added since are NULL.
             let mut cells = cells(payload).chain(std::iter::repeat(Some(&[tag::NULL][..])));
-            let field = |field: &Field| decode(cells.next().flatten().ok_or_else(damaged)?, &field.ty);
-            let values = ty.fields().ok_or_else(misfit)?.iter().map(field).collect::<Result<_>>()?;
+            let field =
+                |field: &Field| decode(cells.next().flatten().ok_or_else(damaged)?, &field.ty);
+            let values = ty
+                .fields()
+                .ok_or_else(misfit)?
+                .iter()
+                .map(field)
+                .collect::<Result<_>>()?;
             Ok(Value::record(ty.clone(), values))
         }
         _ => match read(view, Detail::Stored, 0).ok_or_else(damaged)? {
@@ -169,7 +187,10 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
 fn represents(value: &Value, ty: &Type) -> bool {
     use oid::*;
     match (value, ty.oid()) {
-        (Value::Text(_), TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR) => true,
+        (
+            Value::Text(_),
+            TEXT | VARCHAR | CHAR | JSON | JSONPATH | PG_NODE_TREE | ACLITEM | REFCURSOR,
+        ) => true,
         (Value::Text(bits), BIT | VARBIT) => bits.bytes().all(|bit| bit == b'0' || bit == b'1'),
         (Value::Int(_), XID | XID8 | CID | TID | PG_LSN) => true,
         (Value::Jsonb(_), HSTORE) => true,
@@ -181,10 +202,18 @@ fn represents(value: &Value, ty: &Type) -> bool {
 
 fn fits_range(range: &Range, ty: &Type) -> bool {
     let fits = |value: &Value, subtype: &Type| match value {
-        Value::Int(number) => subtype.is_integer() && cast::fit_integer(Some(*number), subtype).is_ok(),
+        Value::Int(number) => {
+            subtype.is_integer() && cast::fit_integer(Some(*number), subtype).is_ok()
+        }
         _ => value.is_null() || natural_type(value).is(subtype),
     };
-    ty.subtype().is_some_and(|subtype| range.0.iter().flatten().all(|end| fits(end.value(), &subtype)))
+    ty.subtype().is_some_and(|subtype| {
+        range
+            .0
+            .iter()
+            .flatten()
+            .all(|end| fits(end.value(), &subtype))
+    })
 }
 
 fn natural_type(value: &Value) -> Type {
@@ -209,12 +238,27 @@ fn natural_type(value: &Value) -> Type {
         Value::Inet(_) => Type::INET,
         Value::Record(record) => record.ty.clone(),
         Value::Range(range) => {
-            let types = [Type::INT8RANGE, Type::NUMRANGE, Type::DATERANGE, Type::TSRANGE, Type::TSTZRANGE];
-            types.into_iter().find(|ty| fits_range(range, ty)).unwrap_or(Type::TEXT)
+            let types = [
+                Type::INT8RANGE,
+                Type::NUMRANGE,
+                Type::DATERANGE,
+                Type::TSRANGE,
+                Type::TSTZRANGE,
+            ];
+            types
+                .into_iter()
+                .find(|ty| fits_range(range, ty))
+                .unwrap_or(Type::TEXT)
         }
         Value::Array(array) => {
-            let element = array.elements().iter().find(|element| !element.is_null()).map(natural_type);
-            element.and_then(|element| element.array().ok()).unwrap_or(Type::TEXT_ARRAY)
+            let element = array
+                .elements()
+                .iter()
+                .find(|element| !element.is_null())
+                .map(natural_type);
+            element
+                .and_then(|element| element.array().ok())
+                .unwrap_or(Type::TEXT_ARRAY)
         }
     }
 }
@@ -248,7 +292,10 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
             None => put(View::Bytes(tag::FLOAT8, &number.to_be_bytes())),
         },
         Value::Numeric(number) => {
-            match number.as_small().filter(|(_, scale)| *scale < (tag::END - tag::DECIMAL).into()) {
+            match number
+                .as_small()
+                .filter(|(_, scale)| *scale < (tag::END - tag::DECIMAL).into())
+            {
                 Some((mantissa, scale)) => put(View::Integer(tag::DECIMAL + scale as u8, mantissa)),
                 None => put(View::Bytes(tag::NUMERIC, number.to_string().as_bytes())),
             }
@@ -259,17 +306,34 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
         Value::Bytes(bytes) => put(View::Bytes(tag::BYTES, bytes)),
         Value::Uuid(bytes) => put(View::Bytes(tag::UUID, bytes)),
         Value::Jsonb(json) => put(View::Bytes(tag::JSONB, json.to_string().as_bytes())),
-        Value::Inet(inet) => put(View::Bytes(tag::INET, &[vec![inet.prefix], inet.octets()].concat())),
-        Value::Enum(label) if detail == Detail::Stored => put(View::Integer(tag::ENUM, label.oid.into())),
+        Value::Inet(inet) => put(View::Bytes(
+            tag::INET,
+            &[vec![inet.prefix], inet.octets()].concat(),
+        )),
+        Value::Enum(label) if detail == Detail::Stored => {
+            put(View::Integer(tag::ENUM, label.oid.into()))
+        }
         Value::Enum(label) => put(View::Bytes(tag::WHOLE_ENUM, &serialise(label))),
         Value::TimeTz(time) => write_parts(tag::TIMETZ, [time.micros, time.offset.into()], out),
-        Value::Interval(Interval { months, days, micros }) => {
-            write_parts(tag::INTERVAL, [(*months).into(), (*days).into(), *micros], out)
-        }
+        Value::Interval(Interval {
+            months,
+            days,
+            micros,
+        }) => write_parts(
+            tag::INTERVAL,
+            [(*months).into(), (*days).into(), *micros],
+            out,
+        ),
         Value::Array(array) => {
-            let bounds =
-                array.dimensions().iter().flat_map(|dimension| [dimension.lower.into(), dimension.length as i64]);
-            write_parts(tag::ARRAY, [array.dimensions().len() as i64].into_iter().chain(bounds), out);
+            let bounds = array
+                .dimensions()
+                .iter()
+                .flat_map(|dimension| [dimension.lower.into(), dimension.length as i64]);
+            write_parts(
+                tag::ARRAY,
+                [array.dimensions().len() as i64].into_iter().chain(bounds),
+                out,
+            );
             write_cells(array.elements(), detail, out);
         }
         Value::Range(range) => {
@@ -277,7 +341,11 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
             write_cells(&range.to_parts(), detail, out);
         }
         Value::Record(record) => {
-            put(View::Tag(if detail == Detail::Stored { tag::RECORD } else { tag::WHOLE_RECORD }));
+            put(View::Tag(if detail == Detail::Stored {
+                tag::RECORD
+            } else {
+                tag::WHOLE_RECORD
+            }));
             if detail == Detail::Whole {
                 varint::write_framed(out, |out| out.extend(serialise(&record.ty)));
             }
@@ -296,7 +364,9 @@ fn write_parts(tag: u8, parts: impl IntoIterator<Item = i64>, out: &mut Vec<u8>)
 }
 
 pub(super) fn write_cells(values: &[Value], detail: Detail, out: &mut Vec<u8>) {
-    values.iter().for_each(|value| varint::write_framed(out, |out| write(value, detail, out)));
+    values
+        .iter()
+        .for_each(|value| varint::write_framed(out, |out| write(value, detail, out)));
 }
 
 /// The cells of a list, with `None` where the list is cut short.
@@ -305,7 +375,11 @@ fn cells(mut list: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
 }
 
 pub(super) fn read_cells(list: &[u8], detail: Detail, depth: usize) -> Option<Vec<Value>> {
-    (depth <= MAX_DEPTH).then(|| cells(list).map(|cell| read(View::of(cell?), detail, depth + 1)).collect())?
+    (depth <= MAX_DEPTH).then(|| {
+        cells(list)
+            .map(|cell| read(View::of(cell?), detail, depth + 1))
+            .collect()
+    })?
 }
 
 /// Reads a value as it was written. The bytes may be a peer's, so nothing out of range gets through.
@@ -321,17 +395,22 @@ pub(super) fn read(view: View, detail: Detail, depth: usize) -> Option<Value> {
 }
 
 fn read_integer(tag: u8, number: i64) -> Option<Value> {
-    let timestamp = || (!is_finite(number) || checked_timestamp(0, number).is_ok()).then_some(number);
+    let timestamp =
+        || (!is_finite(number) || checked_timestamp(0, number).is_ok()).then_some(number);
     let decimal = |first: u8| number as f64 / POWERS_OF_TEN[usize::from(tag - first)];
     Some(match tag {
         tag::INT | tag::ENUM => Value::Int(number),
         tag::DATE => Value::Date(
-            i32::try_from(number).ok().filter(|&date| !is_finite_date(date) || checked_date(number).is_ok())?,
+            i32::try_from(number)
+                .ok()
+                .filter(|&date| !is_finite_date(date) || checked_date(number).is_ok())?,
         ),
         tag::TIME if (0..=DAY).contains(&number) => Value::Time(number),
         tag::TIMESTAMP => Value::Timestamp(timestamp()?),
         tag::TIMESTAMPTZ => Value::TimestampTz(timestamp()?),
-        tag::DECIMAL_FLOAT4..tag::DECIMAL_FLOAT8 => Value::Float4(decimal(tag::DECIMAL_FLOAT4) as f32),
+        tag::DECIMAL_FLOAT4..tag::DECIMAL_FLOAT8 => {
+            Value::Float4(decimal(tag::DECIMAL_FLOAT4) as f32)
+        }
         tag::DECIMAL_FLOAT8..tag::DECIMAL => Value::Float8(decimal(tag::DECIMAL_FLOAT8)),
         tag::DECIMAL..tag::END => Numeric::new(number, (tag - tag::DECIMAL).into()).into(),
         _ => return None,
@@ -352,23 +431,33 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
         tag::JSONB => Value::Jsonb(Arc::new(text(payload)?.parse().ok()?)),
         tag::INET => Inet::from_octets(payload.get(1..)?, payload[0])?.into(),
         tag::TIMETZ => match (varint::read(&mut payload)?, varint::read(&mut payload)?) {
-            (micros @ 0..=DAY, offset @ -100_000..=100_000) => TimeTz { micros, offset: offset as i32 }.into(),
+            (micros @ 0..=DAY, offset @ -100_000..=100_000) => TimeTz {
+                micros,
+                offset: offset as i32,
+            }
+            .into(),
             _ => return None,
         },
         tag::INTERVAL => {
             let mut part = || varint::read(&mut payload);
-            Interval::checked(part()?, part()?, part()?.into()).ok()?.into()
+            Interval::checked(part()?, part()?, part()?.into())
+                .ok()?
+                .into()
         }
         tag::ARRAY => {
             let dimensions = read_dimensions(&mut payload)?;
-            Array::with_dimensions(&dimensions, read_cells(payload, detail, depth)?).ok()?.into()
+            Array::with_dimensions(&dimensions, read_cells(payload, detail, depth)?)
+                .ok()?
+                .into()
         }
         tag::RANGE => Range::from_parts(&read_cells(payload, detail, depth)?)?.into(),
         tag::RECORD => {
             let values = read_cells(payload, detail, depth)?;
             Value::record(Type::of_row(values.iter().map(natural_type)), values)
         }
-        tag::WHOLE_ENUM if detail == Detail::Whole => Value::Enum(postcard::from_bytes(payload).ok()?),
+        tag::WHOLE_ENUM if detail == Detail::Whole => {
+            Value::Enum(postcard::from_bytes(payload).ok()?)
+        }
         tag::WHOLE_RECORD if detail == Detail::Whole => {
             let ty = postcard::from_bytes(varint::read_framed(&mut payload)?).ok()?;
             Value::record(ty, read_cells(payload, detail, depth)?)
@@ -380,5 +469,12 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
 fn read_dimensions(payload: &mut &[u8]) -> Option<Vec<Dimension>> {
     let count = varint::read(payload)?;
     let mut part = || varint::read(payload);
-    (0..count).map(|_| Some(Dimension { lower: part()?.try_into().ok()?, length: part()?.try_into().ok()? })).collect()
+    (0..count)
+        .map(|_| {
+            Some(Dimension {
+                lower: part()?.try_into().ok()?,
+                length: part()?.try_into().ok()?,
+            })
+        })
+        .collect()
 }

@@ -29,14 +29,28 @@ pub struct Order {
 }
 
 impl Order {
-    pub const ASCENDING: Self = Self { descending: false, nulls_first: false };
-    pub const DESCENDING: Self = Self { descending: true, nulls_first: true };
+    pub const ASCENDING: Self = Self {
+        descending: false,
+        nulls_first: false,
+    };
+    pub const DESCENDING: Self = Self {
+        descending: true,
+        nulls_first: true,
+    };
 
     /// Compares two values as their keys compare.
     #[inline]
     pub fn compare(self, left: &Value, right: &Value) -> Ordering {
-        let reversed = if left.is_null() || right.is_null() { self.nulls_first } else { self.descending };
-        if reversed { right.cmp(left) } else { left.cmp(right) }
+        let reversed = if left.is_null() || right.is_null() {
+            self.nulls_first
+        } else {
+            self.descending
+        };
+        if reversed {
+            right.cmp(left)
+        } else {
+            left.cmp(right)
+        }
     }
 }
 
@@ -82,8 +96,11 @@ impl Readable {
         Some(match self {
             _ if first == 0 || first == u8::MAX => Value::Null,
             Self::Integer(value) => {
-                let (sign, length) =
-                    if first ^ mask < 0x80 { (-1, 0x7f - (first ^ mask)) } else { (0, (first ^ mask) - 0x80) };
+                let (sign, length) = if first ^ mask < 0x80 {
+                    (-1, 0x7f - (first ^ mask))
+                } else {
+                    (0, (first ^ mask) - 0x80)
+                };
                 value(
                     key.split_off(..usize::from(length))?
                         .iter()
@@ -108,9 +125,10 @@ fn write(value: &Value, out: &mut Vec<u8>) {
     match value {
         Value::Null => out.push(0xff),
         Value::Bool(value) => write_integer((*value).into(), out),
-        Value::Int(number) | Value::Time(number) | Value::Timestamp(number) | Value::TimestampTz(number) => {
-            write_integer(*number, out)
-        }
+        Value::Int(number)
+        | Value::Time(number)
+        | Value::Timestamp(number)
+        | Value::TimestampTz(number) => write_integer(*number, out),
         Value::Date(days) => write_integer((*days).into(), out),
         Value::Float4(number) => write_float((*number).into(), out),
         Value::Float8(number) => write_float(*number, out),
@@ -120,14 +138,19 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         Value::Caseless(text) => write_text(&text.to_ascii_lowercase(), out),
         Value::Bytes(bytes) => {
             out.push(PRESENT);
-            bytes.iter().for_each(|&byte| out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)]));
+            bytes.iter().for_each(|&byte| {
+                out.extend_from_slice(&[byte, 0xff][..1 + usize::from(byte == 0)])
+            });
             out.extend([0, 0]);
         }
         Value::Uuid(bytes) => out.extend([PRESENT].iter().chain(bytes)),
         Value::TimeTz(time) => write_integers([time.utc_micros(), -i64::from(time.offset)], out),
         Value::Interval(interval) => {
             let (total, day) = (interval.total_micros(), i128::from(DAY));
-            write_integers([total.div_euclid(day) as i64, total.rem_euclid(day) as i64], out);
+            write_integers(
+                [total.div_euclid(day) as i64, total.rem_euclid(day) as i64],
+                out,
+            );
         }
         Value::Jsonb(json) => {
             out.push(PRESENT + u8::from(!json.sorts_first()));
@@ -142,8 +165,18 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         }
         Value::Inet(inet) => {
             let (width, network, prefix, address) = inet.sort_key();
-            let octets = |bits: u128| bits.to_be_bytes().into_iter().skip(16 - usize::from(width / 8));
-            out.extend([width].into_iter().chain(octets(network)).chain([prefix]).chain(octets(address)));
+            let octets = |bits: u128| {
+                bits.to_be_bytes()
+                    .into_iter()
+                    .skip(16 - usize::from(width / 8))
+            };
+            out.extend(
+                [width]
+                    .into_iter()
+                    .chain(octets(network))
+                    .chain([prefix])
+                    .chain(octets(address)),
+            );
         }
     }
 }
@@ -151,17 +184,27 @@ fn write(value: &Value, out: &mut Vec<u8>) {
 #[inline]
 fn write_integer(number: i64, out: &mut Vec<u8>) {
     let length = 8 - (if number < 0 { !number } else { number }).leading_zeros() as u8 / 8;
-    out.push(if number < 0 { 0x7f - length } else { 0x80 + length });
+    out.push(if number < 0 {
+        0x7f - length
+    } else {
+        0x80 + length
+    });
     out.extend_from_slice(&number.to_be_bytes()[8 - usize::from(length)..]);
 }
 
 fn write_integers(numbers: impl IntoIterator<Item = i64>, out: &mut Vec<u8>) {
-    numbers.into_iter().for_each(|number| write_integer(number, out));
+    numbers
+        .into_iter()
+        .for_each(|number| write_integer(number, out));
 }
 
 fn write_float(number: f64, out: &mut Vec<u8>) {
     // Adding zero turns -0 into 0.
-    let bits = if number.is_nan() { i64::MAX } else { (number + 0.0).to_bits() as i64 };
+    let bits = if number.is_nan() {
+        i64::MAX
+    } else {
+        (number + 0.0).to_bits() as i64
+    };
     write_integer(if bits < 0 { bits ^ i64::MAX } else { bits }, out);
 }
 
@@ -172,13 +215,28 @@ fn write_text(text: &str, out: &mut Vec<u8>) {
 }
 
 fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
-    let distance = u8::from(!number.is_zero()) + u8::from(!number.is_finite()) + u8::from(number.is_nan());
-    out.push(if number.is_negative() { 0x80 - distance } else { 0x80 + distance });
+    let distance =
+        u8::from(!number.is_zero()) + u8::from(!number.is_finite()) + u8::from(number.is_nan());
+    out.push(if number.is_negative() {
+        0x80 - distance
+    } else {
+        0x80 + distance
+    });
     if distance == 1 {
         let start = out.len();
         write_integer(number.exponent().into(), out);
-        let pair = |digits: &[u8]| 1 + (digits[0] - b'0') * 10 + digits.get(1).map_or(0, |digit| digit - b'0');
-        out.extend(number.digits().trim_end_matches('0').as_bytes().chunks(2).map(pair).chain([0]));
+        let pair = |digits: &[u8]| {
+            1 + (digits[0] - b'0') * 10 + digits.get(1).map_or(0, |digit| digit - b'0')
+        };
+        out.extend(
+            number
+                .digits()
+                .trim_end_matches('0')
+                .as_bytes()
+                .chunks(2)
+                .map(pair)
+                .chain([0]),
+        );
         if number.is_negative() {
             flip(&mut out[start..]);
         }
@@ -194,8 +252,20 @@ fn write_list(values: &[Value], out: &mut Vec<u8>) {
 fn write_array(array: &Array, out: &mut Vec<u8>) {
     write_list(array.elements(), out);
     write_integer(array.dimensions().len() as i64, out);
-    write_integers(array.dimensions().iter().map(|dimension| dimension.length as i64), out);
-    write_integers(array.dimensions().iter().map(|dimension| dimension.lower.into()), out);
+    write_integers(
+        array
+            .dimensions()
+            .iter()
+            .map(|dimension| dimension.length as i64),
+        out,
+    );
+    write_integers(
+        array
+            .dimensions()
+            .iter()
+            .map(|dimension| dimension.lower.into()),
+        out,
+    );
 }
 
 fn write_json(json: &Json, out: &mut Vec<u8>) {

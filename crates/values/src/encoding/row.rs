@@ -16,7 +16,9 @@ pub fn encode(row: &[Value], out: &mut Vec<u8>) {
 
 /// Reads one row and moves `input` past it.
 pub fn decode(input: &mut &[u8]) -> Result<Vec<Value>> {
-    varint::read_framed(input).and_then(|cells| cell::read_cells(cells, Detail::Whole, 0)).ok_or_else(damaged)
+    varint::read_framed(input)
+        .and_then(|cells| cell::read_cells(cells, Detail::Whole, 0))
+        .ok_or_else(damaged)
 }
 
 impl Serialize for Value {
@@ -30,6 +32,7 @@ impl Serialize for Value {
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = Vec::<u8>::deserialize(deserializer)?;
-        cell::read(View::of(&bytes), Detail::Whole, 0).ok_or_else(|| serde::de::Error::custom(damaged()))
+        cell::read(View::of(&bytes), Detail::Whole, 0)
+            .ok_or_else(|| serde::de::Error::custom(damaged()))
     }
 }

@@ -30,7 +30,14 @@ impl Expr {
     /// A numeric literal: an `integer`, a `bigint` or a `numeric`, whichever first holds it.
     pub fn number(text: &str) -> Result<Self> {
         Ok(match text.parse::<i64>() {
-            Ok(number) => Self::constant(number, if i32::try_from(number).is_ok() { Type::INT4 } else { Type::INT8 }),
+            Ok(number) => Self::constant(
+                number,
+                if i32::try_from(number).is_ok() {
+                    Type::INT4
+                } else {
+                    Type::INT8
+                },
+            ),
             Err(_) => Self::constant(Value::Numeric(text.parse()?), Type::NUMERIC),
         })
     }
@@ -82,13 +89,32 @@ impl Expr {
         }
         if let (Some(left), Some(right)) = (left.ty.fields(), right.ty.fields()) {
             if left.len() != right.len() {
-                bail!(DATATYPE_MISMATCH, "cannot compare record types with different numbers of columns");
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot compare record types with different numbers of columns"
+                );
             }
-            if let Some((left, right)) = left.iter().zip(right).find(|(left, right)| !left.ty.is(&right.ty)) {
-                bail!(DATATYPE_MISMATCH, "cannot compare dissimilar column types {} and {}", left.ty, right.ty);
+            if let Some((left, right)) = left
+                .iter()
+                .zip(right)
+                .find(|(left, right)| !left.ty.is(&right.ty))
+            {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot compare dissimilar column types {} and {}",
+                    left.ty,
+                    right.ty
+                );
             }
         }
-        Ok(Self::new(ExprKind::Compare { comparison, left: Box::new(left), right: Box::new(right) }, Type::BOOL))
+        Ok(Self::new(
+            ExprKind::Compare {
+                comparison,
+                left: Box::new(left),
+                right: Box::new(right),
+            },
+            Type::BOOL,
+        ))
     }
 
     /// The operands must be booleans. None gives `true`, and one gives itself.
@@ -118,13 +144,21 @@ impl Expr {
             Test::True | Test::NotTrue => self.require(&Type::BOOL, "IS TRUE", context)?,
             Test::False | Test::NotFalse => self.require(&Type::BOOL, "IS FALSE", context)?,
         };
-        Ok(Self::new(ExprKind::Is { operand: Box::new(operand), test }, Type::BOOL))
+        Ok(Self::new(
+            ExprKind::Is {
+                operand: Box::new(operand),
+                test,
+            },
+            Type::BOOL,
+        ))
     }
 
     /// `IS DISTINCT FROM`.
     pub fn distinct(left: Expr, right: Expr, context: &dyn Context) -> Result<Self> {
         if left.is_row() && right.is_row() {
-            let fields = pair_up(left, right)?.into_iter().map(|(left, right)| Self::distinct(left, right, context));
+            let fields = pair_up(left, right)?
+                .into_iter()
+                .map(|(left, right)| Self::distinct(left, right, context));
             return fields.collect::<Result<_>>().map(Self::or);
         }
         if right == Self::null(Type::UNKNOWN) && !left.ty.is_record() {
@@ -135,20 +169,32 @@ impl Expr {
     }
 
     pub fn in_list(operand: Expr, list: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        let common = common_type([&operand].into_iter().chain(&list).map(|item| &item.ty), "IN");
+        let common = common_type(
+            [&operand].into_iter().chain(&list).map(|item| &item.ty),
+            "IN",
+        );
         let Some(common) = common.ok().filter(|ty| list.len() > 1 && !ty.is_record()) else {
-            let tests = list.into_iter().map(|item| Self::binary("=", operand.clone(), item, context));
+            let tests = list
+                .into_iter()
+                .map(|item| Self::binary("=", operand.clone(), item, context));
             return tests.collect::<Result<_>>().map(Self::or);
         };
         let common = common.without_typmod();
         let [operand, sample] = operands("=", operand, Self::null(common.clone()), context)?;
         let cast = |item: Expr| {
-            item.coerce(&common, Coercion::Implicit, context)?.coerce(&sample.ty, Coercion::Implicit, context)
+            item.coerce(&common, Coercion::Implicit, context)?.coerce(
+                &sample.ty,
+                Coercion::Implicit,
+                context,
+            )
         };
         let list: Vec<Expr> = list.into_iter().map(cast).collect::<Result<_>>()?;
         if list.len() >= LONG_LIST
             && !sample.ty.is_array()
-            && let Some(values) = list.iter().map(|item| item.as_constant().cloned()).collect::<Option<Vec<_>>>()
+            && let Some(values) = list
+                .iter()
+                .map(|item| item.as_constant().cloned())
+                .collect::<Option<Vec<_>>>()
         {
             return Self::quantified(
                 "=",
@@ -158,24 +204,59 @@ impl Expr {
                 context,
             );
         }
-        Ok(Self::new(ExprKind::InList { operand: Box::new(operand), list }, Type::BOOL))
+        Ok(Self::new(
+            ExprKind::InList {
+                operand: Box::new(operand),
+                list,
+            },
+            Type::BOOL,
+        ))
     }
 
     /// `operand symbol ANY (array)`, or `ALL`.
-    pub fn quantified(symbol: &str, all: bool, operand: Expr, array: Expr, context: &dyn Context) -> Result<Self> {
-        let element = if array.ty.is_unknown() { Some(Type::UNKNOWN) } else { array.ty.element() };
-        let element =
-            element.ok_or_else(|| error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"))?;
+    pub fn quantified(
+        symbol: &str,
+        all: bool,
+        operand: Expr,
+        array: Expr,
+        context: &dyn Context,
+    ) -> Result<Self> {
+        let element = if array.ty.is_unknown() {
+            Some(Type::UNKNOWN)
+        } else {
+            array.ty.element()
+        };
+        let element = element.ok_or_else(|| {
+            error!(
+                WRONG_OBJECT_TYPE,
+                "op ANY/ALL (array) requires array on right side"
+            )
+        })?;
         let [operand, element] = operands(symbol, operand, Self::null(element), context)?;
         let test = pair_test(symbol, &operand.ty, &element.ty, context)?;
         if element.ty.is_array() {
-            bail!(UNDEFINED_OBJECT, "could not find array type for data type {}", element.ty);
+            bail!(
+                UNDEFINED_OBJECT,
+                "could not find array type for data type {}",
+                element.ty
+            );
         }
         if !test.ty.is(&Type::BOOL) {
-            bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "op ANY/ALL (array) requires operator to yield boolean"
+            );
         }
         let array = Box::new(array.coerce(&element.ty.array()?, Coercion::Implicit, context)?);
-        Ok(Self::new(ExprKind::Quantified { all, operand: Box::new(operand), array, test }, Type::BOOL))
+        Ok(Self::new(
+            ExprKind::Quantified {
+                all,
+                operand: Box::new(operand),
+                array,
+                test,
+            },
+            Type::BOOL,
+        ))
     }
 
     /// `CASE`, with or without an operand.
@@ -192,9 +273,19 @@ impl Expr {
         let otherwise = Box::new(results.remove(0));
         let branches = conditions.into_iter().zip(results);
         let Some(operand) = operand else {
-            let branches =
-                branches.map(|(condition, result)| Ok((condition.require(&Type::BOOL, "CASE/WHEN", context)?, result)));
-            return Ok(Self::new(ExprKind::Case { branches: branches.collect::<Result<_>>()?, otherwise }, ty));
+            let branches = branches.map(|(condition, result)| {
+                Ok((
+                    condition.require(&Type::BOOL, "CASE/WHEN", context)?,
+                    result,
+                ))
+            });
+            return Ok(Self::new(
+                ExprKind::Case {
+                    branches: branches.collect::<Result<_>>()?,
+                    otherwise,
+                },
+                ty,
+            ));
         };
         let operand = Box::new(operand.settle(context)?);
         let branches = branches.map(|(value, result)| {
@@ -203,15 +294,24 @@ impl Expr {
             Ok((value, test, result))
         });
         let branches = branches.collect::<Result<_>>()?;
-        Ok(Self::new(ExprKind::Switch { operand, branches, otherwise }, ty))
+        Ok(Self::new(
+            ExprKind::Switch {
+                operand,
+                branches,
+                otherwise,
+            },
+            ty,
+        ))
     }
 
     pub fn coalesce(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        Self::unify(items, "COALESCE", context).map(|(items, ty)| Self::new(ExprKind::Coalesce(items), ty))
+        Self::unify(items, "COALESCE", context)
+            .map(|(items, ty)| Self::new(ExprKind::Coalesce(items), ty))
     }
 
     pub fn greatest(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
-        comparable(items, "GREATEST", context).map(|(items, ty)| Self::new(ExprKind::Greatest(items), ty))
+        comparable(items, "GREATEST", context)
+            .map(|(items, ty)| Self::new(ExprKind::Greatest(items), ty))
     }
 
     pub fn least(items: Vec<Expr>, context: &dyn Context) -> Result<Self> {
@@ -228,8 +328,13 @@ impl Expr {
     pub fn array(items: Vec<Expr>, cast: Option<&Type>, context: &dyn Context) -> Result<Self> {
         let Some((cast, element)) = cast.and_then(|cast| Some((cast, cast.element()?))) else {
             if items.is_empty() {
-                return Err(error!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
-                    .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
+                return Err(error!(
+                    INDETERMINATE_DATATYPE,
+                    "cannot determine type of empty array"
+                )
+                .with_hint(
+                    "Explicitly cast to the desired type, for example ARRAY[]::integer[].",
+                ));
             }
             let (items, ty) = Self::unify(items, "ARRAY", context)?;
             let array = Self::new(ExprKind::Array(items), ty.array()?);
@@ -240,9 +345,15 @@ impl Expr {
         };
         let nested = element.element().is_none() && items.iter().any(|item| item.ty.is_array());
         let target = if nested { cast.base() } else { &element };
-        let items =
-            items.into_iter().map(|item| item.coerce(target, Coercion::Explicit, context)).collect::<Result<_>>()?;
-        Self::new(ExprKind::Array(items), cast.base().clone()).coerce(cast, Coercion::Explicit, context)
+        let items = items
+            .into_iter()
+            .map(|item| item.coerce(target, Coercion::Explicit, context))
+            .collect::<Result<_>>()?;
+        Self::new(ExprKind::Array(items), cast.base().clone()).coerce(
+            cast,
+            Coercion::Explicit,
+            context,
+        )
     }
 
     /// `ROW(...)`, with fields named `f1`, `f2` and so on.
@@ -261,14 +372,29 @@ impl Expr {
         match fields.iter().position(|field| field.name == name) {
             Some(index) => {
                 let ty = fields[index].ty.clone();
-                Ok(Self::new(ExprKind::Field { record: Box::new(self), index }, ty))
+                Ok(Self::new(
+                    ExprKind::Field {
+                        record: Box::new(self),
+                        index,
+                    },
+                    ty,
+                ))
             }
             None if ty.is(&Type::RECORD) => {
-                bail!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record data type")
+                bail!(
+                    UNDEFINED_COLUMN,
+                    "could not identify column \"{name}\" in record data type"
+                )
             }
-            None if ty.is_record() => bail!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}"),
+            None if ty.is_record() => bail!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" not found in data type {ty}"
+            ),
             None => {
-                bail!(WRONG_OBJECT_TYPE, "column notation .{name} applied to type {ty}, which is not a composite type")
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "column notation .{name} applied to type {ty}, which is not a composite type"
+                )
             }
         }
     }
@@ -276,12 +402,19 @@ impl Expr {
 
 fn check_comparable(ty: &Type) -> Result<()> {
     if !ty.is_comparable() {
-        bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+        bail!(
+            UNDEFINED_FUNCTION,
+            "could not identify a comparison function for type {ty}"
+        );
     }
     Ok(())
 }
 
-fn comparable(items: Vec<Expr>, construct: &str, context: &dyn Context) -> Result<(Vec<Expr>, Type)> {
+fn comparable(
+    items: Vec<Expr>,
+    construct: &str,
+    context: &dyn Context,
+) -> Result<(Vec<Expr>, Type)> {
     let (items, ty) = Expr::unify(items, construct, context)?;
     check_comparable(&ty).map(|()| (items, ty))
 }
@@ -290,14 +423,22 @@ fn comparable(items: Vec<Expr>, construct: &str, context: &dyn Context) -> Resul
 fn operands(symbol: &str, left: Expr, right: Expr, context: &dyn Context) -> Result<[Expr; 2]> {
     match Expr::call(symbol, vec![left, right], context)?.kind {
         ExprKind::Compare { left, right, .. } => Ok([*left, *right]),
-        ExprKind::Call { arguments, .. } => Ok(arguments.try_into().expect("the operator is binary")),
+        ExprKind::Call { arguments, .. } => {
+            Ok(arguments.try_into().expect("the operator is binary"))
+        }
         _ => unreachable!("an operator is a comparison or a call"),
     }
 }
 
 /// The operator applied to a row of two columns.
 fn pair_test(symbol: &str, left: &Type, right: &Type, context: &dyn Context) -> Result<Arc<Expr>> {
-    Expr::binary(symbol, Expr::column(0, left.clone()), Expr::column(1, right.clone()), context).map(Arc::new)
+    Expr::binary(
+        symbol,
+        Expr::column(0, left.clone()),
+        Expr::column(1, right.clone()),
+        context,
+    )
+    .map(Arc::new)
 }
 
 fn pair_up(left: Expr, right: Expr) -> Result<Vec<(Expr, Expr)>> {
@@ -310,21 +451,40 @@ fn pair_up(left: Expr, right: Expr) -> Result<Vec<(Expr, Expr)>> {
 }
 
 /// Spells a comparison of rows out in comparisons of their fields, which a planner can use.
-fn compare_rows(comparison: Comparison, mut pairs: Vec<(Expr, Expr)>, context: &dyn Context) -> Result<Expr> {
-    let compare = |comparison: Comparison, (left, right)| Expr::binary(comparison.symbol(), left, right, context);
-    let Some(last) = pairs.pop() else { bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length") };
+fn compare_rows(
+    comparison: Comparison,
+    mut pairs: Vec<(Expr, Expr)>,
+    context: &dyn Context,
+) -> Result<Expr> {
+    let compare = |comparison: Comparison, (left, right)| {
+        Expr::binary(comparison.symbol(), left, right, context)
+    };
+    let Some(last) = pairs.pop() else {
+        bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length")
+    };
     let (strict, loose) = match comparison {
         Comparison::Less | Comparison::LessOrEqual => (Comparison::Less, Comparison::LessOrEqual),
-        Comparison::Greater | Comparison::GreaterOrEqual => (Comparison::Greater, Comparison::GreaterOrEqual),
+        Comparison::Greater | Comparison::GreaterOrEqual => {
+            (Comparison::Greater, Comparison::GreaterOrEqual)
+        }
         _ => {
-            let fields =
-                pairs.into_iter().chain([last]).map(|pair| compare(comparison, pair)).collect::<Result<_>>()?;
-            return Ok(if comparison == Comparison::Equal { Expr::and(fields) } else { Expr::or(fields) });
+            let fields = pairs
+                .into_iter()
+                .chain([last])
+                .map(|pair| compare(comparison, pair))
+                .collect::<Result<_>>()?;
+            return Ok(if comparison == Comparison::Equal {
+                Expr::and(fields)
+            } else {
+                Expr::or(fields)
+            });
         }
     };
     // (a, b) < (c, d) is a <= c AND (a < c OR b < d). A NULL in a or c makes both NULL.
-    pairs.into_iter().try_rfold(compare(comparison, last)?, |rest, pair| {
-        let decided = Expr::or(vec![compare(strict, pair.clone())?, rest]);
-        Ok(Expr::and(vec![compare(loose, pair)?, decided]))
-    })
+    pairs
+        .into_iter()
+        .try_rfold(compare(comparison, last)?, |rest, pair| {
+            let decided = Expr::or(vec![compare(strict, pair.clone())?, rest]);
+            Ok(Expr::and(vec![compare(loose, pair)?, decided]))
+        })
 }

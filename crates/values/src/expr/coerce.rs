@@ -13,25 +13,42 @@ impl Expr {
         match self.kind {
             _ if any_record && self.ty.is_record() => Ok(self),
             _ if explicit && ty.is(&Type::ANYARRAY) && self.ty.is_array() => Ok(self),
-            _ if self.ty.is(ty) && modifier_fits && (!ty.is(&Type::RECORD) || self.ty == *ty) => Ok(self),
+            _ if self.ty.is(ty) && modifier_fits && (!ty.is(&Type::RECORD) || self.ty == *ty) => {
+                Ok(self)
+            }
             _ if !can_coerce(&self.ty, ty, coercion) => Err(cannot_cast(&self.ty, ty)),
             ExprKind::Constant(literal) if self.ty.is_unknown() => {
                 // The modifier is left to a cast, which knows whether it may cut. Only an interval needs it now.
                 let base = ty.base();
-                let text = literal.0.as_str().inspect(|text| context.note_literal(text, base));
-                let value = text.map(|text| Value::parse(text, base, context)).transpose()?;
+                let text = literal
+                    .0
+                    .as_str()
+                    .inspect(|text| context.note_literal(text, base));
+                let value = text
+                    .map(|text| Value::parse(text, base, context))
+                    .transpose()?;
                 Ok(Self::constant(value, base.without_typmod()).convert_to(ty, explicit))
             }
             ExprKind::Parameter(index) if self.ty.is_unknown() => {
                 context.infer_parameter(index, &ty.without_typmod())?;
                 Ok(Self::parameter(index, ty.without_typmod()).convert_to(ty, explicit))
             }
-            ExprKind::Row(items) if ty.fields().is_some_and(|fields| fields.len() == items.len()) => {
+            ExprKind::Row(items)
+                if ty
+                    .fields()
+                    .is_some_and(|fields| fields.len() == items.len()) =>
+            {
                 let fields = ty.fields().unwrap_or_default();
                 let coercion = coercion.max(Coercion::Assignment);
-                let items =
-                    items.into_iter().zip(fields).map(|(item, field)| item.coerce(&field.ty, coercion, context));
-                Ok(Self::new(ExprKind::Row(items.collect::<Result<_>>()?), ty.base().clone()).convert_to(ty, explicit))
+                let items = items
+                    .into_iter()
+                    .zip(fields)
+                    .map(|(item, field)| item.coerce(&field.ty, coercion, context));
+                Ok(Self::new(
+                    ExprKind::Row(items.collect::<Result<_>>()?),
+                    ty.base().clone(),
+                )
+                .convert_to(ty, explicit))
             }
             _ => Ok(self.convert_to(ty, explicit)),
         }
@@ -43,7 +60,10 @@ impl Expr {
         }
         let kind = match relabels(&self.ty, ty) {
             true => ExprKind::Relabel(Box::new(self)),
-            false => ExprKind::Cast { operand: Box::new(self), explicit },
+            false => ExprKind::Cast {
+                operand: Box::new(self),
+                explicit,
+            },
         };
         Self::new(kind, ty.clone())
     }
@@ -63,24 +83,42 @@ impl Expr {
     /// Converts the argument of a construct such as `WHERE` or `LIMIT`; 42804 if there is no assignment cast.
     pub fn require(self, ty: &Type, construct: &str, context: &dyn Context) -> Result<Self> {
         if !can_coerce(&self.ty, ty, Coercion::Assignment) {
-            bail!(DATATYPE_MISMATCH, "argument of {construct} must be type {ty}, not type {}", self.ty);
+            bail!(
+                DATATYPE_MISMATCH,
+                "argument of {construct} must be type {ty}, not type {}",
+                self.ty
+            );
         }
         self.coerce(ty, Coercion::Assignment, context)
     }
 
     /// Makes an expression of type `unknown` a `text`, as in a select list.
     pub fn settle(self, context: &dyn Context) -> Result<Self> {
-        if self.ty.is_unknown() { self.coerce(&Type::TEXT, Coercion::Implicit, context) } else { Ok(self) }
+        if self.ty.is_unknown() {
+            self.coerce(&Type::TEXT, Coercion::Implicit, context)
+        } else {
+            Ok(self)
+        }
     }
 
     /// Converts all to their [`common_type`].
-    pub fn unify(items: Vec<Expr>, construct: &str, context: &dyn Context) -> Result<(Vec<Expr>, Type)> {
+    pub fn unify(
+        items: Vec<Expr>,
+        construct: &str,
+        context: &dyn Context,
+    ) -> Result<(Vec<Expr>, Type)> {
         let mut ty = common_type(items.iter().map(|item| &item.ty), construct)?;
         // Anonymous rows of different shapes are all just records, and each keeps its own fields.
-        if ty.is(&Type::RECORD) && items.iter().any(|item| item.ty.is_record() && item.ty != ty) {
+        if ty.is(&Type::RECORD)
+            && items
+                .iter()
+                .any(|item| item.ty.is_record() && item.ty != ty)
+        {
             ty = Type::RECORD;
         }
-        let items = items.into_iter().map(|item| item.coerce(&ty, Coercion::Implicit, context));
+        let items = items
+            .into_iter()
+            .map(|item| item.coerce(&ty, Coercion::Implicit, context));
         Ok((items.collect::<Result<_>>()?, ty))
     }
 }

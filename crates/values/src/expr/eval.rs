@@ -16,15 +16,30 @@ impl Expr {
             Parameter(index) => context.parameter(*index),
             Outer { depth, column } => context.outer(*depth, *column),
             Relabel(operand) => operand.eval(row, context),
-            Cast { operand, explicit } => {
-                cast::convert(operand.eval(row, context)?, &operand.ty, &self.ty, *explicit, context)
-            }
-            Call { function, arguments } => match &arguments[..] {
+            Cast { operand, explicit } => cast::convert(
+                operand.eval(row, context)?,
+                &operand.ty,
+                &self.ty,
+                *explicit,
+                context,
+            ),
+            Call {
+                function,
+                arguments,
+            } => match &arguments[..] {
                 [only] => self.invoke(function, arguments, &[only.eval(row, context)?], context),
-                [left, right] => {
-                    self.invoke(function, arguments, &[left.eval(row, context)?, right.eval(row, context)?], context)
-                }
-                _ => self.invoke(function, arguments, &eval_all(arguments, row, context)?, context),
+                [left, right] => self.invoke(
+                    function,
+                    arguments,
+                    &[left.eval(row, context)?, right.eval(row, context)?],
+                    context,
+                ),
+                _ => self.invoke(
+                    function,
+                    arguments,
+                    &eval_all(arguments, row, context)?,
+                    context,
+                ),
             },
             Compare { .. }
             | And(_)
@@ -51,7 +66,11 @@ impl Expr {
     /// Whether a condition is true, and so neither false nor NULL.
     #[inline]
     pub fn test(&self, row: &[Value], context: &dyn Context) -> Result<bool> {
-        if let ExprKind::Compare { comparison, left, right } = &self.kind
+        if let ExprKind::Compare {
+            comparison,
+            left,
+            right,
+        } = &self.kind
             && let Some(left) = left.lend(row, context)
             && let Some(right) = right.lend(row, context)
         {
@@ -66,7 +85,10 @@ impl Expr {
         match &self.kind {
             ExprKind::Cast { operand, .. }
                 if self.ty.as_domain().is_none()
-                    && matches!(operand.peel().kind, ExprKind::Constant(_) | ExprKind::Parameter(_)) =>
+                    && matches!(
+                        operand.peel().kind,
+                        ExprKind::Constant(_) | ExprKind::Parameter(_)
+                    ) =>
             {
                 self.eval(&[], context).map(drop)
             }
@@ -78,22 +100,44 @@ impl Expr {
     /// expression gives one row.
     pub fn eval_set(&self, row: &[Value], context: &dyn Context) -> Result<Rows> {
         let (function, arguments) = match &self.kind {
-            ExprKind::Call { function, arguments } if function.returns_set => (function, arguments),
+            ExprKind::Call {
+                function,
+                arguments,
+            } if function.returns_set => (function, arguments),
             _ => return Ok(Box::new(std::iter::once(Ok(self.eval(row, context)?)))),
         };
         let values = eval_all(arguments, row, context)?;
-        let call = Call { function, values: &values, arguments, result: &self.ty, context };
+        let call = Call {
+            function,
+            values: &values,
+            arguments,
+            result: &self.ty,
+            context,
+        };
         match function.body {
-            _ if function.strict && values.iter().any(Value::is_null) => Ok(Box::new(std::iter::empty())),
+            _ if function.strict && values.iter().any(Value::is_null) => {
+                Ok(Box::new(std::iter::empty()))
+            }
             Body::Set(body) => body(&call),
-            _ => call.rows(context.call_host(&call)?.as_array().map_or(&[][..], Array::elements).iter().cloned()),
+            _ => call.rows(
+                context
+                    .call_host(&call)?
+                    .as_array()
+                    .map_or(&[][..], Array::elements)
+                    .iter()
+                    .cloned(),
+            ),
         }
     }
 
     /// The value, if it is at hand.
     #[inline(always)]
     fn lend<'a>(&'a self, row: &'a [Value], context: &'a dyn Context) -> Option<&'a Value> {
-        let kind = if let ExprKind::Relabel(operand) = &self.kind { &operand.kind } else { &self.kind };
+        let kind = if let ExprKind::Relabel(operand) = &self.kind {
+            &operand.kind
+        } else {
+            &self.kind
+        };
         match kind {
             ExprKind::Constant(constant) => Some(&constant.0),
             ExprKind::Column(column) => row.get(*column),
@@ -106,9 +150,10 @@ impl Expr {
     fn borrow<'a>(&'a self, row: &'a [Value], context: &dyn Context) -> Result<Cow<'a, Value>> {
         match &self.kind {
             ExprKind::Constant(constant) => Ok(Cow::Borrowed(&constant.0)),
-            ExprKind::Column(column) => {
-                row.get(*column).map(Cow::Borrowed).ok_or_else(|| Error::internal("a column is missing"))
-            }
+            ExprKind::Column(column) => row
+                .get(*column)
+                .map(Cow::Borrowed)
+                .ok_or_else(|| Error::internal("a column is missing")),
             ExprKind::Relabel(operand) => operand.borrow(row, context),
             _ => self.eval(row, context).map(Cow::Owned),
         }
@@ -122,67 +167,127 @@ impl Expr {
         values: &[Value],
         context: &dyn Context,
     ) -> Result<Value> {
-        let call = Call { function, values, arguments, result: &self.ty, context };
+        let call = Call {
+            function,
+            values,
+            arguments,
+            result: &self.ty,
+            context,
+        };
         match function.body {
             _ if function.returns_set => {
-                bail!(FEATURE_NOT_SUPPORTED, "set-valued function called in context that cannot accept a set")
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "set-valued function called in context that cannot accept a set"
+                )
             }
             _ if function.strict && values.iter().any(Value::is_null) => Ok(Value::Null),
             Body::Scalar(body) => body(&call),
             Body::Host => context.call_host(&call),
-            _ => Err(Error::internal(format_args!("{} cannot be called on its own", function.name))),
+            _ => Err(Error::internal(format_args!(
+                "{} cannot be called on its own",
+                function.name
+            ))),
         }
     }
 
     /// The value of a condition, where `None` is NULL.
     fn truth(&self, row: &[Value], context: &dyn Context) -> Result<Option<bool>> {
         Ok(match &self.kind {
-            ExprKind::Compare { comparison, left, right } => {
-                compare(&*left.borrow(row, context)?, &*right.borrow(row, context)?)
-                    .map(|ordering| comparison.holds(ordering))
+            ExprKind::Compare {
+                comparison,
+                left,
+                right,
+            } => compare(&*left.borrow(row, context)?, &*right.borrow(row, context)?)
+                .map(|ordering| comparison.holds(ordering)),
+            ExprKind::And(items) => {
+                decide(false, items.iter().map(|item| item.truth(row, context)))?
             }
-            ExprKind::And(items) => decide(false, items.iter().map(|item| item.truth(row, context)))?,
             ExprKind::Or(items) => decide(true, items.iter().map(|item| item.truth(row, context)))?,
             ExprKind::Not(operand) => operand.truth(row, context)?.map(|truth| !truth),
             ExprKind::Is { operand, test } => Some(test.holds(&*operand.borrow(row, context)?)),
-            ExprKind::Distinct { left, right } => Some(left.borrow(row, context)? != right.borrow(row, context)?),
+            ExprKind::Distinct { left, right } => {
+                Some(left.borrow(row, context)? != right.borrow(row, context)?)
+            }
             ExprKind::InList { operand, list } => {
                 let operand = operand.borrow(row, context)?;
                 decide(
                     true,
-                    list.iter().map(|item| Ok(compare(&operand, &*item.borrow(row, context)?).map(Ordering::is_eq))),
+                    list.iter().map(|item| {
+                        Ok(compare(&operand, &*item.borrow(row, context)?).map(Ordering::is_eq))
+                    }),
                 )?
             }
-            ExprKind::Quantified { all, operand, array, test } => {
+            ExprKind::Quantified {
+                all,
+                operand,
+                array,
+                test,
+            } => {
                 // Sorting pays only if the same array is searched for row after row.
                 let lasts = match &array.peel().kind {
                     ExprKind::Subquery { arguments, .. } => arguments.is_empty(),
-                    kind => matches!(kind, ExprKind::Constant(_) | ExprKind::Parameter(_) | ExprKind::Outer { .. }),
+                    kind => matches!(
+                        kind,
+                        ExprKind::Constant(_) | ExprKind::Parameter(_) | ExprKind::Outer { .. }
+                    ),
                 };
                 let (operand, array) = (operand.borrow(row, context)?, array.borrow(row, context)?);
-                let Some(array) = array.as_array() else { return Ok(None) };
-                let membership = if *all { Comparison::NotEqual } else { Comparison::Equal };
-                if lasts && array.elements().len() >= LONG_LIST && test.as_pair_comparison() == Some(membership) {
+                let Some(array) = array.as_array() else {
+                    return Ok(None);
+                };
+                let membership = if *all {
+                    Comparison::NotEqual
+                } else {
+                    Comparison::Equal
+                };
+                if lasts
+                    && array.elements().len() >= LONG_LIST
+                    && test.as_pair_comparison() == Some(membership)
+                {
                     let found = !operand.is_null() && array.search(&operand);
-                    return Ok((found || !(operand.is_null() || array.search(&Value::Null))).then_some(found != *all));
+                    return Ok(
+                        (found || !(operand.is_null() || array.search(&Value::Null)))
+                            .then_some(found != *all),
+                    );
                 }
-                decide(!all, array.elements().iter().map(|element| test.truth_of_pair(&operand, element, context)))?
+                decide(
+                    !all,
+                    array
+                        .elements()
+                        .iter()
+                        .map(|element| test.truth_of_pair(&operand, element, context)),
+                )?
             }
             _ => self.borrow(row, context)?.as_bool(),
         })
     }
 
     /// Evaluates the test of a `Quantified` or a `Switch`.
-    fn truth_of_pair(&self, first: &Value, second: &Value, context: &dyn Context) -> Result<Option<bool>> {
+    fn truth_of_pair(
+        &self,
+        first: &Value,
+        second: &Value,
+        context: &dyn Context,
+    ) -> Result<Option<bool>> {
         match self.as_pair_comparison() {
-            Some(comparison) => Ok(compare(first, second).map(|ordering| comparison.holds(ordering))),
+            Some(comparison) => {
+                Ok(compare(first, second).map(|ordering| comparison.holds(ordering)))
+            }
             None => self.truth(&[first.clone(), second.clone()], context),
         }
     }
 
     /// If this test just compares its two columns, how.
     fn as_pair_comparison(&self) -> Option<Comparison> {
-        let ExprKind::Compare { comparison, left, right } = &self.kind else { return None };
+        let ExprKind::Compare {
+            comparison,
+            left,
+            right,
+        } = &self.kind
+        else {
+            return None;
+        };
         ((left.as_column(), right.as_column()) == (Some(0), Some(1))).then_some(*comparison)
     }
 
@@ -190,10 +295,18 @@ impl Expr {
     #[inline(never)]
     fn eval_uncommon(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         let eval = |expr: &Expr| expr.eval(row, context);
-        let present =
-            |items| Ok::<_, Error>(eval_all(items, row, context)?.into_iter().filter(|value| !value.is_null()));
+        let present = |items| {
+            Ok::<_, Error>(
+                eval_all(items, row, context)?
+                    .into_iter()
+                    .filter(|value| !value.is_null()),
+            )
+        };
         match &self.kind {
-            ExprKind::Case { branches, otherwise } => {
+            ExprKind::Case {
+                branches,
+                otherwise,
+            } => {
                 for (condition, result) in branches {
                     if condition.test(row, context)? {
                         return eval(result);
@@ -201,18 +314,26 @@ impl Expr {
                 }
                 eval(otherwise)
             }
-            ExprKind::Switch { operand, branches, otherwise } => {
+            ExprKind::Switch {
+                operand,
+                branches,
+                otherwise,
+            } => {
                 let operand = operand.borrow(row, context)?;
                 for (value, test, result) in branches {
-                    if test.truth_of_pair(&operand, &*value.borrow(row, context)?, context)? == Some(true) {
+                    if test.truth_of_pair(&operand, &*value.borrow(row, context)?, context)?
+                        == Some(true)
+                    {
                         return eval(result);
                     }
                 }
                 eval(otherwise)
             }
-            ExprKind::Coalesce(items) => {
-                items.iter().map(eval).find(|result| !matches!(result, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
-            }
+            ExprKind::Coalesce(items) => items
+                .iter()
+                .map(eval)
+                .find(|result| !matches!(result, Ok(Value::Null)))
+                .unwrap_or(Ok(Value::Null)),
             ExprKind::NullIf { left, right } => {
                 let (left, right) = (eval(left)?, eval(right)?);
                 Ok(if left == right { Value::Null } else { left })
@@ -224,18 +345,35 @@ impl Expr {
                 true => Value::from(Array::stack(&eval_all(items, row, context)?)?).checked(),
                 false => Value::array(eval_all(items, row, context)?).checked(),
             },
-            ExprKind::Row(items) => Value::record(self.ty.clone(), eval_all(items, row, context)?).checked(),
+            ExprKind::Row(items) => {
+                Value::record(self.ty.clone(), eval_all(items, row, context)?).checked()
+            }
             ExprKind::Field { record, index } => {
                 let record = record.borrow(row, context)?;
-                Ok(record.as_record().and_then(|record| record.values.get(*index)).cloned().unwrap_or_default())
+                Ok(record
+                    .as_record()
+                    .and_then(|record| record.values.get(*index))
+                    .cloned()
+                    .unwrap_or_default())
             }
-            ExprKind::Subscript { container, subscripts } => {
-                subscript::read(&*container.borrow(row, context)?, subscripts, &eval)
+            ExprKind::Subscript {
+                container,
+                subscripts,
+            } => subscript::read(&*container.borrow(row, context)?, subscripts, &eval),
+            ExprKind::Assign {
+                container,
+                subscripts,
+                value,
+            } => subscript::assign(
+                eval(container)?,
+                &container.ty,
+                subscripts,
+                eval(value)?,
+                &eval,
+            ),
+            ExprKind::Subquery { id, arguments } => {
+                context.subquery(*id, &eval_all(arguments, row, context)?, row)
             }
-            ExprKind::Assign { container, subscripts, value } => {
-                subscript::assign(eval(container)?, &container.ty, subscripts, eval(value)?, &eval)
-            }
-            ExprKind::Subquery { id, arguments } => context.subquery(*id, &eval_all(arguments, row, context)?, row),
             _ => Err(Error::internal("a placeholder was left in an expression")),
         }
     }
@@ -252,7 +390,10 @@ fn compare(left: &Value, right: &Value) -> Option<Ordering> {
 
 /// `OR`, whose decisive value is true, or `AND`, whose is false. It stops at the first that is decisive.
 #[inline]
-fn decide(decisive: bool, truths: impl Iterator<Item = Result<Option<bool>>>) -> Result<Option<bool>> {
+fn decide(
+    decisive: bool,
+    truths: impl Iterator<Item = Result<Option<bool>>>,
+) -> Result<Option<bool>> {
     let mut result = Some(!decisive);
     for truth in truths {
         match truth? {
@@ -267,7 +408,9 @@ fn decide(decisive: bool, truths: impl Iterator<Item = Result<Option<bool>>>) ->
 impl Test {
     fn holds(self, value: &Value) -> bool {
         // A row is null if all its fields are, and not null if none is.
-        let fields = value.as_record().map_or(std::slice::from_ref(value), |record| &record.values);
+        let fields = value
+            .as_record()
+            .map_or(std::slice::from_ref(value), |record| &record.values);
         match self {
             Self::Null => fields.iter().all(Value::is_null),
             Self::NotNull => !fields.iter().any(Value::is_null),

@@ -10,7 +10,9 @@ use crate::{Array, Coercion, Context, Json, Result, Type, Value, bail, can_coerc
 type Evaluate<'a> = &'a dyn Fn(&Expr) -> Result<Value>;
 
 fn is_slice(subscripts: &[Subscript]) -> bool {
-    subscripts.iter().any(|subscript| matches!(subscript, Subscript::Slice(..)))
+    subscripts
+        .iter()
+        .any(|subscript| matches!(subscript, Subscript::Slice(..)))
 }
 
 impl Expr {
@@ -26,11 +28,22 @@ impl Expr {
             );
         }
         let (subscripts, ty) = bind(&self.ty, subscripts, context)?;
-        Ok(Self::new(ExprKind::Subscript { container: Box::new(self), subscripts }, ty))
+        Ok(Self::new(
+            ExprKind::Subscript {
+                container: Box::new(self),
+                subscripts,
+            },
+            ty,
+        ))
     }
 
     /// This array or `jsonb` with the subscripted part replaced by `value`.
-    pub fn assign_subscript(self, subscripts: Vec<Subscript>, value: Expr, context: &dyn Context) -> Result<Self> {
+    pub fn assign_subscript(
+        self,
+        subscripts: Vec<Subscript>,
+        value: Expr,
+        context: &dyn Context,
+    ) -> Result<Self> {
         let (subscripts, part) = bind(&self.ty, subscripts, context)?;
         if !can_coerce(&value.ty, &part, Coercion::Assignment) {
             bail!(
@@ -39,18 +52,34 @@ impl Expr {
                 value.ty
             );
         }
-        let (ty, value) = (self.ty.clone(), Box::new(value.coerce(&part, Coercion::Assignment, context)?));
-        let assigned = Self::new(ExprKind::Assign { container: Box::new(self), subscripts, value }, ty.base().clone());
+        let (ty, value) = (
+            self.ty.clone(),
+            Box::new(value.coerce(&part, Coercion::Assignment, context)?),
+        );
+        let assigned = Self::new(
+            ExprKind::Assign {
+                container: Box::new(self),
+                subscripts,
+                value,
+            },
+            ty.base().clone(),
+        );
         assigned.coerce(&ty, Coercion::Assignment, context)
     }
 }
 
 /// Casts the subscripts, and gives the type of the part that they name.
-fn bind(container: &Type, subscripts: Vec<Subscript>, context: &dyn Context) -> Result<(Vec<Subscript>, Type)> {
+fn bind(
+    container: &Type,
+    subscripts: Vec<Subscript>,
+    context: &dyn Context,
+) -> Result<(Vec<Subscript>, Type)> {
     let (container, slice) = (container.base(), is_slice(&subscripts));
     let is_json = container.is(&Type::JSONB);
     let part = match container.element() {
-        _ if is_json && slice => bail!(DATATYPE_MISMATCH, "jsonb subscript does not support slices"),
+        _ if is_json && slice => {
+            bail!(DATATYPE_MISMATCH, "jsonb subscript does not support slices")
+        }
         _ if is_json => Type::JSONB,
         Some(_) if subscripts.len() > MAX_DIMENSIONS => {
             bail!(
@@ -61,28 +90,45 @@ fn bind(container: &Type, subscripts: Vec<Subscript>, context: &dyn Context) -> 
         }
         Some(element) if slice => element.array()?,
         Some(element) => element,
-        None => bail!(DATATYPE_MISMATCH, "cannot subscript type {container} because it does not support subscripting"),
+        None => bail!(
+            DATATYPE_MISMATCH,
+            "cannot subscript type {container} because it does not support subscripting"
+        ),
     };
     let cast = |index: Expr| {
         let (allowed, coercion) = match is_json {
             true => (&[Type::TEXT, Type::INT4][..], Coercion::Implicit),
             false => (&[Type::INT4][..], Coercion::Assignment),
         };
-        let ty = allowed.iter().find(|ty| can_coerce(&index.ty, ty, coercion));
-        let ty = ty.ok_or_else(|| error!(DATATYPE_MISMATCH, "subscript type {} is not supported", index.ty))?;
+        let ty = allowed
+            .iter()
+            .find(|ty| can_coerce(&index.ty, ty, coercion));
+        let ty = ty.ok_or_else(|| {
+            error!(
+                DATATYPE_MISMATCH,
+                "subscript type {} is not supported", index.ty
+            )
+        })?;
         index.coerce(ty, coercion, context)
     };
     let subscripts = subscripts.into_iter().map(|subscript| match subscript {
         Subscript::Index(index) => Ok(Subscript::Index(cast(index)?)),
-        Subscript::Slice(lower, upper) => {
-            Ok(Subscript::Slice(lower.map(cast).transpose()?, upper.map(cast).transpose()?))
-        }
+        Subscript::Slice(lower, upper) => Ok(Subscript::Slice(
+            lower.map(cast).transpose()?,
+            upper.map(cast).transpose()?,
+        )),
     });
     Ok((subscripts.collect::<Result<_>>()?, part))
 }
 
 fn eval_path(subscripts: &[Subscript], eval: Evaluate) -> Result<Vec<Value>> {
-    let index = |subscript: &Subscript| if let Subscript::Index(index) = subscript { Some(eval(index)) } else { None };
+    let index = |subscript: &Subscript| {
+        if let Subscript::Index(index) = subscript {
+            Some(eval(index))
+        } else {
+            None
+        }
+    };
     subscripts.iter().filter_map(index).collect()
 }
 
@@ -95,7 +141,9 @@ fn eval_bounds(subscripts: &[Subscript], eval: Evaluate) -> Result<Option<Vec<Bo
         Ok(value.as_ref().and_then(Value::as_int))
     };
     let bounds = subscripts.iter().map(|subscript| match subscript {
-        Subscript::Index(index) => end(Some(index)).map(|index| (if slice { Some(1) } else { index }, index)),
+        Subscript::Index(index) => {
+            end(Some(index)).map(|index| (if slice { Some(1) } else { index }, index))
+        }
         Subscript::Slice(lower, upper) => Ok((end(lower.as_ref())?, end(upper.as_ref())?)),
     });
     let bounds = bounds.collect::<Result<_>>()?;
@@ -104,13 +152,23 @@ fn eval_bounds(subscripts: &[Subscript], eval: Evaluate) -> Result<Option<Vec<Bo
 
 pub(super) fn read(container: &Value, subscripts: &[Subscript], eval: Evaluate) -> Result<Value> {
     match container {
-        Value::Jsonb(json) => Ok(Node::Tree(json).follow(&eval_path(subscripts, eval)?)?.map(Node::to_value).into()),
-        Value::Array(array) if is_slice(subscripts) => {
-            eval_bounds(subscripts, eval)?.map(|bounds| array.slice(&bounds)).transpose().map(Value::from)
-        }
+        Value::Jsonb(json) => Ok(Node::Tree(json)
+            .follow(&eval_path(subscripts, eval)?)?
+            .map(Node::to_value)
+            .into()),
+        Value::Array(array) if is_slice(subscripts) => eval_bounds(subscripts, eval)?
+            .map(|bounds| array.slice(&bounds))
+            .transpose()
+            .map(Value::from),
         Value::Array(array) => {
-            let indexes: Option<Vec<i64>> = eval_path(subscripts, eval)?.iter().map(Value::as_int).collect();
-            Ok(indexes.and_then(|indexes| array.get(&indexes)).cloned().into())
+            let indexes: Option<Vec<i64>> = eval_path(subscripts, eval)?
+                .iter()
+                .map(Value::as_int)
+                .collect();
+            Ok(indexes
+                .and_then(|indexes| array.get(&indexes))
+                .cloned()
+                .into())
         }
         _ => Ok(Value::Null),
     }
@@ -127,7 +185,10 @@ pub(super) fn assign(
         return assign_json(container, &eval_path(subscripts, eval)?, value);
     }
     let Some(bounds) = eval_bounds(subscripts, eval)? else {
-        bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+        bail!(
+            NULL_VALUE_NOT_ALLOWED,
+            "array subscript in assignment must not be null"
+        );
     };
     let mut array = container.as_array().cloned().unwrap_or_default();
     match (is_slice(subscripts), value.as_array().map(Array::elements)) {
@@ -142,8 +203,18 @@ pub(super) fn assign(
 }
 
 fn assign_json(container: Value, path: &[Value], value: Value) -> Result<Value> {
-    let document = |value, absent| if let Value::Jsonb(json) = value { Arc::unwrap_or_clone(json) } else { absent };
-    let empty = if matches!(path, [Value::Int(_), ..]) { Json::Array(Vec::new()) } else { Json::Object(Vec::new()) };
+    let document = |value, absent| {
+        if let Value::Jsonb(json) = value {
+            Arc::unwrap_or_clone(json)
+        } else {
+            absent
+        }
+    };
+    let empty = if matches!(path, [Value::Int(_), ..]) {
+        Json::Array(Vec::new())
+    } else {
+        Json::Object(Vec::new())
+    };
     let mut json = document(container, empty);
     json.edit(path, Edit::Assign(document(value, Json::Null)))?;
     json.checked()

@@ -69,20 +69,30 @@ impl Expr {
     /// Visits this expression and then all below it.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         visit(self);
-        self.children().into_iter().for_each(|child| child.walk(visit));
+        self.children()
+            .into_iter()
+            .for_each(|child| child.walk(visit));
     }
 
     /// Visits all below this expression and then the expression, so a replacement is not visited again.
     pub fn walk_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
-        self.children_mut().into_iter().for_each(|child| child.walk_mut(visit));
+        self.children_mut()
+            .into_iter()
+            .for_each(|child| child.walk_mut(visit));
         visit(self);
     }
 
     /// Replaces, from the top down, each expression for which `replace` gives another.
-    pub fn rewrite(&mut self, replace: &mut impl FnMut(&Expr) -> Result<Option<Expr>>) -> Result<()> {
+    pub fn rewrite(
+        &mut self,
+        replace: &mut impl FnMut(&Expr) -> Result<Option<Expr>>,
+    ) -> Result<()> {
         match replace(self)? {
             Some(replacement) => *self = replacement,
-            None => self.children_mut().into_iter().try_for_each(|child| child.rewrite(replace))?,
+            None => self
+                .children_mut()
+                .into_iter()
+                .try_for_each(|child| child.rewrite(replace))?,
         }
         Ok(())
     }
@@ -116,7 +126,11 @@ impl Expr {
 
     /// The expression under any casts that leave the value as it is.
     pub fn peel(&self) -> &Expr {
-        if let ExprKind::Relabel(operand) = &self.kind { operand.peel() } else { self }
+        if let ExprKind::Relabel(operand) = &self.kind {
+            operand.peel()
+        } else {
+            self
+        }
     }
 
     /// The parts of a condition that AND joins, without any that are plainly true.
@@ -129,31 +143,50 @@ impl Expr {
     }
 
     pub fn as_constant(&self) -> Option<&Value> {
-        if let ExprKind::Constant(constant) = &self.peel().kind { Some(&constant.0) } else { None }
+        if let ExprKind::Constant(constant) = &self.peel().kind {
+            Some(&constant.0)
+        } else {
+            None
+        }
     }
 
     pub fn as_column(&self) -> Option<usize> {
-        if let ExprKind::Column(column) = self.peel().kind { Some(column) } else { None }
+        if let ExprKind::Column(column) = self.peel().kind {
+            Some(column)
+        } else {
+            None
+        }
     }
 
     /// The least predictable part of the expression. Columns, parameters and subqueries count as immutable.
     pub fn volatility(&self) -> Volatility {
-        self.children().into_iter().map(Self::volatility).fold(self.own_volatility(), Volatility::max)
+        self.children()
+            .into_iter()
+            .map(Self::volatility)
+            .fold(self.own_volatility(), Volatility::max)
     }
 
     fn own_volatility(&self) -> Volatility {
         match &self.kind {
             // PostgreSQL inlines `text || anything` as a cast, so `id || '-x'` may be indexed.
-            ExprKind::Call { function, arguments } if function.name == "||" && self.ty.is(&crate::Type::TEXT) => {
-                let casts = arguments.iter().map(|argument| crate::cast::volatility(&argument.ty, &self.ty));
-                casts.fold(Volatility::Immutable, Volatility::max).min(function.volatility)
+            ExprKind::Call {
+                function,
+                arguments,
+            } if function.name == "||" && self.ty.is(&crate::Type::TEXT) => {
+                let casts = arguments
+                    .iter()
+                    .map(|argument| crate::cast::volatility(&argument.ty, &self.ty));
+                casts
+                    .fold(Volatility::Immutable, Volatility::max)
+                    .min(function.volatility)
             }
             ExprKind::Call { function, .. } => function.volatility,
             ExprKind::Cast { operand, .. } => crate::cast::volatility(&operand.ty, &self.ty),
             ExprKind::Quantified { test, .. } => test.volatility(),
-            ExprKind::Switch { branches, .. } => {
-                branches.iter().map(|(_, test, _)| test.volatility()).fold(Volatility::Immutable, Volatility::max)
-            }
+            ExprKind::Switch { branches, .. } => branches
+                .iter()
+                .map(|(_, test, _)| test.volatility())
+                .fold(Volatility::Immutable, Volatility::max),
             _ => Volatility::Immutable,
         }
     }
@@ -164,13 +197,21 @@ impl Expr {
         use ExprKind::*;
         self.walk_mut(&mut |expr| {
             let foldable = match &expr.kind {
-                Constant(_) | Column(_) | Parameter(_) | Outer { .. } | Subquery { .. } | Placeholder { .. } => false,
+                Constant(_)
+                | Column(_)
+                | Parameter(_)
+                | Outer { .. }
+                | Subquery { .. }
+                | Placeholder { .. } => false,
                 Call { function, .. } => matches!(function.body, crate::Body::Scalar(_)),
                 _ => true,
             };
             if foldable
                 && expr.own_volatility() == Volatility::Immutable
-                && expr.children().iter().all(|child| matches!(child.kind, Constant(_)))
+                && expr
+                    .children()
+                    .iter()
+                    .all(|child| matches!(child.kind, Constant(_)))
                 && let Ok(value) = expr.eval(&[], context)
             {
                 *expr = Expr::constant(value, expr.ty.clone());

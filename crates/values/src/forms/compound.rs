@@ -8,16 +8,30 @@ use crate::{Array, Context, Dimension, Error, Range, Record, Result, Type, Value
 pub(super) fn write_array(array: &Array, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
     let element = ty.element().unwrap_or(Type::TEXT);
     if ty.is(&Type::INT2VECTOR) || ty.is(&Type::OIDVECTOR) {
-        let words: Vec<_> = array.elements().iter().map(|value| value.to_text(&element, context)).collect();
+        let words: Vec<_> = array
+            .elements()
+            .iter()
+            .map(|value| value.to_text(&element, context))
+            .collect();
         return out.extend(words.join(" ").bytes());
     }
-    if array.dimensions().iter().any(|dimension| dimension.lower != 1) {
+    if array
+        .dimensions()
+        .iter()
+        .any(|dimension| dimension.lower != 1)
+    {
         out.extend(array.bounds_text().bytes().chain([b'=']));
     }
     write_elements(array.elements(), array.dimensions(), &element, context, out);
 }
 
-fn write_elements(elements: &[Value], dimensions: &[Dimension], ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
+fn write_elements(
+    elements: &[Value],
+    dimensions: &[Dimension],
+    ty: &Type,
+    context: &dyn Context,
+    out: &mut Vec<u8>,
+) {
     out.push(b'{');
     if let [outer, inner @ ..] = dimensions {
         for (index, part) in elements.chunks(elements.len() / outer.length).enumerate() {
@@ -44,12 +58,20 @@ pub(super) fn write_record(record: &Record, context: &dyn Context, out: &mut Vec
 }
 
 /// Writes an element or a field, in quotes if it could be mistaken for anything else.
-fn write_item(value: &Value, ty: &Type, brackets: [u8; 2], context: &dyn Context, out: &mut Vec<u8>) {
+fn write_item(
+    value: &Value,
+    ty: &Type,
+    brackets: [u8; 2],
+    context: &dyn Context,
+    out: &mut Vec<u8>,
+) {
     let start = out.len();
     value.write_text(ty, context, out);
     let (text, in_array) = (&out[start..], brackets == *b"{}");
     let ambiguous = text.is_empty()
-        || text.iter().any(|byte| brackets.contains(byte) || b",\"\\".contains(byte) || is_space(char::from(*byte)))
+        || text.iter().any(|byte| {
+            brackets.contains(byte) || b",\"\\".contains(byte) || is_space(char::from(*byte))
+        })
         || (in_array && text.eq_ignore_ascii_case(b"null"));
     if ambiguous {
         let text = out.split_off(start);
@@ -65,17 +87,38 @@ fn write_item(value: &Value, ty: &Type, brackets: [u8; 2], context: &dyn Context
 impl Array {
     /// `[1:2][0:3]`.
     pub(crate) fn bounds_text(&self) -> String {
-        self.dimensions().iter().map(|dimension| format!("[{}:{}]", dimension.lower, dimension.upper())).collect()
+        self.dimensions()
+            .iter()
+            .map(|dimension| format!("[{}:{}]", dimension.lower, dimension.upper()))
+            .collect()
     }
 }
 
 pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> Result<Array> {
-    let mut parser = ArrayParser { text, rest: text, items: Vec::new(), lengths: [None; MAX_DIMENSIONS], depth: None };
+    let mut parser = ArrayParser {
+        text,
+        rest: text,
+        items: Vec::new(),
+        lengths: [None; MAX_DIMENSIONS],
+        depth: None,
+    };
     let declared = parser.bounds()?;
     parser.level(0)?;
-    let found: Vec<_> = parser.lengths.iter().flatten().map(|&length| Dimension { lower: 1, length }).collect();
-    let lengths = |dimensions: &[Dimension]| dimensions.iter().map(|dimension| dimension.length).collect::<Vec<_>>();
-    if !trim(parser.rest).is_empty() || (!declared.is_empty() && lengths(&declared) != lengths(&found)) {
+    let found: Vec<_> = parser
+        .lengths
+        .iter()
+        .flatten()
+        .map(|&length| Dimension { lower: 1, length })
+        .collect();
+    let lengths = |dimensions: &[Dimension]| {
+        dimensions
+            .iter()
+            .map(|dimension| dimension.length)
+            .collect::<Vec<_>>()
+    };
+    if !trim(parser.rest).is_empty()
+        || (!declared.is_empty() && lengths(&declared) != lengths(&found))
+    {
         return Err(parser.malformed());
     }
     let dimensions = if declared.is_empty() { found } else { declared };
@@ -85,7 +128,10 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> 
         Some(text) => Value::from_text(text, &element, context),
         None => Ok(Value::Null),
     };
-    Array::with_dimensions(&dimensions, collect_bounded(parser.items.iter().map(parse))?)
+    Array::with_dimensions(
+        &dimensions,
+        collect_bounded(parser.items.iter().map(parse))?,
+    )
 }
 
 struct ArrayParser<'a> {
@@ -100,7 +146,10 @@ struct ArrayParser<'a> {
 
 impl ArrayParser<'_> {
     fn malformed(&self) -> Error {
-        error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{}\"", self.text)
+        error!(
+            INVALID_TEXT_REPRESENTATION,
+            "malformed array literal: \"{}\"", self.text
+        )
     }
 
     fn next_is(&mut self, character: char) -> bool {
@@ -115,7 +164,11 @@ impl ArrayParser<'_> {
     }
 
     fn expect(&mut self, character: char) -> Result<()> {
-        if self.take(character) { Ok(()) } else { Err(self.malformed()) }
+        if self.take(character) {
+            Ok(())
+        } else {
+            Err(self.malformed())
+        }
     }
 
     /// Reads any `[lower:upper]...=` before the braces.
@@ -128,7 +181,10 @@ impl ArrayParser<'_> {
                 return Err(self.malformed());
             };
             if upper < lower {
-                return Err(error!(ARRAY_SUBSCRIPT_ERROR, "upper bound cannot be less than lower bound"));
+                return Err(error!(
+                    ARRAY_SUBSCRIPT_ERROR,
+                    "upper bound cannot be less than lower bound"
+                ));
             }
             dimensions.push(Dimension::spanning(lower.into(), upper.into()));
             Array::size(&dimensions)?;
@@ -158,13 +214,20 @@ impl ArrayParser<'_> {
             } else if *self.depth.get_or_insert(depth) == depth {
                 let item = self.item().ok_or_else(|| self.malformed())?;
                 self.items.push(item);
-                Array::size(&[Dimension { lower: 1, length: self.items.len() }])?;
+                Array::size(&[Dimension {
+                    lower: 1,
+                    length: self.items.len(),
+                }])?;
             } else {
                 return Err(self.malformed());
             }
             length += 1;
         }
-        if *self.lengths[depth].get_or_insert(length) == length { Ok(()) } else { Err(self.malformed()) }
+        if *self.lengths[depth].get_or_insert(length) == length {
+            Ok(())
+        } else {
+            Err(self.malformed())
+        }
     }
 
     /// Reads an element, which is `Some(None)` if it is NULL.
@@ -195,7 +258,12 @@ impl ArrayParser<'_> {
 }
 
 pub(super) fn parse_record(text: &str, ty: &Type, context: &dyn Context) -> Result<Value> {
-    let malformed = || error!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"");
+    let malformed = || {
+        error!(
+            INVALID_TEXT_REPRESENTATION,
+            "malformed record literal: \"{text}\""
+        )
+    };
     let mut rest = trim(text).strip_prefix('(').ok_or_else(malformed)?;
     let mut values = Vec::new();
     for field in ty.fields().unwrap_or_default() {
@@ -204,10 +272,18 @@ pub(super) fn parse_record(text: &str, ty: &Type, context: &dyn Context) -> Resu
         }
         values.push(match rest.starts_with([',', ')']) {
             true => crate::cast::constrain(Value::Null, &field.ty, false, context)?,
-            false => Value::from_text(&read_field(&mut rest, ",)").ok_or_else(malformed)?, &field.ty, context)?,
+            false => Value::from_text(
+                &read_field(&mut rest, ",)").ok_or_else(malformed)?,
+                &field.ty,
+                context,
+            )?,
         });
     }
-    if rest == ")" { Ok(Value::record(ty.without_typmod(), values)) } else { Err(malformed()) }
+    if rest == ")" {
+        Ok(Value::record(ty.without_typmod(), values))
+    } else {
+        Err(malformed())
+    }
 }
 
 /// Reads up to one of `ends` that is not in quotes.
@@ -226,12 +302,20 @@ fn read_field(rest: &mut &str, ends: &str) -> Option<String> {
 }
 
 pub(super) fn write_range(range: &Range, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
-    let Some([lower, upper]) = &range.0 else { return out.extend_from_slice(b"empty") };
+    let Some([lower, upper]) = &range.0 else {
+        return out.extend_from_slice(b"empty");
+    };
     let before = [if lower.is_inclusive() { b'[' } else { b'(' }, b','];
     for (punctuation, value) in before.into_iter().zip([lower.value(), upper.value()]) {
         out.push(punctuation);
         if !value.is_null() {
-            write_item(value, &ty.subtype().unwrap_or(Type::TEXT), *b"()", context, out);
+            write_item(
+                value,
+                &ty.subtype().unwrap_or(Type::TEXT),
+                *b"()",
+                context,
+                out,
+            );
         }
     }
     out.push(if upper.is_inclusive() { b']' } else { b')' });
@@ -242,20 +326,31 @@ pub(super) fn parse_range(text: &str, ty: &Type, context: &dyn Context) -> Resul
         return Ok(Range::default());
     }
     let end = |rest: &mut &str| {
-        if rest.starts_with([',', ')', ']']) { Some(None) } else { read_field(rest, ",)]").map(Some) }
+        if rest.starts_with([',', ')', ']']) {
+            Some(None)
+        } else {
+            read_field(rest, ",)]").map(Some)
+        }
     };
     let split = || {
         let mut rest = trim(text).strip_prefix(['[', '('])?;
         let lower = end(&mut rest)?;
         rest = rest.strip_prefix(',')?;
         let upper = end(&mut rest)?;
-        matches!(rest, "]" | ")").then(|| [(lower, trim(text).starts_with('[')), (upper, rest == "]")])
+        matches!(rest, "]" | ")")
+            .then(|| [(lower, trim(text).starts_with('[')), (upper, rest == "]")])
     };
-    let [lower, upper] =
-        split().ok_or_else(|| error!(INVALID_TEXT_REPRESENTATION, "malformed range literal: \"{text}\""))?;
+    let [lower, upper] = split().ok_or_else(|| {
+        error!(
+            INVALID_TEXT_REPRESENTATION,
+            "malformed range literal: \"{text}\""
+        )
+    })?;
     let subtype = ty.subtype().unwrap_or(Type::TEXT);
     let bound = |(text, inclusive): (Option<String>, bool)| {
-        text.map(|text| Value::parse(&text, &subtype, context)).transpose().map(|value| (value.into(), inclusive))
+        text.map(|text| Value::parse(&text, &subtype, context))
+            .transpose()
+            .map(|value| (value.into(), inclusive))
     };
     Range::new([bound(lower)?, bound(upper)?], ty)
 }

@@ -42,10 +42,12 @@ pub(super) fn write<F: Float>(number: F, extra_digits: i8, out: &mut Vec<u8>) {
     }
     // PostgreSQL avoids digits that are exactly halfway to the next float, since not all readers round those alike.
     let longer = (0..).map(|precision| format!("{wide:.precision$e}"));
-    let mut candidates =
-        std::iter::once(shortest.to_owned()).chain(longer.skip(parse(shortest).digits().trim_end_matches('0').len()));
+    let mut candidates = std::iter::once(shortest.to_owned())
+        .chain(longer.skip(parse(shortest).digits().trim_end_matches('0').len()));
     write_decimal(
-        &candidates.find(|text| !is_halfway(text, number)).expect("the exact digits end the search"),
+        &candidates
+            .find(|text| !is_halfway(text, number))
+            .expect("the exact digits end the search"),
         digits,
         out,
     );
@@ -72,7 +74,10 @@ fn write_decimal(text: &str, most_whole_digits: i32, out: &mut Vec<u8>) {
         write!(out, "{number}")
     } else {
         let (first, rest) = digits.trim_end_matches('0').split_at(1);
-        let (sign, point) = (if number.is_negative() { "-" } else { "" }, if rest.is_empty() { "" } else { "." });
+        let (sign, point) = (
+            if number.is_negative() { "-" } else { "" },
+            if rest.is_empty() { "" } else { "." },
+        );
         write!(out, "{sign}{first}{point}{rest}e{exponent:+03}")
     };
     written.expect("writing to memory cannot fail");

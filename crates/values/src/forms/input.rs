@@ -6,7 +6,8 @@ use std::str::FromStr;
 use super::{compound, invalid_syntax, is_space, trim};
 use crate::datetime::{parse_date, parse_time, parse_timestamp};
 use crate::{
-    Context, Definition, Error, Inet, Interval, IntervalStyle, Json, Result, Type, Value, bail, cast, error, json, oid,
+    Context, Definition, Error, Inet, Interval, IntervalStyle, Json, Result, Type, Value, bail,
+    cast, error, json, oid,
 };
 
 /// The most bytes in a `name`.
@@ -22,8 +23,17 @@ impl Value {
     pub(crate) fn parse(text: &str, ty: &Type, context: &dyn Context) -> Result<Value> {
         match ty.definition() {
             Some(Definition::Enum(definition)) => {
-                let label = definition.labels.iter().find(|label| label.text == text).cloned();
-                let unknown = || error!(INVALID_TEXT_REPRESENTATION, "invalid input value for enum {ty}: \"{text}\"");
+                let label = definition
+                    .labels
+                    .iter()
+                    .find(|label| label.text == text)
+                    .cloned();
+                let unknown = || {
+                    error!(
+                        INVALID_TEXT_REPRESENTATION,
+                        "invalid input value for enum {ty}: \"{text}\""
+                    )
+                };
                 let label = label.ok_or_else(unknown)?;
                 return context.check_label(&label, ty).map(|()| Value::Enum(label));
             }
@@ -33,7 +43,9 @@ impl Value {
         Ok(match ty.oid() {
             oid::TEXT | oid::VARCHAR | oid::UNKNOWN | oid::CSTRING => text.into(),
             oid::PG_NODE_TREE | oid::ACLITEM | oid::REFCURSOR => text.into(),
-            oid::BOOL => parse_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
+            oid::BOOL => parse_bool(text)
+                .ok_or_else(|| invalid_syntax(ty, text))?
+                .into(),
             oid::INT2 => parse_integer(text, ty, i16::MIN.into(), i16::MAX.into())?.into(),
             oid::INT4 => parse_integer(text, ty, i32::MIN.into(), i32::MAX.into())?.into(),
             oid::INT8 | oid::XID8 => parse_integer(text, ty, i64::MIN, i64::MAX)?.into(),
@@ -48,7 +60,9 @@ impl Value {
             oid::HSTORE => crate::hstore::parse(text)?,
             oid::NAME => truncate_name(text).into(),
             oid::CHAR => match parse_bytea(text).as_deref() {
-                Ok([escaped]) if text.len() == 4 && !text.starts_with("\\x") => cast::single_byte(*escaped),
+                Ok([escaped]) if text.len() == 4 && !text.starts_with("\\x") => {
+                    cast::single_byte(*escaped)
+                }
                 _ => cast::single_byte(text.bytes().next().unwrap_or(0)),
             },
             oid::VOID => "".into(),
@@ -67,16 +81,27 @@ impl Value {
             oid::JSONPATH => text.parse::<json::Path>()?.to_string().into(),
             oid::JSONB => text.parse::<Json>()?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
-            oid::MACADDR => parse_mac_address(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
+            oid::MACADDR => parse_mac_address(text)
+                .ok_or_else(|| invalid_syntax(ty, text))?
+                .into(),
             oid::BIT | oid::VARBIT => parse_bits(text)?.into(),
-            oid::TID => parse_tuple_id(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
-            oid::PG_LSN => parse_log_position(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
+            oid::TID => parse_tuple_id(text)
+                .ok_or_else(|| invalid_syntax(ty, text))?
+                .into(),
+            oid::PG_LSN => parse_log_position(text)
+                .ok_or_else(|| invalid_syntax(ty, text))?
+                .into(),
             oid::INT2VECTOR | oid::OIDVECTOR => {
                 let element = ty.element().expect("a vector has elements");
-                let elements = text.split_ascii_whitespace().map(|word| Self::parse(word, &element, context));
+                let elements = text
+                    .split_ascii_whitespace()
+                    .map(|word| Self::parse(word, &element, context));
                 Value::vector(elements.collect::<Result<Vec<_>>>()?)
             }
-            oid::RECORD => bail!(FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented"),
+            oid::RECORD => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "input of anonymous composite types is not implemented"
+            ),
             _ if ty.subtype().is_some() => compound::parse_range(text, ty, context)?.into(),
             _ if ty.is_object_name() => match text.parse::<u32>() {
                 Ok(number) => number.into(),
@@ -97,8 +122,14 @@ pub(crate) fn truncate_name(text: &str) -> &str {
 
 fn parse_bool(text: &str) -> Option<bool> {
     let word = trim(text);
-    let starts = |full: &str| full.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
-    match (["true", "yes", "on", "1"].into_iter().any(starts), ["false", "no", "off", "0"].into_iter().any(starts)) {
+    let starts = |full: &str| {
+        full.get(..word.len())
+            .is_some_and(|start| start.eq_ignore_ascii_case(word))
+    };
+    match (
+        ["true", "yes", "on", "1"].into_iter().any(starts),
+        ["false", "no", "off", "0"].into_iter().any(starts),
+    ) {
         (true, false) => Some(true),
         (false, true) => Some(false),
         _ => None,
@@ -109,7 +140,10 @@ fn parse_integer(text: &str, ty: &Type, least: i64, greatest: i64) -> Result<i64
     match trim(text).parse::<i64>().map_err(|error| *error.kind()) {
         Ok(number) if (least..=greatest).contains(&number) => Ok(number),
         Ok(_) | Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
-            bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}")
+            bail!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "value \"{text}\" is out of range for type {ty}"
+            )
         }
         Err(_) => Err(invalid_syntax(ty, text)),
     }
@@ -117,11 +151,21 @@ fn parse_integer(text: &str, ty: &Type, least: i64, greatest: i64) -> Result<i64
 
 pub(crate) fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, ty: &Type) -> Result<F> {
     // NaN has no sign.
-    let number = trim(text).strip_prefix('-').filter(|rest| rest.eq_ignore_ascii_case("nan")).unwrap_or(trim(text));
+    let number = trim(text)
+        .strip_prefix('-')
+        .filter(|rest| rest.eq_ignore_ascii_case("nan"))
+        .unwrap_or(trim(text));
     let number: F = number.parse().map_err(|_| invalid_syntax(ty, text))?;
-    let has_digits = || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
+    let has_digits = || {
+        text.bytes()
+            .take_while(|byte| !b"eE".contains(byte))
+            .any(|byte| matches!(byte, b'1'..=b'9'))
+    };
     if (number.into() == 0.0 || number.into().is_infinite()) && has_digits() {
-        bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"{text}\" is out of range for type {ty}");
+        bail!(
+            NUMERIC_VALUE_OUT_OF_RANGE,
+            "\"{text}\" is out of range for type {ty}"
+        );
     }
     Ok(number)
 }
@@ -129,12 +173,25 @@ pub(crate) fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, ty: &Type) 
 /// Reads pairs of hexadecimal digits, with any white space between the pairs.
 pub(crate) fn parse_hex(text: &str) -> Result<Vec<u8>> {
     let digit = |character: char| {
-        let invalid = || error!(INVALID_PARAMETER_VALUE, "invalid hexadecimal digit: \"{character}\"");
-        character.to_digit(16).map(|digit| digit as u8).ok_or_else(invalid)
+        let invalid = || {
+            error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid hexadecimal digit: \"{character}\""
+            )
+        };
+        character
+            .to_digit(16)
+            .map(|digit| digit as u8)
+            .ok_or_else(invalid)
     };
     let (mut bytes, mut characters) = (Vec::with_capacity(text.len() / 2), text.chars());
     while let Some(first) = characters.find(|&character| !is_space(character)) {
-        let odd = || error!(INVALID_PARAMETER_VALUE, "invalid hexadecimal data: odd number of digits");
+        let odd = || {
+            error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid hexadecimal data: odd number of digits"
+            )
+        };
         bytes.push(digit(first)? << 4 | digit(characters.next().ok_or_else(odd)?)?);
     }
     Ok(bytes)
@@ -149,8 +206,13 @@ pub(crate) fn parse_bytea(text: &str) -> Result<Vec<u8>> {
         let (byte, length) = match *rest {
             [] => return Ok(bytes),
             [b'\\', b'\\', ..] => (b'\\', 2),
-            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', ..] => ((a & 7) << 6 | (b & 7) << 3 | c & 7, 4),
-            [b'\\', ..] => bail!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type bytea"),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', ..] => {
+                ((a & 7) << 6 | (b & 7) << 3 | c & 7, 4)
+            }
+            [b'\\', ..] => bail!(
+                INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type bytea"
+            ),
             [byte, ..] => (byte, 1),
         };
         bytes.push(byte);
@@ -160,39 +222,65 @@ pub(crate) fn parse_bytea(text: &str) -> Result<Vec<u8>> {
 
 /// Reads 32 digits, perhaps in braces, with a hyphen allowed after any group of four.
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
-    let mut rest = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
+    let mut rest = text
+        .strip_prefix('{')
+        .and_then(|rest| rest.strip_suffix('}'))
+        .unwrap_or(text);
     let mut number = 0u128;
     for group in 0..8 {
         rest = rest.strip_prefix('-').filter(|_| group > 0).unwrap_or(rest);
         let digits;
         (digits, rest) = rest.split_at_checked(4)?;
-        number =
-            digits.chars().try_fold(number, |number, digit| Some(number << 4 | u128::from(digit.to_digit(16)?)))?;
+        number = digits.chars().try_fold(number, |number, digit| {
+            Some(number << 4 | u128::from(digit.to_digit(16)?))
+        })?;
     }
     rest.is_empty().then_some(number.to_be_bytes())
 }
 
 fn parse_mac_address(text: &str) -> Option<Vec<u8>> {
-    parse_hex(&text.replace([':', '-', '.'], " ")).ok().filter(|bytes| bytes.len() == 6)
+    parse_hex(&text.replace([':', '-', '.'], " "))
+        .ok()
+        .filter(|bytes| bytes.len() == 6)
 }
 
 /// Reads binary digits, or hexadecimal ones after an `x`.
 fn parse_bits(text: &str) -> Result<String> {
     let (digits, radix, width, name) = match text.strip_prefix(['x', 'X']) {
         Some(digits) => (digits, 16, 4, "hexadecimal"),
-        None => (text.strip_prefix(['b', 'B']).unwrap_or(text), 2, 1, "binary"),
+        None => (
+            text.strip_prefix(['b', 'B']).unwrap_or(text),
+            2,
+            1,
+            "binary",
+        ),
     };
-    let invalid = |digit| -> Error { error!(INVALID_TEXT_REPRESENTATION, "\"{digit}\" is not a valid {name} digit") };
+    let invalid = |digit| -> Error {
+        error!(
+            INVALID_TEXT_REPRESENTATION,
+            "\"{digit}\" is not a valid {name} digit"
+        )
+    };
     crate::value::check_length(digits.len() * width)?;
-    let bits =
-        |digit: char| digit.to_digit(radix).map(|value| format!("{value:0width$b}")).ok_or_else(|| invalid(digit));
+    let bits = |digit: char| {
+        digit
+            .to_digit(radix)
+            .map(|value| format!("{value:0width$b}"))
+            .ok_or_else(|| invalid(digit))
+    };
     digits.chars().map(bits).collect()
 }
 
 /// Reads `(block,offset)`.
 fn parse_tuple_id(text: &str) -> Option<i64> {
-    let (block, offset) = trim(text).strip_prefix('(')?.strip_suffix(')')?.split_once(',')?;
-    Some(i64::from(trim(block).parse::<u32>().ok()?) << 16 | i64::from(trim(offset).parse::<u16>().ok()?))
+    let (block, offset) = trim(text)
+        .strip_prefix('(')?
+        .strip_suffix(')')?
+        .split_once(',')?;
+    Some(
+        i64::from(trim(block).parse::<u32>().ok()?) << 16
+            | i64::from(trim(offset).parse::<u16>().ok()?),
+    )
 }
 
 /// Reads `16/B374D848`. The top bit is flipped, so that signed order is the order of positions.

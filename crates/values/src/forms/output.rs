@@ -19,18 +19,29 @@ impl Value {
             Self::Null => {}
             Self::Bool(value) => out.push(if *value { b't' } else { b'f' }),
             Self::Int(number) => write_integer(*number, ty, context, out),
-            Self::Float4(number) => float::write(*number, context.settings().extra_float_digits, out),
-            Self::Float8(number) => float::write(*number, context.settings().extra_float_digits, out),
+            Self::Float4(number) => {
+                float::write(*number, context.settings().extra_float_digits, out)
+            }
+            Self::Float8(number) => {
+                float::write(*number, context.settings().extra_float_digits, out)
+            }
             Self::Numeric(number) => put(out, number),
             Self::Text(text) if ty.is(&Type::CHAR) && !text.is_ascii() => {
                 put(out, format_args!("\\{:03o}", crate::cast::byte_of(text)))
             }
             Self::Text(text) => out.extend_from_slice(text.as_bytes()),
             Self::Padded(text) | Self::Caseless(text) => out.extend_from_slice(text.as_bytes()),
-            Self::Bytes(bytes) if ty.is(&Type::MACADDR) => {
-                put(out, bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(":"))
+            Self::Bytes(bytes) if ty.is(&Type::MACADDR) => put(
+                out,
+                bytes
+                    .iter()
+                    .map(|byte| format!("{byte:02x}"))
+                    .collect::<Vec<_>>()
+                    .join(":"),
+            ),
+            Self::Bytes(bytes) if context.settings().escape_bytea => {
+                write_escaped_bytes(bytes, b' '..=b'~', out)
             }
-            Self::Bytes(bytes) if context.settings().escape_bytea => write_escaped_bytes(bytes, b' '..=b'~', out),
             Self::Bytes(bytes) => {
                 out.extend_from_slice(b"\\x");
                 write_hex(bytes, out);
@@ -42,10 +53,15 @@ impl Value {
                 write_time(time.micros, out);
                 write_offset(time.offset, false, out);
             }
-            Self::Timestamp(micros) => write_timestamp(*micros, None, context.settings().into(), out),
-            Self::TimestampTz(micros) => {
-                write_timestamp(*micros, Some(&context.settings().time_zone), context.settings().into(), out)
+            Self::Timestamp(micros) => {
+                write_timestamp(*micros, None, context.settings().into(), out)
             }
+            Self::TimestampTz(micros) => write_timestamp(
+                *micros,
+                Some(&context.settings().time_zone),
+                context.settings().into(),
+                out,
+            ),
             Self::Interval(interval) => interval.write(context.settings().interval_style, out),
             Self::Jsonb(store) if ty.is(&Type::HSTORE) => crate::hstore::write(store, out),
             Self::Jsonb(json) => put(out, json),
@@ -68,23 +84,40 @@ impl Value {
 fn write_integer(number: i64, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
     match ty.oid() {
         oid::TID => put(out, format_args!("({},{})", number >> 16, number as u16)),
-        oid::PG_LSN => put(out, format_args!("{:X}/{:X}", ((number ^ i64::MIN) >> 32) as u32, number as u32)),
+        oid::PG_LSN => put(
+            out,
+            format_args!(
+                "{:X}/{:X}",
+                ((number ^ i64::MIN) >> 32) as u32,
+                number as u32
+            ),
+        ),
         _ if ty.is_object_name() && number == 0 => out.push(b'-'),
-        _ if ty.is_object_name() => {
-            put(out, context.object_name(ty, number as u32).unwrap_or_else(|| number.to_string()))
-        }
+        _ if ty.is_object_name() => put(
+            out,
+            context
+                .object_name(ty, number as u32)
+                .unwrap_or_else(|| number.to_string()),
+        ),
         _ => out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
     }
 }
 
 pub(crate) fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
     out.extend(
-        bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).map(|digit| b"0123456789abcdef"[usize::from(digit)]),
+        bytes
+            .iter()
+            .flat_map(|byte| [byte >> 4, byte & 15])
+            .map(|digit| b"0123456789abcdef"[usize::from(digit)]),
     );
 }
 
 /// Writes the `plain` bytes as they are, and the rest in octal.
-pub(crate) fn write_escaped_bytes(bytes: &[u8], plain: std::ops::RangeInclusive<u8>, out: &mut Vec<u8>) {
+pub(crate) fn write_escaped_bytes(
+    bytes: &[u8],
+    plain: std::ops::RangeInclusive<u8>,
+    out: &mut Vec<u8>,
+) {
     for &byte in bytes {
         match byte {
             b'\\' => out.extend_from_slice(b"\\\\"),

@@ -4,7 +4,10 @@ use std::any::Any;
 use std::sync::Arc;
 
 use super::{Body, Function};
-use crate::{Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Range, Result, TimeTz, TimeZone, Type, Value};
+use crate::{
+    Array, Context, Error, Expr, Inet, Interval, Json, Numeric, Range, Result, TimeTz, TimeZone,
+    Type, Value,
+};
 
 /// The rows of a set-returning function. Rows of several columns are [`Value::Record`]s.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send>;
@@ -55,12 +58,16 @@ impl<'a> Call<'a> {
 
     #[inline]
     pub fn float(&self, index: usize) -> f64 {
-        self.values[index].as_float().unwrap_or_else(|| self.mistyped(index))
+        self.values[index]
+            .as_float()
+            .unwrap_or_else(|| self.mistyped(index))
     }
 
     #[inline]
     pub fn text(&self, index: usize) -> &'a str {
-        self.values[index].as_str().unwrap_or_else(|| self.mistyped(index))
+        self.values[index]
+            .as_str()
+            .unwrap_or_else(|| self.mistyped(index))
     }
 
     pub fn oid(&self, index: usize) -> u32 {
@@ -90,7 +97,13 @@ impl<'a> Call<'a> {
             return Some(self.values.iter().zip(types).skip(first).collect());
         }
         let (array, ty) = (self.values[first].as_array()?, self.ty(first).element()?);
-        Some(array.elements().iter().map(|element| (element, ty.clone())).collect())
+        Some(
+            array
+                .elements()
+                .iter()
+                .map(|element| (element, ty.clone()))
+                .collect(),
+        )
     }
 
     pub fn time_zone(&self) -> &'a TimeZone {
@@ -100,7 +113,12 @@ impl<'a> Call<'a> {
     /// The session that [`Context::host`] gives.
     pub fn host<T: Any>(&self) -> Result<&'a T> {
         let host = self.context.host().and_then(<dyn Any>::downcast_ref);
-        host.ok_or_else(|| Error::unsupported(format_args!("calling {} outside a session", self.function.name)))
+        host.ok_or_else(|| {
+            Error::unsupported(format_args!(
+                "calling {} outside a session",
+                self.function.name
+            ))
+        })
     }
 
     /// One row of a function that has several output columns.
@@ -110,12 +128,21 @@ impl<'a> Call<'a> {
 
     /// The result of a set-returning function whose rows are all at hand.
     pub fn rows<T: Into<Value>>(&self, rows: impl IntoIterator<Item = T>) -> Result<Rows> {
-        Ok(Box::new(rows.into_iter().map(Into::into).collect::<Vec<_>>().into_iter().map(Ok)))
+        Ok(Box::new(
+            rows.into_iter()
+                .map(Into::into)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .map(Ok),
+        ))
     }
 
     #[cold]
     fn mistyped(&self, index: usize) -> ! {
-        panic!("argument {index} of {:?} is {:?}", self.function, self.values[index])
+        panic!(
+            "argument {index} of {:?} is {:?}",
+            self.function, self.values[index]
+        )
     }
 }
 
@@ -146,13 +173,22 @@ impl Aggregate {
     pub fn start(&self) -> Result<Box<dyn Accumulator>> {
         match self.function.body {
             Body::Aggregate(start) | Body::OrderedAggregate(start) => Ok(start()),
-            _ => Err(crate::error!(WRONG_OBJECT_TYPE, "{} is not an aggregate function", self.function.name)),
+            _ => Err(crate::error!(
+                WRONG_OBJECT_TYPE,
+                "{} is not an aggregate function",
+                self.function.name
+            )),
         }
     }
 
     /// Adds one row, given the values of the arguments.
     #[inline]
-    pub fn add(&self, state: &mut dyn Accumulator, values: &[Value], context: &dyn Context) -> Result<()> {
+    pub fn add(
+        &self,
+        state: &mut dyn Accumulator,
+        values: &[Value],
+        context: &dyn Context,
+    ) -> Result<()> {
         if self.function.strict && values.iter().any(Value::is_null) {
             return Ok(());
         }
@@ -164,6 +200,12 @@ impl Aggregate {
     }
 
     fn call<'a>(&'a self, values: &'a [Value], context: &'a dyn Context) -> Call<'a> {
-        Call { function: &self.function, values, arguments: &self.arguments, result: &self.result, context }
+        Call {
+            function: &self.function,
+            values,
+            arguments: &self.arguments,
+            result: &self.result,
+            context,
+        }
     }
 }

@@ -36,7 +36,10 @@ pub fn builtins() -> &'static Library {
     static BUILTINS: LazyLock<Library> = LazyLock::new(|| {
         let mut library = Library::new(6300);
         crate::builtin::declare(&mut library);
-        assert!(library.next_oid <= 10_000, "the built-in functions have outgrown their OIDs");
+        assert!(
+            library.next_oid <= 10_000,
+            "the built-in functions have outgrown their OIDs"
+        );
         library
     });
     &BUILTINS
@@ -45,7 +48,10 @@ pub fn builtins() -> &'static Library {
 impl Library {
     /// An empty table whose functions take consecutive OIDs.
     pub fn new(first_oid: u32) -> Self {
-        Self { by_name: BTreeMap::new(), next_oid: first_oid }
+        Self {
+            by_name: BTreeMap::new(),
+            next_oid: first_oid,
+        }
     }
 
     /// The functions or operators with this name, in any schema.
@@ -55,7 +61,9 @@ impl Library {
 
     /// The function that has the signature of `function`.
     pub fn find(&self, function: &Function) -> Option<&Arc<Function>> {
-        self.named(&function.name).iter().find(|known| known.has_signature_of(function))
+        self.named(&function.name)
+            .iter()
+            .find(|known| known.has_signature_of(function))
     }
 
     /// Everything, by name.
@@ -71,7 +79,11 @@ impl Library {
         self.declare(signature, Body::Set(body))
     }
 
-    pub fn aggregate(&mut self, signature: &str, start: fn() -> Box<dyn Accumulator>) -> Declaration<'_> {
+    pub fn aggregate(
+        &mut self,
+        signature: &str,
+        start: fn() -> Box<dyn Accumulator>,
+    ) -> Declaration<'_> {
         self.declare(signature, Body::Aggregate(start))
     }
 
@@ -80,20 +92,37 @@ impl Library {
         let (template, types) = signature.split_once(" for ").unwrap_or((signature, "T"));
         let (names, rest) = template.split_at(template.find('(').unwrap_or(0));
         let mut declared = Vec::new();
-        for (name, ty) in names.split(' ').flat_map(|name| types.split(' ').map(move |ty| (name, ty))) {
-            let function = parse(&format!("{name}{}", rest.replace('T', ty)), self.next_oid, body);
+        for (name, ty) in names
+            .split(' ')
+            .flat_map(|name| types.split(' ').map(move |ty| (name, ty)))
+        {
+            let function = parse(
+                &format!("{name}{}", rest.replace('T', ty)),
+                self.next_oid,
+                body,
+            );
             declared.push(function.unwrap_or_else(|| panic!("malformed signature: {signature}")));
             self.next_oid += 1;
         }
-        Declaration { library: self, declared }
+        Declaration {
+            library: self,
+            declared,
+        }
     }
 }
 
 impl Drop for Declaration<'_> {
     fn drop(&mut self) {
         for function in self.declared.drain(..) {
-            assert!(self.library.find(&function).is_none(), "declared twice: {function:?}");
-            self.library.by_name.entry(function.name.clone()).or_default().push(Arc::new(function));
+            assert!(
+                self.library.find(&function).is_none(),
+                "declared twice: {function:?}"
+            );
+            self.library
+                .by_name
+                .entry(function.name.clone())
+                .or_default()
+                .push(Arc::new(function));
         }
     }
 }
@@ -129,13 +158,20 @@ fn parse(signature: &str, oid: u32, body: Body) -> Option<Function> {
         body,
         ..Function::host(oid, schema, name, Vec::new(), Type::VOID)
     };
-    for argument in arguments.split(", ").filter(|argument| !argument.is_empty()) {
+    for argument in arguments
+        .split(", ")
+        .filter(|argument| !argument.is_empty())
+    {
         function.variadic = argument.starts_with("variadic ");
         let mut parts = argument.trim_start_matches("variadic ").splitn(2, " = ");
         let field = parse_field(parts.next()?)?;
         if let Some(default) = parts.next() {
-            let value = (default != "null").then(|| Value::from_text(default, &field.ty, &NoSession)).transpose();
-            function.defaults.push(Expr::constant(value.ok()?, field.ty.clone()));
+            let value = (default != "null")
+                .then(|| Value::from_text(default, &field.ty, &NoSession))
+                .transpose();
+            function
+                .defaults
+                .push(Expr::constant(value.ok()?, field.ty.clone()));
         }
         function.argument_names.push(field.name);
         function.arguments.push(field.ty);
@@ -143,7 +179,11 @@ fn parse(signature: &str, oid: u32, body: Body) -> Option<Function> {
     if function.argument_names.iter().all(String::is_empty) {
         function.argument_names = Vec::new();
     }
-    let mut fields: Vec<Field> = result.trim_matches(['(', ')']).split(", ").map(parse_field).collect::<Option<_>>()?;
+    let mut fields: Vec<Field> = result
+        .trim_matches(['(', ')'])
+        .split(", ")
+        .map(parse_field)
+        .collect::<Option<_>>()?;
     if fields.len() > 1 {
         function.result = Type::new_record(fields);
     } else {

@@ -14,7 +14,9 @@ pub(super) struct Bindings {
 
 /// Fills `slot`, unless it holds another type.
 fn agree(slot: &mut Option<Type>, ty: &Type) -> Option<()> {
-    slot.get_or_insert_with(|| ty.without_typmod()).is(ty).then_some(())
+    slot.get_or_insert_with(|| ty.without_typmod())
+        .is(ty)
+        .then_some(())
 }
 
 impl Bindings {
@@ -26,20 +28,21 @@ impl Bindings {
             needs_enum |= declared.is(&Type::ANYENUM);
             needs_scalar |= declared.is(&Type::ANYNONARRAY);
             match declared.oid() {
-                oid::ANYCOMPATIBLEARRAY if !actual.is_unknown() => compatibles.push(actual.element()?),
+                oid::ANYCOMPATIBLEARRAY if !actual.is_unknown() => {
+                    compatibles.push(actual.element()?)
+                }
                 oid::ANYCOMPATIBLE | oid::ANYCOMPATIBLEARRAY => compatibles.push(actual.clone()),
                 _ if actual.is_unknown() => {}
-                oid::ANYRANGE => {
-                    agree(&mut bindings.range, actual.base()).and(agree(&mut bindings.element, &actual.subtype()?))?
-                }
-                oid::ANYARRAY => {
-                    agree(&mut bindings.array, actual.base()).and(agree(&mut bindings.element, &actual.element()?))?
-                }
+                oid::ANYRANGE => agree(&mut bindings.range, actual.base())
+                    .and(agree(&mut bindings.element, &actual.subtype()?))?,
+                oid::ANYARRAY => agree(&mut bindings.array, actual.base())
+                    .and(agree(&mut bindings.element, &actual.element()?))?,
                 _ => agree(&mut bindings.element, actual)?,
             }
         }
         if !compatibles.is_empty() {
-            bindings.compatible = Some(common_type(&compatibles, "argument").ok()?.without_typmod());
+            bindings.compatible =
+                Some(common_type(&compatibles, "argument").ok()?.without_typmod());
         }
         let element = bindings.element.as_ref();
         let allowed = (!needs_enum || element.is_some_and(|ty| ty.as_enum().is_some()))
@@ -50,22 +53,34 @@ impl Bindings {
     /// The actual type that a declared one stands for.
     pub fn apply(&self, declared: &Type) -> Result<Type> {
         let known = |ty: &Option<Type>| {
-            let unknown =
-                || error!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+            let unknown = || {
+                error!(
+                    DATATYPE_MISMATCH,
+                    "could not determine polymorphic type because input has type unknown"
+                )
+            };
             ty.clone().ok_or_else(unknown)
         };
         let array_of = |element: Type| match element.is_array() {
-            true => Err(error!(UNDEFINED_OBJECT, "could not find array type for data type {element}")),
+            true => Err(error!(
+                UNDEFINED_OBJECT,
+                "could not find array type for data type {element}"
+            )),
             false => element.array(),
         };
         match (declared.oid(), declared.fields()) {
             (oid::ANYELEMENT | oid::ANYNONARRAY | oid::ANYENUM, _) => known(&self.element),
-            (oid::ANYARRAY, _) => self.array.clone().map_or_else(|| array_of(known(&self.element)?), Ok),
+            (oid::ANYARRAY, _) => self
+                .array
+                .clone()
+                .map_or_else(|| array_of(known(&self.element)?), Ok),
             (oid::ANYRANGE, _) => known(&self.range),
             (oid::ANYCOMPATIBLE, _) => known(&self.compatible),
             (oid::ANYCOMPATIBLEARRAY, _) => array_of(known(&self.compatible)?),
             (oid::RECORD, Some(fields)) => {
-                let fields = fields.iter().map(|field| Ok(Field::new(&field.name, self.apply(&field.ty)?)));
+                let fields = fields
+                    .iter()
+                    .map(|field| Ok(Field::new(&field.name, self.apply(&field.ty)?)));
                 fields.collect::<Result<_>>().map(Type::new_record)
             }
             _ => Ok(declared.clone()),

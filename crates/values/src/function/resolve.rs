@@ -24,14 +24,21 @@ pub struct Arguments {
 
 impl From<Vec<Expr>> for Arguments {
     fn from(values: Vec<Expr>) -> Self {
-        Self { values, ..Self::default() }
+        Self {
+            values,
+            ..Self::default()
+        }
     }
 }
 
 impl Arguments {
     /// For `rank(values) WITHIN GROUP (ORDER BY keys)` and its kin: each key, its value in the imagined row, and the
     /// two halves of its order.
-    pub fn hypothetical(values: Vec<Expr>, keys: Vec<(Expr, Order)>, context: &dyn Context) -> Result<Self> {
+    pub fn hypothetical(
+        values: Vec<Expr>,
+        keys: Vec<(Expr, Order)>,
+        context: &dyn Context,
+    ) -> Result<Self> {
         if values.len() != keys.len() {
             return Err(error!(
                 UNDEFINED_FUNCTION,
@@ -67,18 +74,29 @@ pub fn resolve<'a>(
     mut arguments: Arguments,
     context: &dyn Context,
 ) -> Result<Expr> {
-    let actual: SmallVec<[Type; 3]> = arguments.values.iter().map(|value| value.ty.clone()).collect();
+    let actual: SmallVec<[Type; 3]> = arguments
+        .values
+        .iter()
+        .map(|value| value.ty.clone())
+        .collect();
     let is_operator = super::is_symbol(name);
     // An unknown operand is first taken to be of the other's type.
     let assumed = match &actual[..] {
-        [left, right] if is_operator && left.is_unknown() => &[right.base().clone(), right.base().clone()],
-        [left, right] if is_operator && right.is_unknown() => &[left.base().clone(), left.base().clone()],
+        [left, right] if is_operator && left.is_unknown() => {
+            &[right.base().clone(), right.base().clone()]
+        }
+        [left, right] if is_operator && right.is_unknown() => {
+            &[left.base().clone(), left.base().clone()]
+        }
         other => other,
     };
     let mut usable: Vec<Candidate> = Vec::new();
-    let mut candidates = candidates.into_iter().filter_map(|function| Candidate::new(function, &arguments));
+    let mut candidates = candidates
+        .into_iter()
+        .filter_map(|function| Candidate::new(function, &arguments));
     let exact = candidates.find_map(|candidate| {
-        if !candidate.spreads && candidate.function.defaults.is_empty() && candidate.takes(assumed) {
+        if !candidate.spreads && candidate.function.defaults.is_empty() && candidate.takes(assumed)
+        {
             return Some(candidate);
         }
         usable.push(candidate);
@@ -93,12 +111,17 @@ pub fn resolve<'a>(
         && can_coerce(value, &ty, Coercion::Explicit)
         && !usable.iter().any(|candidate| candidate.takes(&actual))
     {
-        return arguments.values.remove(0).coerce(&ty, Coercion::Explicit, context);
+        return arguments
+            .values
+            .remove(0)
+            .coerce(&ty, Coercion::Explicit, context);
     }
     let found = !usable.is_empty();
     match choose(without_hidden(usable), &actual) {
         Some(candidate) => candidate.bind(arguments, context),
-        None if !found && is_missing(name) => Err(Error::unsupported(format_args!("the function {name}"))),
+        None if !found && is_missing(name) => {
+            Err(Error::unsupported(format_args!("the function {name}")))
+        }
         None => Err(failure(name, &arguments, found)),
     }
 }
@@ -109,8 +132,12 @@ fn without_hidden(mut candidates: Vec<Candidate>) -> Vec<Candidate> {
     let mut visible: Vec<Candidate> = Vec::with_capacity(candidates.len());
     for candidate in candidates {
         let hides = |earlier: &Candidate| {
-            (earlier.spreads != candidate.spreads || earlier.function.schema != candidate.function.schema)
-                && earlier.types().map(Type::oid).eq(candidate.types().map(Type::oid))
+            (earlier.spreads != candidate.spreads
+                || earlier.function.schema != candidate.function.schema)
+                && earlier
+                    .types()
+                    .map(Type::oid)
+                    .eq(candidate.types().map(Type::oid))
         };
         if !visible.iter().any(hides) {
             visible.push(candidate);
@@ -132,7 +159,9 @@ fn choose<'a>(mut candidates: Vec<Candidate<'a>>, actual: &[Type]) -> Option<Can
         candidates.retain(|candidate| Some(score(candidate)) == best);
     };
     keep_best(Type::is);
-    keep_best(|wanted, given| wanted.is(given) || (wanted.is_preferred() && wanted.category() == given.category()));
+    keep_best(|wanted, given| {
+        wanted.is(given) || (wanted.is_preferred() && wanted.category() == given.category())
+    });
     if candidates.len() > 1 {
         prefer_for_unknowns(&mut candidates, actual);
     }
@@ -150,13 +179,21 @@ fn choose<'a>(mut candidates: Vec<Candidate<'a>>, actual: &[Type]) -> Option<Can
 fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
     let mut guesses = Vec::new();
     for position in (0..actual.len()).filter(|&position| actual[position].is_unknown()) {
-        let wanted = || candidates.iter().map(|candidate| &candidate.slots[position].0);
+        let wanted = || {
+            candidates
+                .iter()
+                .map(|candidate| &candidate.slots[position].0)
+        };
         let category = match candidates[0].slots[position].0.category() {
             _ if wanted().any(|ty| ty.category() == Category::String) => Category::String,
             first if wanted().all(|ty| ty.category() == first) => first,
             _ => return,
         };
-        guesses.push((position, category, wanted().any(|ty| ty.category() == category && ty.is_preferred())));
+        guesses.push((
+            position,
+            category,
+            wanted().any(|ty| ty.category() == category && ty.is_preferred()),
+        ));
     }
     let fits = |candidate: &Candidate| {
         guesses.iter().all(|&(position, category, preferred)| {
@@ -173,32 +210,51 @@ fn prefer_for_unknowns(candidates: &mut Vec<Candidate>, actual: &[Type]) {
 fn is_missing(name: &str) -> bool {
     let patterns = "*tsvector *tsquery ts_* tsvector_* setweight xml* *_to_xml xpath* *multirange range_agg \
         range_intersect_agg lo_* point lseg box circle polygon to_ascii";
-    patterns.split_whitespace().any(|pattern| match pattern.split_once('*') {
-        Some((start, end)) => name.starts_with(start) && name.ends_with(end),
-        None => name == pattern,
-    })
+    patterns
+        .split_whitespace()
+        .any(|pattern| match pattern.split_once('*') {
+            Some((start, end)) => name.starts_with(start) && name.ends_with(end),
+            None => name == pattern,
+        })
 }
 
 fn failure(name: &str, arguments: &Arguments, ambiguous: bool) -> Error {
-    let labels = std::iter::repeat_n(String::new(), arguments.values.len() - arguments.names.len())
-        .chain(arguments.names.iter().map(|name| format!("{name} => ")));
-    let types: Vec<_> = labels.zip(&arguments.values).map(|(label, value)| format!("{label}{}", value.ty)).collect();
+    let labels = std::iter::repeat_n(
+        String::new(),
+        arguments.values.len() - arguments.names.len(),
+    )
+    .chain(arguments.names.iter().map(|name| format!("{name} => ")));
+    let types: Vec<_> = labels
+        .zip(&arguments.values)
+        .map(|(label, value)| format!("{label}{}", value.ty))
+        .collect();
     let (kind, call) = match (super::is_symbol(name), &types[..]) {
         (true, [left, right]) => ("operator", format!("{left} {name} {right}")),
         (true, _) => ("operator", format!("{name} {}", types.concat())),
         (false, _) => ("function", format!("{name}({})", types.join(", "))),
     };
-    let problem = if ambiguous { "is not unique" } else { "does not exist" };
-    let message =
-        if kind == "operator" { format!("{kind} {problem}: {call}") } else { format!("{kind} {call} {problem}") };
+    let problem = if ambiguous {
+        "is not unique"
+    } else {
+        "does not exist"
+    };
+    let message = if kind == "operator" {
+        format!("{kind} {problem}: {call}")
+    } else {
+        format!("{kind} {call} {problem}")
+    };
     if !ambiguous && is_missing_overload(name, arguments) {
         return Error::unsupported(format_args!("the {kind} {call}"));
     }
     let (error, reason) = match ambiguous {
-        true => (error!(AMBIGUOUS_FUNCTION, "{message}"), format!("Could not choose a best candidate {kind}.")),
-        false => {
-            (error!(UNDEFINED_FUNCTION, "{message}"), format!("No {kind} matches the given name and argument types."))
-        }
+        true => (
+            error!(AMBIGUOUS_FUNCTION, "{message}"),
+            format!("Could not choose a best candidate {kind}."),
+        ),
+        false => (
+            error!(UNDEFINED_FUNCTION, "{message}"),
+            format!("No {kind} matches the given name and argument types."),
+        ),
     };
     error.with_hint(reason + " You might need to add explicit type casts.")
 }
@@ -209,8 +265,21 @@ fn is_missing_overload(name: &str, arguments: &Arguments) -> bool {
     let types = Vec::from_iter(types.iter().map(String::as_str));
     matches!(
         (name, &types[..]),
-        ("*<" | "*<=" | "*=" | "*<>" | "*>=" | "*>" | "~<~" | "~<=~" | "~>=~" | "~>~" | "#=" | "%#" | "%%", _)
-            | ("#<#" | "#<=#" | "#>#" | "#>=#", ["hstore", _])
+        (
+            "*<" | "*<="
+                | "*="
+                | "*<>"
+                | "*>="
+                | "*>"
+                | "~<~"
+                | "~<=~"
+                | "~>=~"
+                | "~>~"
+                | "#="
+                | "%#"
+                | "%%",
+            _
+        ) | ("#<#" | "#<=#" | "#>#" | "#>=#", ["hstore", _])
             | ("@@", ["text" | "varchar", "text" | "varchar" | "unknown"])
             | ("&" | "|", ["macaddr", "macaddr"])
             | ("~" | "trunc", ["macaddr"])
@@ -227,27 +296,40 @@ impl<'a> Candidate<'a> {
     /// `None` if the function cannot take this number of values, or these names.
     fn new(function: &'a Arc<Function>, arguments: &Arguments) -> Option<Self> {
         let (given, declared) = (arguments.values.len(), function.arguments.len());
-        let spreads = function.variadic && !arguments.variadic && arguments.names.is_empty() && given >= declared;
+        let spreads = function.variadic
+            && !arguments.variadic
+            && arguments.names.is_empty()
+            && given >= declared;
         if !spreads && !(declared - function.defaults.len()..=declared).contains(&given) {
             return None;
         }
         let mut slots: SmallVec<[(Type, usize); 3]> = SmallVec::new();
         for position in 0..given - arguments.names.len() {
             slots.push(match spreads && position + 1 >= declared {
-                true => (variadic_element(&function.arguments[declared - 1]), declared - 1),
+                true => (
+                    variadic_element(&function.arguments[declared - 1]),
+                    declared - 1,
+                ),
                 false => (function.arguments[position].clone(), position),
             });
         }
         for name in &arguments.names {
-            let position = function.argument_names.iter().position(|known| known == name)?;
+            let position = function
+                .argument_names
+                .iter()
+                .position(|known| known == name)?;
             if slots.iter().any(|(_, taken)| *taken == position) {
                 return None;
             }
             slots.push((function.arguments[position].clone(), position));
         }
-        let complete =
-            (0..declared - function.defaults.len()).all(|needed| slots.iter().any(|(_, taken)| *taken == needed));
-        complete.then_some(Self { function, slots, spreads })
+        let complete = (0..declared - function.defaults.len())
+            .all(|needed| slots.iter().any(|(_, taken)| *taken == needed));
+        complete.then_some(Self {
+            function,
+            slots,
+            spreads,
+        })
     }
 
     fn types(&self) -> impl Iterator<Item = &Type> + Clone {
@@ -255,14 +337,19 @@ impl<'a> Candidate<'a> {
     }
 
     fn takes(&self, actual: &[Type]) -> bool {
-        self.types().zip(actual).all(|(wanted, given)| wanted.is(given))
+        self.types()
+            .zip(actual)
+            .all(|(wanted, given)| wanted.is(given))
     }
 
     fn accepts(&self, actual: &[Type]) -> bool {
         let castable = |(wanted, given): (&Type, &Type)| {
-            wanted.is_polymorphic() || wanted.is(&Type::ANY) || can_coerce(given, wanted, Coercion::Implicit)
+            wanted.is_polymorphic()
+                || wanted.is(&Type::ANY)
+                || can_coerce(given, wanted, Coercion::Implicit)
         };
-        self.types().zip(actual).all(castable) && Bindings::infer(self.types().zip(actual)).is_some()
+        self.types().zip(actual).all(castable)
+            && Bindings::infer(self.types().zip(actual)).is_some()
     }
 
     fn bind(self, arguments: Arguments, context: &dyn Context) -> Result<Expr> {
@@ -271,12 +358,20 @@ impl<'a> Candidate<'a> {
         let mut placed: Vec<_> = self.slots.into_iter().zip(arguments.values).collect();
         for (position, default) in (declared - function.defaults.len()..).zip(&function.defaults) {
             if !placed.iter().any(|((_, taken), _)| *taken == position) {
-                placed.push(((function.arguments[position].clone(), position), default.clone()));
+                placed.push((
+                    (function.arguments[position].clone(), position),
+                    default.clone(),
+                ));
             }
         }
         placed.sort_by_key(|((_, position), _)| *position);
-        let bindings = Bindings::infer(placed.iter().map(|((wanted, _), value)| (wanted, &value.ty)));
-        let bindings = bindings.ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
+        let bindings = Bindings::infer(
+            placed
+                .iter()
+                .map(|((wanted, _), value)| (wanted, &value.ty)),
+        );
+        let bindings = bindings
+            .ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
         let cast = |((wanted, _), value): ((Type, usize), Expr)| match wanted.is(&Type::ANY) {
             true if value.as_constant().is_some() => Ok(value),
             true => value.settle(context),
@@ -290,7 +385,10 @@ impl<'a> Candidate<'a> {
             }
             Some(ty) if !self.spreads && ty.is(&Type::ANY) => {
                 if values[declared - 1].ty.element().is_none() {
-                    return Err(error!(DATATYPE_MISMATCH, "VARIADIC argument must be an array"));
+                    return Err(error!(
+                        DATATYPE_MISMATCH,
+                        "VARIADIC argument must be an array"
+                    ));
                 }
                 // This is how the body knows that the values came in one array: see `Call::variadic`.
                 Arc::make_mut(&mut function).variadic = false;
@@ -302,7 +400,13 @@ impl<'a> Candidate<'a> {
             return Expr::compare(comparison, left, right, context);
         }
         let ty = bindings.apply(&function.result)?;
-        Ok(Expr::new(ExprKind::Call { function, arguments: values }, ty))
+        Ok(Expr::new(
+            ExprKind::Call {
+                function,
+                arguments: values,
+            },
+            ty,
+        ))
     }
 }
 

@@ -41,7 +41,14 @@ pub(crate) fn write_json(
     match value {
         Value::Array(array) => {
             let element = ty.element().unwrap_or(Type::TEXT);
-            write_elements(array.elements(), array.dimensions(), &element, separator, context, out)?;
+            write_elements(
+                array.elements(),
+                array.dimensions(),
+                &element,
+                separator,
+                context,
+                out,
+            )?;
         }
         Value::Record(record) => {
             out.push('{');

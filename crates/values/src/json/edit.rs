@@ -30,7 +30,11 @@ impl Json {
             None => return Ok(()),
             Some(Value::Int(index)) => index.to_string().into(),
             Some(Value::Text(key)) => key.clone(),
-            Some(_) => bail!(NULL_VALUE_NOT_ALLOWED, "path element at position {} is null", depth + 1),
+            Some(_) => bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "path element at position {} is null",
+                depth + 1
+            ),
         };
         let next = path.get(depth + 1);
         let filler = match (next, &edit) {
@@ -40,13 +44,20 @@ impl Json {
         };
         let child = match self {
             Json::Object(members) if next.is_none() => return edit_member(members, step, edit),
-            Json::Object(members) => match (members.binary_search_by(|(key, _)| compare_keys(key, &step)), filler) {
+            Json::Object(members) => match (
+                members.binary_search_by(|(key, _)| compare_keys(key, &step)),
+                filler,
+            ) {
                 (Ok(position), _) => &mut members[position].1,
-                (Err(position), Some(filler)) => &mut members.insert_mut(position, (step, filler)).1,
+                (Err(position), Some(filler)) => {
+                    &mut members.insert_mut(position, (step, filler)).1
+                }
                 (Err(_), None) => return Ok(()),
             },
             Json::Array(elements)
-                if depth == 0 && elements.is_empty() && matches!(edit, Edit::Delete | Edit::Replace(_)) =>
+                if depth == 0
+                    && elements.is_empty()
+                    && matches!(edit, Edit::Delete | Edit::Replace(_)) =>
             {
                 return Ok(());
             }
@@ -62,7 +73,10 @@ impl Json {
                 if let Some(filler) = filler {
                     pad(elements, position, filler)?;
                 }
-                match usize::try_from(position).ok().filter(|&position| position < elements.len()) {
+                match usize::try_from(position)
+                    .ok()
+                    .filter(|&position| position < elements.len())
+                {
                     _ if next.is_none() => {
                         edit_element(elements, position, edit);
                         return Ok(());
@@ -92,10 +106,17 @@ fn pad(elements: &mut Vec<Json>, position: i64, last: Json) -> Result<()> {
 }
 
 fn edit_member(members: &mut Vec<(Text, Json)>, key: Text, edit: Edit) -> Result<()> {
-    match (members.binary_search_by(|(known, _)| compare_keys(known, &key)), edit) {
+    match (
+        members.binary_search_by(|(known, _)| compare_keys(known, &key)),
+        edit,
+    ) {
         (Ok(position), Edit::Delete) => drop(members.remove(position)),
-        (Ok(_), Edit::Insert { .. }) => bail!(INVALID_PARAMETER_VALUE, "cannot replace existing key"),
-        (Ok(position), Edit::Replace(value) | Edit::Set(value) | Edit::Assign(value)) => members[position].1 = value,
+        (Ok(_), Edit::Insert { .. }) => {
+            bail!(INVALID_PARAMETER_VALUE, "cannot replace existing key")
+        }
+        (Ok(position), Edit::Replace(value) | Edit::Set(value) | Edit::Assign(value)) => {
+            members[position].1 = value
+        }
         (Err(_), Edit::Delete | Edit::Replace(_)) => {}
         (Err(position), Edit::Set(value) | Edit::Assign(value) | Edit::Insert { value, .. }) => {
             members.insert(position, (key, value))
@@ -108,9 +129,15 @@ fn edit_element(elements: &mut Vec<Json>, position: i64, edit: Edit) {
     let nearest = position.clamp(0, elements.len() as i64) as usize;
     match ((0..elements.len() as i64).contains(&position), edit) {
         (true, Edit::Delete) => drop(elements.remove(nearest)),
-        (true, Edit::Insert { value, after }) => elements.insert(nearest + usize::from(after), value),
-        (true, Edit::Replace(value) | Edit::Set(value) | Edit::Assign(value)) => elements[nearest] = value,
+        (true, Edit::Insert { value, after }) => {
+            elements.insert(nearest + usize::from(after), value)
+        }
+        (true, Edit::Replace(value) | Edit::Set(value) | Edit::Assign(value)) => {
+            elements[nearest] = value
+        }
         (false, Edit::Delete | Edit::Replace(_)) => {}
-        (false, Edit::Set(value) | Edit::Assign(value) | Edit::Insert { value, .. }) => elements.insert(nearest, value),
+        (false, Edit::Set(value) | Edit::Assign(value) | Edit::Insert { value, .. }) => {
+            elements.insert(nearest, value)
+        }
     }
 }

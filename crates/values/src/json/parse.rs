@@ -35,7 +35,12 @@ pub(super) struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, depth: 0, size: 0 }
+        Self {
+            text,
+            at: 0,
+            depth: 0,
+            size: 0,
+        }
     }
 
     /// The next byte that is not white space.
@@ -46,7 +51,10 @@ impl<'a> Parser<'a> {
 
     fn skip_while(&mut self, matches: impl Fn(u8) -> bool) -> &'a str {
         let start = self.at;
-        self.at += self.text.as_bytes()[start..].iter().take_while(|&&byte| matches(byte)).count();
+        self.at += self.text.as_bytes()[start..]
+            .iter()
+            .take_while(|&&byte| matches(byte))
+            .count();
         &self.text[start..self.at]
     }
 
@@ -57,7 +65,11 @@ impl<'a> Parser<'a> {
     }
 
     fn invalid(detail: impl Into<String>) -> Error {
-        error!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json").with_detail(detail)
+        error!(
+            INVALID_TEXT_REPRESENTATION,
+            "invalid input syntax for type json"
+        )
+        .with_detail(detail)
     }
 
     fn expected(&mut self, what: &str) -> Error {
@@ -69,11 +81,19 @@ impl<'a> Parser<'a> {
     }
 
     fn end(&mut self) -> Result<()> {
-        if self.peek().is_some() { Err(self.expected("end of input")) } else { Ok(()) }
+        if self.peek().is_some() {
+            Err(self.expected("end of input"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Reads the brackets and commas of an array or an object, and calls `item` for what is between them.
-    pub fn items(&mut self, close: u8, mut item: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+    pub fn items(
+        &mut self,
+        close: u8,
+        mut item: impl FnMut(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         self.at += 1;
         self.depth += 1;
         check_depth(self.depth)?;
@@ -97,7 +117,11 @@ impl<'a> Parser<'a> {
             return Err(self.expected("string"));
         }
         let key = self.string()?;
-        if self.take(b':') { Ok(key) } else { Err(self.expected("\":\"")) }
+        if self.take(b':') {
+            Ok(key)
+        } else {
+            Err(self.expected("\":\""))
+        }
     }
 
     /// Checks a value and gives its text.
@@ -106,7 +130,9 @@ impl<'a> Parser<'a> {
         let start = self.at;
         match first {
             Some(b'[') => self.items(b']', |parser| parser.skip_value().map(drop))?,
-            Some(b'{') => self.items(b'}', |parser| parser.key().and_then(|_| parser.skip_value()).map(drop))?,
+            Some(b'{') => self.items(b'}', |parser| {
+                parser.key().and_then(|_| parser.skip_value()).map(drop)
+            })?,
             Some(b'"') => drop(self.string()?),
             _ => drop(self.word()?),
         }
@@ -117,7 +143,9 @@ impl<'a> Parser<'a> {
         match self.peek() {
             Some(b'[') => {
                 let mut elements = Vec::new();
-                self.items(b']', |parser| parser.value().map(|element| elements.push(element)))?;
+                self.items(b']', |parser| {
+                    parser.value().map(|element| elements.push(element))
+                })?;
                 Ok(Json::Array(elements))
             }
             Some(b'{') => {
@@ -144,7 +172,9 @@ impl<'a> Parser<'a> {
 
     /// Reads a number, `true`, `false` or `null`.
     fn word(&mut self) -> Result<&'a str> {
-        match self.skip_while(|byte| byte.is_ascii_alphanumeric() || b"+-._".contains(&byte) || byte >= 0x80) {
+        match self.skip_while(|byte| {
+            byte.is_ascii_alphanumeric() || b"+-._".contains(&byte) || byte >= 0x80
+        }) {
             "" => Err(self.expected("JSON value")),
             word if matches!(word, "null" | "true" | "false") || is_number(word) => Ok(word),
             word => Err(Self::invalid(format!("Token \"{word}\" is invalid."))),
@@ -159,10 +189,20 @@ impl<'a> Parser<'a> {
             self.skip_while(|byte| byte >= b' ' && byte != b'"' && byte != b'\\');
             self.at += match self.text.as_bytes()[self.at..] {
                 [b'"', ..] => break,
-                [b'\\', b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't', ..] => 2,
-                [b'\\', b'u', a, b, c, d, ..] if [a, b, c, d].iter().all(u8::is_ascii_hexdigit) => 6,
+                [
+                    b'\\',
+                    b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't',
+                    ..,
+                ] => 2,
+                [b'\\', b'u', a, b, c, d, ..] if [a, b, c, d].iter().all(u8::is_ascii_hexdigit) => {
+                    6
+                }
                 [b'\\', ..] => return Err(Self::invalid("An escape sequence is invalid.")),
-                [byte, ..] => return Err(Self::invalid(format!("Character with value 0x{byte:02x} must be escaped."))),
+                [byte, ..] => {
+                    return Err(Self::invalid(format!(
+                        "Character with value 0x{byte:02x} must be escaped."
+                    )));
+                }
                 [] => return Err(Self::invalid("The input string ended unexpectedly.")),
             };
         }
@@ -208,10 +248,15 @@ pub(super) fn unescape(escaped: &str) -> Result<Cow<'_, str>> {
 /// Reads `uXXXX`, or a surrogate pair `uXXXX\uXXXX`, and gives the character and the length.
 fn unicode_escape(escape: &str) -> Result<(char, usize)> {
     let unit = |text: &str| u16::from_str_radix(text.strip_prefix('u')?.get(..4)?, 16).ok();
-    let units = unit(escape).into_iter().chain(escape[5..].strip_prefix('\\').and_then(unit));
+    let units = unit(escape)
+        .into_iter()
+        .chain(escape[5..].strip_prefix('\\').and_then(unit));
     match char::decode_utf16(units).next() {
-        Some(Ok('\0')) => Err(error!(UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
-            .with_detail("\\u0000 cannot be converted to text.")),
+        Some(Ok('\0')) => Err(error!(
+            UNTRANSLATABLE_CHARACTER,
+            "unsupported Unicode escape sequence"
+        )
+        .with_detail("\\u0000 cannot be converted to text.")),
         Some(Ok(character)) => Ok((character, character.len_utf16() * 6 - 1)),
         _ => Err(Parser::invalid("Unicode surrogates must come in pairs.")),
     }

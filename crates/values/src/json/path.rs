@@ -15,8 +15,13 @@ pub(crate) use evaluate::Input;
 const LAST_LEVEL: u32 = u32::MAX;
 
 /// The binary operators, from the loosest to the tightest.
-const OPERATORS: [&[&str]; 5] =
-    [&["||"], &["&&"], &["==", "!=", "<>", "<=", ">=", "<", ">", "starts with"], &["+", "-"], &["*", "/", "%"]];
+const OPERATORS: [&[&str]; 5] = [
+    &["||"],
+    &["&&"],
+    &["==", "!=", "<>", "<=", ">=", "<", ">", "starts with"],
+    &["+", "-"],
+    &["*", "/", "%"],
+];
 const COMPARISONS: usize = 2;
 
 pub(crate) struct Path {
@@ -61,7 +66,10 @@ enum Step {
 impl Term {
     fn priority(&self) -> usize {
         match self {
-            Self::Binary(symbol, ..) => OPERATORS.iter().position(|level| level.contains(symbol)).unwrap_or(0),
+            Self::Binary(symbol, ..) => OPERATORS
+                .iter()
+                .position(|level| level.contains(symbol))
+                .unwrap_or(0),
             Self::Sign(..) => OPERATORS.len(),
             _ => OPERATORS.len() + 1,
         }
@@ -70,12 +78,19 @@ impl Term {
     /// Whether this is true, false or unknown, rather than a sequence of items.
     fn is_predicate(&self) -> bool {
         self.priority() <= COMPARISONS
-            || matches!(self, Self::Not(_) | Self::IsUnknown(_) | Self::Exists(_) | Self::LikeRegex { .. })
+            || matches!(
+                self,
+                Self::Not(_) | Self::IsUnknown(_) | Self::Exists(_) | Self::LikeRegex { .. }
+            )
     }
 
     /// Writes an operand of an operator with this priority.
     fn write_within(&self, priority: usize, out: &mut Formatter) -> fmt::Result {
-        if self.priority() <= priority { write!(out, "({self})") } else { self.fmt(out) }
+        if self.priority() <= priority {
+            write!(out, "({self})")
+        } else {
+            self.fmt(out)
+        }
     }
 }
 
@@ -96,11 +111,14 @@ impl Display for Term {
             Self::Literal(json) => json.fmt(out),
             Self::Variable(name) => out.write_str("$").and_then(|()| write_string(name, out)),
             Self::Chain(head, steps) => {
-                let bracketed = head.is_predicate() || matches!(**head, Self::Literal(Json::Number(_)));
+                let bracketed =
+                    head.is_predicate() || matches!(**head, Self::Literal(Json::Number(_)));
                 head.write_within(OPERATORS.len() + usize::from(bracketed), out)?;
                 steps.iter().try_for_each(|step| step.fmt(out))
             }
-            Self::Sign(sign, operand) => sign.fmt(out).and_then(|()| operand.write_within(self.priority(), out)),
+            Self::Sign(sign, operand) => sign
+                .fmt(out)
+                .and_then(|()| operand.write_within(self.priority(), out)),
             Self::Binary(symbol, left, right) => {
                 left.write_within(self.priority(), out)?;
                 write!(out, " {symbol} ")?;
@@ -109,11 +127,19 @@ impl Display for Term {
             Self::Not(operand) => write!(out, "!({operand})"),
             Self::IsUnknown(operand) => write!(out, "({operand}) is unknown"),
             Self::Exists(operand) => write!(out, "exists ({operand})"),
-            Self::LikeRegex { text, pattern, flags } => {
+            Self::LikeRegex {
+                text,
+                pattern,
+                flags,
+            } => {
                 text.write_within(OPERATORS.len(), out)?;
                 out.write_str(" like_regex ")?;
                 write_string(pattern, out)?;
-                if flags.is_empty() { Ok(()) } else { write!(out, " flag \"{flags}\"") }
+                if flags.is_empty() {
+                    Ok(())
+                } else {
+                    write!(out, " flag \"{flags}\"")
+                }
             }
         }
     }
@@ -121,16 +147,27 @@ impl Display for Term {
 
 impl Display for Step {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        let level = |level: &u32| if *level == LAST_LEVEL { "last".to_owned() } else { level.to_string() };
+        let level = |level: &u32| {
+            if *level == LAST_LEVEL {
+                "last".to_owned()
+            } else {
+                level.to_string()
+            }
+        };
         match self {
             Self::Key(key) => out.write_str(".").and_then(|()| write_string(key, out)),
             Self::AnyKey => out.write_str(".*"),
             Self::AnyIndex => out.write_str("[*]"),
             Self::Indexes(indexes) => {
                 let index = |(from, to): &(Term, Option<Term>)| {
-                    to.as_ref().map_or(from.to_string(), |to| format!("{from} to {to}"))
+                    to.as_ref()
+                        .map_or(from.to_string(), |to| format!("{from} to {to}"))
                 };
-                write!(out, "[{}]", indexes.iter().map(index).collect::<Vec<_>>().join(","))
+                write!(
+                    out,
+                    "[{}]",
+                    indexes.iter().map(index).collect::<Vec<_>>().join(",")
+                )
             }
             Self::Descend(0, LAST_LEVEL) => out.write_str(".**"),
             Self::Descend(first, last) if first == last => write!(out, ".**{{{}}}", level(first)),

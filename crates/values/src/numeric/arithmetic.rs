@@ -44,14 +44,20 @@ impl Numeric {
     pub fn negated(&self) -> Self {
         match &self.0 {
             Form::Small { mantissa, scale } => Self::from_wide(-i128::from(*mantissa), *scale),
-            Form::Large { mantissa, .. } => Self::from_large(-&**mantissa, self.scale()).expect("the size is the same"),
+            Form::Large { mantissa, .. } => {
+                Self::from_large(-&**mantissa, self.scale()).expect("the size is the same")
+            }
             Form::Infinite { negative } => Self::infinity(!negative),
             Form::NotANumber => Self::NAN,
         }
     }
 
     pub fn abs(&self) -> Self {
-        if self.is_negative() { self.negated() } else { self.clone() }
+        if self.is_negative() {
+            self.negated()
+        } else {
+            self.clone()
+        }
     }
 
     #[inline]
@@ -72,19 +78,31 @@ impl Numeric {
 
     pub fn multiply(&self, other: &Self) -> Result<Self> {
         let scale = self.scale() + other.scale();
-        if let (Some((left, _)), Some((right, _)), ..=MAX_SCALE) = (self.as_small(), other.as_small(), scale) {
-            return Ok(Self::from_wide(i128::from(left) * i128::from(right), scale as u16));
+        if let (Some((left, _)), Some((right, _)), ..=MAX_SCALE) =
+            (self.as_small(), other.as_small(), scale)
+        {
+            return Ok(Self::from_wide(
+                i128::from(left) * i128::from(right),
+                scale as u16,
+            ));
         }
         if let Some(special) = self.special_result(other, |left, right| left * right) {
             return Ok(special);
         }
         let product = self.mantissa().as_ref() * other.mantissa().as_ref();
         let excess = scale.saturating_sub(MAX_SCALE);
-        Self::from_large(Rounding::Nearest.divide(product, power_of_ten(excess)), scale - excess)
+        Self::from_large(
+            Rounding::Nearest.divide(product, power_of_ten(excess)),
+            scale - excess,
+        )
     }
 
     pub fn divide(&self, divisor: &Self) -> Result<Self> {
-        let scale = if self.is_finite() && divisor.is_finite() { self.quotient_scale(divisor) } else { 0 };
+        let scale = if self.is_finite() && divisor.is_finite() {
+            self.quotient_scale(divisor)
+        } else {
+            0
+        };
         self.divide_to(divisor, scale, Rounding::Nearest)
     }
 
@@ -98,17 +116,26 @@ impl Numeric {
         }
         let (up, down) = (scale + divisor.scale(), self.scale());
         let (up, down) = (up.saturating_sub(down), down.saturating_sub(up));
-        let widen = |number: &Self, digits| i128::from(number.as_small()?.0).checked_mul(10i128.checked_pow(digits)?);
+        let widen = |number: &Self, digits| {
+            i128::from(number.as_small()?.0).checked_mul(10i128.checked_pow(digits)?)
+        };
         if let (Some(dividend), Some(divisor)) = (widen(self, up), widen(divisor, down)) {
-            return Ok(Self::from_wide(rounding.divide(dividend, divisor), scale as u16));
+            return Ok(Self::from_wide(
+                rounding.divide(dividend, divisor),
+                scale as u16,
+            ));
         }
         let widen = |number: &Self, digits| number.mantissa().as_ref() * power_of_ten(digits);
-        Self::from_large(rounding.divide(widen(self, up), widen(divisor, down)), scale)
+        Self::from_large(
+            rounding.divide(widen(self, up), widen(divisor, down)),
+            scale,
+        )
     }
 
     /// PostgreSQL estimates a quotient's size from the operands' first digits in base 10,000, and so must we.
     pub(crate) fn quotient_scale(&self, divisor: &Self) -> u32 {
-        let ((weight, first), (divisor_weight, divisor_first)) = (self.first_group(), divisor.first_group());
+        let ((weight, first), (divisor_weight, divisor_first)) =
+            (self.first_group(), divisor.first_group());
         let weight = weight - divisor_weight - i32::from(first <= divisor_first);
         Self::inexact_scale(weight * 4, &[self, divisor])
     }
@@ -116,15 +143,18 @@ impl Numeric {
     /// The scale of an inexact result whose first digit is at about `10^exponent`.
     pub(super) fn inexact_scale(exponent: i32, operands: &[&Self]) -> u32 {
         let scales = operands.iter().map(|operand| operand.scale() as i32);
-        scales.fold(SIGNIFICANT_DIGITS - exponent, i32::max).clamp(0, MAX_INEXACT_SCALE) as u32
+        scales
+            .fold(SIGNIFICANT_DIGITS - exponent, i32::max)
+            .clamp(0, MAX_INEXACT_SCALE) as u32
     }
 
     /// The position and value of the first digit in base 10,000.
     pub(super) fn first_group(&self) -> (i32, u32) {
         let exponent = self.exponent();
         let digits = self.digits().into_bytes().into_iter().chain([b'0'; 3]);
-        let first =
-            digits.take(exponent.rem_euclid(4) as usize + 1).fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
+        let first = digits
+            .take(exponent.rem_euclid(4) as usize + 1)
+            .fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
         (exponent.div_euclid(4), first)
     }
 
@@ -138,7 +168,11 @@ impl Numeric {
         match (self.is_finite(), divisor.is_finite()) {
             (false, _) => Ok(Self::NAN),
             (true, false) => Ok(self.clone()),
-            (true, true) => self.subtract(&self.divide_to(divisor, 0, Rounding::TowardsZero)?.multiply(divisor)?),
+            (true, true) => self.subtract(
+                &self
+                    .divide_to(divisor, 0, Rounding::TowardsZero)?
+                    .multiply(divisor)?,
+            ),
         }
     }
 
@@ -147,7 +181,10 @@ impl Numeric {
             return Ok(Self::NAN);
         }
         let scale = self.scale().max(other.scale());
-        Self::from_large(self.mantissa_at(scale).gcd(&other.mantissa_at(scale)), scale)
+        Self::from_large(
+            self.mantissa_at(scale).gcd(&other.mantissa_at(scale)),
+            scale,
+        )
     }
 
     /// Rounds or pads to `scale` digits after the point. A negative scale rounds to tens, hundreds and so on.
@@ -160,7 +197,13 @@ impl Numeric {
             return self.divide_to(&Self::ONE, scale as u32, rounding);
         }
         let unit = power_of_ten(scale.unsigned_abs());
-        Self::from_large(rounding.divide(self.mantissa().into_owned(), &unit * power_of_ten(self.scale())) * unit, 0)
+        Self::from_large(
+            rounding.divide(
+                self.mantissa().into_owned(),
+                &unit * power_of_ten(self.scale()),
+            ) * unit,
+            0,
+        )
     }
 
     /// The same number without trailing zeros after the point.
@@ -171,13 +214,20 @@ impl Numeric {
         if self.is_zero() {
             return Self::ZERO;
         }
-        let zeros = self.digits().bytes().rev().take_while(|&digit| digit == b'0').count() as u32;
+        let zeros = self
+            .digits()
+            .bytes()
+            .rev()
+            .take_while(|&digit| digit == b'0')
+            .count() as u32;
         let scale = self.scale().saturating_sub(zeros);
-        self.round(scale as i32, Rounding::TowardsZero).expect("the size is no greater")
+        self.round(scale as i32, Rounding::TowardsZero)
+            .expect("the size is no greater")
     }
 
     pub(crate) fn is_integer(&self) -> bool {
-        self.is_finite() && (self.mantissa().as_ref() % power_of_ten(self.scale())) == BigInt::zero()
+        self.is_finite()
+            && (self.mantissa().as_ref() % power_of_ten(self.scale())) == BigInt::zero()
     }
 
     /// The result if either operand is infinite or NaN. Floats have the same rules, and only signs matter.

@@ -36,7 +36,14 @@ fn short_decimal(text: &str) -> Option<Numeric> {
             _ => return None,
         }
     }
-    Some(Numeric::new(if digits.len() < text.len() { -mantissa } else { mantissa }, scale.unwrap_or(0)))
+    Some(Numeric::new(
+        if digits.len() < text.len() {
+            -mantissa
+        } else {
+            mantissa
+        },
+        scale.unwrap_or(0),
+    ))
 }
 
 impl FromStr for Numeric {
@@ -62,19 +69,33 @@ impl FromStr for Numeric {
         if digits().next().is_none() || !digits().all(|digit| digit.is_ascii_digit()) {
             return Err(invalid());
         }
-        let exponent = exponent.parse::<i128>().map_err(|_| invalid())?.clamp(i32::MIN.into(), i32::MAX.into());
+        let exponent = exponent
+            .parse::<i128>()
+            .map_err(|_| invalid())?
+            .clamp(i32::MIN.into(), i32::MAX.into());
         let scale = fraction.len() as i64 - exponent as i64;
         let significant = digits().skip_while(|&digit| digit == b'0').count() as i64;
         if scale > MAX_SCALE.into() || (significant > 0 && significant - scale > MAX_WEIGHT) {
             return Err(overflow());
         }
         let magnitude = if significant <= 18 && (scale >= 0 || significant == 0) {
-            Self::new(digits().fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0')), scale.max(0) as u16)
+            Self::new(
+                digits().fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0')),
+                scale.max(0) as u16,
+            )
         } else {
-            let mantissa = BigInt::parse_bytes(&digits().collect::<Vec<_>>(), 10).ok_or_else(invalid)?;
-            Self::from_large(mantissa * power_of_ten((-scale).max(0) as u32), scale.max(0) as u32)?
+            let mantissa =
+                BigInt::parse_bytes(&digits().collect::<Vec<_>>(), 10).ok_or_else(invalid)?;
+            Self::from_large(
+                mantissa * power_of_ten((-scale).max(0) as u32),
+                scale.max(0) as u32,
+            )?
         };
-        Ok(if negative { magnitude.negated() } else { magnitude })
+        Ok(if negative {
+            magnitude.negated()
+        } else {
+            magnitude
+        })
     }
 }
 
@@ -100,7 +121,9 @@ impl fmt::Display for Numeric {
             0 => formatter.write_str(digits),
             scale if digits.len() > scale => {
                 let (whole, fraction) = digits.split_at(digits.len() - scale);
-                [whole, ".", fraction].into_iter().try_for_each(|part| formatter.write_str(part))
+                [whole, ".", fraction]
+                    .into_iter()
+                    .try_for_each(|part| formatter.write_str(part))
             }
             scale => write!(formatter, "0.{digits:0>scale$}"),
         }
@@ -126,13 +149,22 @@ impl Numeric {
         if self.is_finite() && !self.is_zero() {
             let exponent = self.exponent();
             weight = exponent.div_euclid(4);
-            let mut digits = "0".repeat(3 - exponent.rem_euclid(4) as usize) + self.digits().trim_end_matches('0');
+            let mut digits = "0".repeat(3 - exponent.rem_euclid(4) as usize)
+                + self.digits().trim_end_matches('0');
             digits.push_str("000");
-            let group = |digits: &[u8]| digits.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
+            let group = |digits: &[u8]| {
+                digits
+                    .iter()
+                    .fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'))
+            };
             groups.extend(digits.as_bytes().chunks_exact(4).map(group));
         }
         // By an accident of its layout, PostgreSQL gives the infinities a scale of 32.
-        let scale = if matches!(self.0, Form::Infinite { .. }) { 32 } else { self.scale() as u16 };
+        let scale = if matches!(self.0, Form::Infinite { .. }) {
+            32
+        } else {
+            self.scale() as u16
+        };
         let header = [groups.len() as u16, weight as u16, sign, scale];
         out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
     }
@@ -141,17 +173,22 @@ impl Numeric {
     pub(crate) fn size_in_postgres(&self) -> usize {
         let mut sent = Vec::new();
         self.write_binary(&mut sent);
-        let is_short = self.scale() < 64 && (-64..64).contains(&i16::from_be_bytes([sent[2], sent[3]]));
+        let is_short =
+            self.scale() < 64 && (-64..64).contains(&i16::from_be_bytes([sent[2], sent[3]]));
         sent.len() - if is_short { 2 } else { 0 }
     }
 
     pub(crate) fn read_binary(reader: &mut Reader) -> Result<Self> {
-        let [count, weight, sign, scale] = [reader.u16()?, reader.u16()?, reader.u16()?, reader.u16()?];
+        let [count, weight, sign, scale] =
+            [reader.u16()?, reader.u16()?, reader.u16()?, reader.u16()?];
         let mut mantissa = BigInt::ZERO;
         for _ in 0..count {
             match reader.u16()? {
                 group @ ..10_000 => mantissa = mantissa * 10_000 + group,
-                _ => bail!(INVALID_BINARY_REPRESENTATION, "invalid digit in external \"numeric\" value"),
+                _ => bail!(
+                    INVALID_BINARY_REPRESENTATION,
+                    "invalid digit in external \"numeric\" value"
+                ),
             }
         }
         match sign {
@@ -159,14 +196,24 @@ impl Numeric {
             INFINITY | MINUS_INFINITY => return Ok(Self::infinity(sign == MINUS_INFINITY)),
             NEGATIVE => mantissa = -mantissa,
             POSITIVE => {}
-            _ => bail!(INVALID_BINARY_REPRESENTATION, "invalid sign in external \"numeric\" value"),
+            _ => bail!(
+                INVALID_BINARY_REPRESENTATION,
+                "invalid sign in external \"numeric\" value"
+            ),
         }
         if u32::from(scale) > MAX_SCALE {
-            bail!(INVALID_BINARY_REPRESENTATION, "invalid scale in external \"numeric\" value");
+            bail!(
+                INVALID_BINARY_REPRESENTATION,
+                "invalid scale in external \"numeric\" value"
+            );
         }
         let shift = (i32::from(weight as i16) + 1 - i32::from(count)) * 4 + i32::from(scale);
         let unit = power_of_ten(shift.unsigned_abs());
-        let mantissa = if shift < 0 { Rounding::TowardsZero.divide(mantissa, unit) } else { mantissa * unit };
+        let mantissa = if shift < 0 {
+            Rounding::TowardsZero.divide(mantissa, unit)
+        } else {
+            mantissa * unit
+        };
         Self::from_large(mantissa, scale.into())
     }
 }

@@ -24,7 +24,9 @@ struct FixedPoint {
 impl FixedPoint {
     /// Precise enough for this many decimal digits, with plenty over for errors that add up.
     fn with_digits(digits: i64) -> Self {
-        Self { bits: (digits.max(0) as f64 * LOG2_10) as u64 + 128 }
+        Self {
+            bits: (digits.max(0) as f64 * LOG2_10) as u64 + 128,
+        }
     }
 
     fn one(self) -> BigInt {
@@ -36,7 +38,10 @@ impl FixedPoint {
     }
 
     fn export(self, value: BigInt, scale: u32) -> Result<Numeric> {
-        Numeric::from_large(Rounding::Nearest.divide(value * power_of_ten(scale), self.one()), scale)
+        Numeric::from_large(
+            Rounding::Nearest.divide(value * power_of_ten(scale), self.one()),
+            scale,
+        )
     }
 
     /// `ln((1 + z) / (1 - z))` for `z` from 0 to 1/3, by its series.
@@ -79,14 +84,21 @@ impl FixedPoint {
             divisor += 1;
         }
         let doublings = doublings.to_i64().expect("callers bound the argument");
-        if doublings < 0 { sum >> -doublings } else { sum << doublings }
+        if doublings < 0 {
+            sum >> -doublings
+        } else {
+            sum << doublings
+        }
     }
 }
 
 impl Numeric {
     pub(crate) fn sqrt(&self) -> Result<Self> {
         if self.is_negative() {
-            bail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+            bail!(
+                INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+                "cannot take square root of a negative number"
+            );
         }
         if !self.is_finite() {
             return Ok(self.clone());
@@ -98,16 +110,27 @@ impl Numeric {
     pub(crate) fn sqrt_to(&self, scale: u32) -> Result<Self> {
         let working = scale.max(self.scale()) + 1;
         let root = self.mantissa_at(working * 2).sqrt();
-        Self::from_large(Rounding::Nearest.divide(root, power_of_ten(working - scale)), scale)
+        Self::from_large(
+            Rounding::Nearest.divide(root, power_of_ten(working - scale)),
+            scale,
+        )
     }
 
     pub(crate) fn exp(&self) -> Result<Self> {
         if !self.is_finite() {
-            return Ok(if self.is_negative() { Self::ZERO } else { self.clone() });
+            return Ok(if self.is_negative() {
+                Self::ZERO
+            } else {
+                self.clone()
+            });
         }
         let estimate = self.to_f64();
         if estimate.abs() >= MAX_EXPONENT {
-            return if estimate > 0.0 { Err(overflow()) } else { Ok(Self::new(0, MAX_INEXACT_SCALE as u16)) };
+            return if estimate > 0.0 {
+                Err(overflow())
+            } else {
+                Ok(Self::new(0, MAX_INEXACT_SCALE as u16))
+            };
         }
         let exponent = (estimate * LOG10_E) as i32;
         let scale = Self::inexact_scale(exponent, &[self]);
@@ -146,10 +169,16 @@ impl Numeric {
 
     fn check_logarithm(&self) -> Result<()> {
         if self.is_negative() {
-            bail!(INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of a negative number");
+            bail!(
+                INVALID_ARGUMENT_FOR_LOGARITHM,
+                "cannot take logarithm of a negative number"
+            );
         }
         if self.is_zero() {
-            bail!(INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of zero");
+            bail!(
+                INVALID_ARGUMENT_FOR_LOGARITHM,
+                "cannot take logarithm of zero"
+            );
         }
         Ok(())
     }
@@ -161,7 +190,9 @@ impl Numeric {
             return Ok(offset.ln_1p());
         }
         let digits = self.digits();
-        let leading: f64 = format!("0.{}", &digits[..digits.len().min(17)]).parse().expect("digits make a float");
+        let leading: f64 = format!("0.{}", &digits[..digits.len().min(17)])
+            .parse()
+            .expect("digits make a float");
         Ok(leading.ln() + f64::from(self.exponent() + 1) * LN_10)
     }
 
@@ -175,7 +206,10 @@ impl Numeric {
 
     pub(crate) fn power(&self, exponent: &Self) -> Result<Self> {
         if self.is_zero() && exponent.is_negative() {
-            bail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+            bail!(
+                INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+                "zero raised to a negative power is undefined"
+            );
         }
         if self.is_negative() && exponent.is_finite() && !exponent.is_integer() {
             bail!(
@@ -186,14 +220,30 @@ impl Numeric {
         if !self.is_finite() || !exponent.is_finite() {
             return Self::from_float(self.to_f64().powf(exponent.to_f64()), 1);
         }
-        let whole = exponent.to_i64().filter(|_| exponent.is_integer()).and_then(|whole| i32::try_from(whole).ok());
+        let whole = exponent
+            .to_i64()
+            .filter(|_| exponent.is_integer())
+            .and_then(|whole| i32::try_from(whole).ok());
         if self.is_zero() {
-            let scale = if whole.is_some() { Self::inexact_scale(0, &[self]) } else { SIGNIFICANT_DIGITS as u32 };
-            return Self::from(i64::from(exponent.is_zero())).round(scale as i32, Rounding::Nearest);
+            let scale = if whole.is_some() {
+                Self::inexact_scale(0, &[self])
+            } else {
+                SIGNIFICANT_DIGITS as u32
+            };
+            return Self::from(i64::from(exponent.is_zero()))
+                .round(scale as i32, Rounding::Nearest);
         }
         let estimate = self.ln_estimate()?;
-        let logarithm = if estimate == 0.0 { 0.0 } else { estimate * exponent.to_f64() };
-        let limit = if whole.is_some() { MAX_WEIGHT as f64 * LN_10 } else { MAX_EXPONENT };
+        let logarithm = if estimate == 0.0 {
+            0.0
+        } else {
+            estimate * exponent.to_f64()
+        };
+        let limit = if whole.is_some() {
+            MAX_WEIGHT as f64 * LN_10
+        } else {
+            MAX_EXPONENT
+        };
         if logarithm > limit {
             return Err(overflow());
         }
@@ -206,7 +256,9 @@ impl Numeric {
             return Ok(Self::new(0, scale as u16));
         }
         match whole {
-            Some(whole) if self.digits().len() as u64 * u64::from(whole.unsigned_abs()) <= 1_000_000 => {
+            Some(whole)
+                if self.digits().len() as u64 * u64::from(whole.unsigned_abs()) <= 1_000_000 =>
+            {
                 self.exact_power(whole, scale)
             }
             _ => self.power_by_logarithm(exponent, magnitude, scale),
@@ -215,21 +267,31 @@ impl Numeric {
 
     fn exact_power(&self, exponent: i32, scale: u32) -> Result<Self> {
         let times = exponent.unsigned_abs();
-        let (mut numerator, mut denominator) = (self.mantissa().pow(times), power_of_ten(self.scale() * times));
+        let (mut numerator, mut denominator) = (
+            self.mantissa().pow(times),
+            power_of_ten(self.scale() * times),
+        );
         if exponent < 0 {
             std::mem::swap(&mut numerator, &mut denominator);
         }
-        Self::from_large(Rounding::Nearest.divide(numerator * power_of_ten(scale), denominator), scale)
+        Self::from_large(
+            Rounding::Nearest.divide(numerator * power_of_ten(scale), denominator),
+            scale,
+        )
     }
 
     fn power_by_logarithm(&self, exponent: &Self, magnitude: i32, scale: u32) -> Result<Self> {
-        let digits = i64::from(scale) + i64::from(magnitude.max(0)) + i64::from(exponent.exponent().max(0));
+        let digits =
+            i64::from(scale) + i64::from(magnitude.max(0)) + i64::from(exponent.exponent().max(0));
         // The series take cubic time, and PostgreSQL's own limit for fractional powers is lower.
         if digits > 10_000 {
             return Err(overflow());
         }
         let fixed = FixedPoint::with_digits(digits);
-        let result = fixed.export(fixed.exp((fixed.ln(self) * fixed.import(exponent)) >> fixed.bits), scale)?;
+        let result = fixed.export(
+            fixed.exp((fixed.ln(self) * fixed.import(exponent)) >> fixed.bits),
+            scale,
+        )?;
         let negative = self.is_negative() && !exponent.remainder(&2.into())?.is_zero();
         Ok(if negative { result.negated() } else { result })
     }

@@ -23,7 +23,11 @@ enum Edge {
     Empty,
     Character(ClassUnicode),
     Look(Look),
-    Around { fragment: Fragment, is_behind: bool, is_negated: bool },
+    Around {
+        fragment: Fragment,
+        is_behind: bool,
+        is_negated: bool,
+    },
 }
 
 #[derive(Default)]
@@ -34,7 +38,11 @@ pub(super) struct Automaton {
 impl Automaton {
     pub fn state(&mut self) -> Result<State> {
         self.edges.push(Vec::new());
-        if self.edges.len() > MAX_STATES { Err(too_complex()) } else { Ok(self.edges.len() - 1) }
+        if self.edges.len() > MAX_STATES {
+            Err(too_complex())
+        } else {
+            Ok(self.edges.len() - 1)
+        }
     }
 
     pub fn link(&mut self, from: State, to: State) {
@@ -44,7 +52,10 @@ impl Automaton {
     /// Adds a fragment that nothing leads to yet.
     pub fn add(&mut self, tree: &Tree) -> Result<Fragment> {
         let entry = self.state()?;
-        Ok(Fragment { entry, exit: self.extend(entry, tree, true)? })
+        Ok(Fragment {
+            entry,
+            exit: self.extend(entry, tree, true)?,
+        })
     }
 
     /// Adds the states of `tree` after `from`, and gives the last. Constraints count only if it `is_exact`.
@@ -53,9 +64,15 @@ impl Automaton {
             Tree::Class(class) => Edge::Character(class.clone()),
             Tree::Look(_) | Tree::Around { .. } if !is_exact => Edge::Empty,
             Tree::Look(look) => Edge::Look(*look),
-            &Tree::Around { ref tree, is_behind, is_negated } => {
-                Edge::Around { fragment: self.add(tree)?, is_behind, is_negated }
-            }
+            &Tree::Around {
+                ref tree,
+                is_behind,
+                is_negated,
+            } => Edge::Around {
+                fragment: self.add(tree)?,
+                is_behind,
+                is_negated,
+            },
             Tree::Group(_, tree) => return self.extend(from, tree, is_exact),
             Tree::BackReference(_, group) => {
                 let from = self.step(from, Edge::Empty)?;
@@ -63,7 +80,9 @@ impl Automaton {
             }
             Tree::Sequence(parts) => {
                 let first = self.step(from, Edge::Empty)?;
-                return parts.iter().try_fold(first, |at, part| self.extend(at, part, is_exact));
+                return parts
+                    .iter()
+                    .try_fold(first, |at, part| self.extend(at, part, is_exact));
             }
             Tree::Alternatives(branches) => {
                 let exit = self.state()?;
@@ -73,7 +92,9 @@ impl Automaton {
                 }
                 return Ok(exit);
             }
-            Tree::Repeat { tree, least, most, .. } => return self.repeat(from, tree, (*least, *most), is_exact),
+            Tree::Repeat {
+                tree, least, most, ..
+            } => return self.repeat(from, tree, (*least, *most), is_exact),
         };
         self.step(from, edge)
     }
@@ -84,7 +105,13 @@ impl Automaton {
         Ok(to)
     }
 
-    fn repeat(&mut self, from: State, tree: &Tree, (least, most): (u32, Option<u32>), is_exact: bool) -> Result<State> {
+    fn repeat(
+        &mut self,
+        from: State,
+        tree: &Tree,
+        (least, most): (u32, Option<u32>),
+        is_exact: bool,
+    ) -> Result<State> {
         let (mut at, exit) = (from, self.state()?);
         for count in 0..most.unwrap_or(least.max(1)) {
             if count >= least {
@@ -115,7 +142,14 @@ pub(super) struct Walker<'a> {
 
 impl<'a> Walker<'a> {
     pub fn new(automaton: &'a Automaton, text: &'a str, context: &'a dyn Context) -> Self {
-        Self { automaton, text, context, reached: vec![0; automaton.edges.len()], steps: 0, behind: Vec::new() }
+        Self {
+            automaton,
+            text,
+            context,
+            reached: vec![0; automaton.edges.len()],
+            steps: 0,
+            behind: Vec::new(),
+        }
     }
 
     /// The places up to `limit` where a match from `start` can end, in order.
@@ -148,13 +182,17 @@ impl<'a> Walker<'a> {
                 }
                 for (edge, to) in &automaton.edges[state] {
                     match edge {
-                        Edge::Character(class) => following.extend(next.filter(|it| has(class, *it)).map(|_| *to)),
+                        Edge::Character(class) => {
+                            following.extend(next.filter(|it| has(class, *it)).map(|_| *to))
+                        }
                         _ => states.extend(self.holds(edge, at)?.then_some(*to)),
                     }
                 }
             }
             let goes_on = ends.len() < wanted && (!following.is_empty() || at < *starts.end());
-            let Some(next) = next.filter(|_| goes_on) else { return Ok(ends) };
+            let Some(next) = next.filter(|_| goes_on) else {
+                return Ok(ends);
+            };
             at += next.len_utf8();
             std::mem::swap(&mut states, &mut following);
         }
@@ -164,7 +202,8 @@ impl<'a> Walker<'a> {
     fn holds(&mut self, edge: &Edge, at: usize) -> Result<bool> {
         let (bytes, end) = (self.text.as_bytes(), self.text.len());
         let (before, after) = (bytes[..at].last(), bytes.get(at));
-        let words = [before, after].map(|byte| byte.is_some_and(|byte| byte.is_ascii_alphanumeric() || *byte == b'_'));
+        let words = [before, after]
+            .map(|byte| byte.is_some_and(|byte| byte.is_ascii_alphanumeric() || *byte == b'_'));
         Ok(match *edge {
             Edge::Look(Look::Start) => before.is_none(),
             Edge::Look(Look::End) => after.is_none(),
@@ -173,16 +212,27 @@ impl<'a> Walker<'a> {
             Edge::Look(Look::WordStartAscii) => words == [false, true],
             Edge::Look(Look::WordEndAscii) => words == [true, false],
             Edge::Look(look) => (words[0] != words[1]) == (look == Look::WordAscii),
-            Edge::Around { fragment, is_behind: false, is_negated } => {
-                self.walk(fragment, at..=at, end, 1)?.is_empty() == is_negated
-            }
-            Edge::Around { fragment, is_behind: true, is_negated } => {
-                if self.behind.iter().all(|(entry, _)| *entry != fragment.entry) {
+            Edge::Around {
+                fragment,
+                is_behind: false,
+                is_negated,
+            } => self.walk(fragment, at..=at, end, 1)?.is_empty() == is_negated,
+            Edge::Around {
+                fragment,
+                is_behind: true,
+                is_negated,
+            } => {
+                if self
+                    .behind
+                    .iter()
+                    .all(|(entry, _)| *entry != fragment.entry)
+                {
                     let ends = self.walk(fragment, 0..=end, end, usize::MAX)?;
                     self.behind.push((fragment.entry, ends));
                 }
-                self.behind.iter().any(|(entry, ends)| *entry == fragment.entry && ends.binary_search(&at).is_ok())
-                    != is_negated
+                self.behind.iter().any(|(entry, ends)| {
+                    *entry == fragment.entry && ends.binary_search(&at).is_ok()
+                }) != is_negated
             }
             Edge::Empty | Edge::Character(_) => true,
         })
@@ -191,5 +241,7 @@ impl<'a> Walker<'a> {
 
 fn has(class: &ClassUnicode, character: char) -> bool {
     let ranges = class.ranges();
-    ranges.get(ranges.partition_point(|range| range.end() < character)).is_some_and(|range| range.start() <= character)
+    ranges
+        .get(ranges.partition_point(|range| range.end() < character))
+        .is_some_and(|range| range.start() <= character)
 }

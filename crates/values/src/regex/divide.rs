@@ -43,21 +43,37 @@ impl Piece {
                 let piece = Self::new(tree, automaton)?;
                 (piece.fragment, Kind::Group(*number, Box::new(piece)))
             }
-            &Tree::BackReference(group, _) => {
-                (automaton.add(tree)?, Kind::BackReference { group, least: 1, most: Some(1) })
-            }
+            &Tree::BackReference(group, _) => (
+                automaton.add(tree)?,
+                Kind::BackReference {
+                    group,
+                    least: 1,
+                    most: Some(1),
+                },
+            ),
             Tree::Sequence(parts) => sequence(Self::cut(parts, automaton)?, automaton),
             Tree::Alternatives(branches) => {
                 let (entry, exit) = (automaton.state()?, automaton.state()?);
-                let pieces = branches.iter().map(|branch| Self::new(branch, automaton)).collect::<Result<Vec<_>>>()?;
+                let pieces = branches
+                    .iter()
+                    .map(|branch| Self::new(branch, automaton))
+                    .collect::<Result<Vec<_>>>()?;
                 for piece in &pieces {
                     automaton.link(entry, piece.fragment.entry);
                     automaton.link(piece.fragment.exit, exit);
                 }
                 (Fragment { entry, exit }, Kind::Alternatives(pieces))
             }
-            &Tree::Repeat { tree: ref once, least, most, .. } => match **once {
-                Tree::BackReference(group, _) => (automaton.add(tree)?, Kind::BackReference { group, least, most }),
+            &Tree::Repeat {
+                tree: ref once,
+                least,
+                most,
+                ..
+            } => match **once {
+                Tree::BackReference(group, _) => (
+                    automaton.add(tree)?,
+                    Kind::BackReference { group, least, most },
+                ),
                 // PostgreSQL misses some matches of these, and we cannot tell which.
                 _ if least > 1 && once.traits().has_back_references => {
                     return Err(Error::unsupported(
@@ -67,20 +83,46 @@ impl Piece {
                 // All but the last repetition are one piece.
                 _ if least > 0 && !once.traits().has_back_references => {
                     let (least, most) = (least - 1, most.map(|most| most - 1));
-                    let earlier = Tree::Repeat { tree: once.clone(), least, most, preference: None };
+                    let earlier = Tree::Repeat {
+                        tree: once.clone(),
+                        least,
+                        most,
+                        preference: None,
+                    };
                     let earlier = Self::plain(&earlier, tree.traits().preference, automaton)?;
                     sequence(vec![earlier, Self::new(once, automaton)?], automaton)
                 }
-                _ => (automaton.add(tree)?, Kind::Repeat { piece: Box::new(Self::new(once, automaton)?), least, most }),
+                _ => (
+                    automaton.add(tree)?,
+                    Kind::Repeat {
+                        piece: Box::new(Self::new(once, automaton)?),
+                        least,
+                        most,
+                    },
+                ),
             },
-            Tree::Class(_) | Tree::Look(_) | Tree::Around { .. } => (automaton.add(tree)?, Kind::Plain),
+            Tree::Class(_) | Tree::Look(_) | Tree::Around { .. } => {
+                (automaton.add(tree)?, Kind::Plain)
+            }
         };
-        Ok(Self { fragment, prefers_shortest: tree.traits().preference == Some(Preference::Shortest), kind })
+        Ok(Self {
+            fragment,
+            prefers_shortest: tree.traits().preference == Some(Preference::Shortest),
+            kind,
+        })
     }
 
-    fn plain(tree: &Tree, preference: Option<Preference>, automaton: &mut Automaton) -> Result<Self> {
+    fn plain(
+        tree: &Tree,
+        preference: Option<Preference>,
+        automaton: &mut Automaton,
+    ) -> Result<Self> {
         let prefers_shortest = preference == Some(Preference::Shortest);
-        Ok(Self { fragment: automaton.add(tree)?, prefers_shortest, kind: Kind::Plain })
+        Ok(Self {
+            fragment: automaton.add(tree)?,
+            prefers_shortest,
+            kind: Kind::Plain,
+        })
     }
 
     fn cut(mut parts: &[Tree], automaton: &mut Automaton) -> Result<Vec<Self>> {
@@ -95,7 +137,11 @@ impl Piece {
             if !plain.is_empty() {
                 pieces.push(Self::new(&Tree::Sequence(plain.to_vec()), automaton)?);
             }
-            pieces.extend(rest.first().map(|part| Self::new(part, automaton)).transpose()?);
+            pieces.extend(
+                rest.first()
+                    .map(|part| Self::new(part, automaton))
+                    .transpose()?,
+            );
             parts = rest.get(1..).unwrap_or_default();
         }
         Ok(pieces)
@@ -103,13 +149,18 @@ impl Piece {
 }
 
 fn sequence(pieces: Vec<Piece>, automaton: &mut Automaton) -> (Fragment, Kind) {
-    pieces.windows(2).for_each(|pair| automaton.link(pair[0].fragment.exit, pair[1].fragment.entry));
+    pieces
+        .windows(2)
+        .for_each(|pair| automaton.link(pair[0].fragment.exit, pair[1].fragment.entry));
     (span(&pieces), Kind::Sequence(pieces))
 }
 
 /// The fragment of some consecutive pieces of a sequence.
 fn span(pieces: &[Piece]) -> Fragment {
-    Fragment { entry: pieces[0].fragment.entry, exit: pieces[pieces.len() - 1].fragment.exit }
+    Fragment {
+        entry: pieces[0].fragment.entry,
+        exit: pieces[pieces.len() - 1].fragment.exit,
+    }
 }
 
 impl Search<'_> {
@@ -137,11 +188,15 @@ impl Search<'_> {
                 }
                 Ok(is_match)
             }
-            &Kind::BackReference { group, least, most } => Ok(self.repeats(group, part, least, most)),
+            &Kind::BackReference { group, least, most } => {
+                Ok(self.repeats(group, part, least, most))
+            }
             Kind::Sequence(pieces) => self.divide_sequence(pieces, part),
             Kind::Alternatives(pieces) => {
                 for piece in pieces {
-                    if self.fits(piece.fragment, part.clone())? && self.divide(piece, part.clone())? {
+                    if self.fits(piece.fragment, part.clone())?
+                        && self.divide(piece, part.clone())?
+                    {
                         return Ok(true);
                     }
                 }
@@ -165,7 +220,9 @@ impl Search<'_> {
         for middle in self.ends(first, part.clone())? {
             if self.fits(span(rest), middle..part.end)? {
                 let before = self.groups.clone();
-                if self.divide(first, part.start..middle)? && self.divide_sequence(rest, middle..part.end)? {
+                if self.divide(first, part.start..middle)?
+                    && self.divide_sequence(rest, middle..part.end)?
+                {
                     return Ok(true);
                 }
                 self.groups = before;
@@ -175,8 +232,17 @@ impl Search<'_> {
     }
 
     /// Tries the ways to cut `part` into repetitions. One is empty only if that is needed to make up the number.
-    fn divide_repeat(&mut self, piece: &Piece, part: Range<usize>, least: u32, most: Option<u32>) -> Result<bool> {
-        let (least, most) = (least.max(1) as usize, most.map_or(usize::MAX, |most| most as usize));
+    fn divide_repeat(
+        &mut self,
+        piece: &Piece,
+        part: Range<usize>,
+        least: u32,
+        most: Option<u32>,
+    ) -> Result<bool> {
+        let (least, most) = (
+            least.max(1) as usize,
+            most.map_or(usize::MAX, |most| most as usize),
+        );
         let before = self.groups.clone();
         // For each repetition so far, its start and the ends that are yet to be tried.
         let mut tried = vec![(part.start, self.ends(piece, part.clone())?.into_iter())];
@@ -186,7 +252,8 @@ impl Search<'_> {
                 continue;
             };
             let missing = least.saturating_sub(tried.len());
-            let is_needless = end == start && self.text[end..part.end].chars().nth(missing).is_some();
+            let is_needless =
+                end == start && self.text[end..part.end].chars().nth(missing).is_some();
             if is_needless || (end != part.end && tried.len() == most) {
                 continue;
             }
@@ -204,13 +271,20 @@ impl Search<'_> {
 
     /// Whether `part` is a group's text, a fitting number of times.
     fn repeats(&self, group: usize, part: Range<usize>, least: u32, most: Option<u32>) -> bool {
-        let Some(group) = self.groups[group - 1].clone() else { return false };
+        let Some(group) = self.groups[group - 1].clone() else {
+            return false;
+        };
         let (group, part) = (&self.text.as_bytes()[group], &self.text.as_bytes()[part]);
         if group.is_empty() {
             return part.is_empty();
         }
-        let is_copy =
-            |copy: &[u8]| if self.regex.ignores_case { copy.eq_ignore_ascii_case(group) } else { copy == group };
+        let is_copy = |copy: &[u8]| {
+            if self.regex.ignores_case {
+                copy.eq_ignore_ascii_case(group)
+            } else {
+                copy == group
+            }
+        };
         let count = part.len() / group.len();
         count >= least as usize
             && most.is_none_or(|most| count <= most as usize)

@@ -80,7 +80,10 @@ pub(super) struct Traits {
 
 impl Traits {
     pub fn then(self, next: Self) -> Self {
-        let clashes = self.preference.zip(next.preference).is_some_and(|(first, second)| first != second);
+        let clashes = self
+            .preference
+            .zip(next.preference)
+            .is_some_and(|(first, second)| first != second);
         Self {
             preference: self.preference.or(next.preference),
             is_mixed: self.is_mixed || next.is_mixed || clashes,
@@ -93,15 +96,27 @@ impl Traits {
 impl Tree {
     pub fn traits(&self) -> Traits {
         let none = Traits::default();
-        let of_all =
-            |preference, all: &[Self]| all.iter().map(Self::traits).fold(Traits { preference, ..none }, Traits::then);
+        let of_all = |preference, all: &[Self]| {
+            all.iter()
+                .map(Self::traits)
+                .fold(Traits { preference, ..none }, Traits::then)
+        };
         match self {
             Self::Class(_) | Self::Look(_) | Self::Around { .. } => none,
-            Self::Group(_, tree) => Traits { has_groups: true, ..tree.traits() },
-            Self::BackReference(..) => Traits { has_groups: true, has_back_references: true, ..none },
+            Self::Group(_, tree) => Traits {
+                has_groups: true,
+                ..tree.traits()
+            },
+            Self::BackReference(..) => Traits {
+                has_groups: true,
+                has_back_references: true,
+                ..none
+            },
             Self::Sequence(parts) => of_all(None, parts),
             Self::Alternatives(branches) => of_all(Some(Preference::Longest), branches),
-            Self::Repeat { tree, preference, .. } => of_all(*preference, std::slice::from_ref(tree)),
+            Self::Repeat {
+                tree, preference, ..
+            } => of_all(*preference, std::slice::from_ref(tree)),
         }
     }
 
@@ -111,20 +126,30 @@ impl Tree {
         Some(match self {
             Self::Class(class) => Hir::class(Class::Unicode(class.clone())),
             // That one can match within a character.
-            Self::Look(Look::WordAsciiNegate) | Self::Around { .. } | Self::BackReference(..) => return None,
+            Self::Look(Look::WordAsciiNegate) | Self::Around { .. } | Self::BackReference(..) => {
+                return None;
+            }
             Self::Look(look) => Hir::look(*look),
             Self::Group(_, tree) => tree.to_hir()?,
             Self::Sequence(parts) => Hir::concat(all(parts)?),
             Self::Alternatives(branches) => Hir::alternation(all(branches)?),
-            Self::Repeat { tree, least, most, .. } => {
-                Hir::repetition(Repetition { min: *least, max: *most, greedy: false, sub: Box::new(tree.to_hir()?) })
-            }
+            Self::Repeat {
+                tree, least, most, ..
+            } => Hir::repetition(Repetition {
+                min: *least,
+                max: *most,
+                greedy: false,
+                sub: Box::new(tree.to_hir()?),
+            }),
         })
     }
 }
 
 fn invalid(problem: impl Display) -> Error {
-    error!(INVALID_REGULAR_EXPRESSION, "invalid regular expression: {problem}")
+    error!(
+        INVALID_REGULAR_EXPRESSION,
+        "invalid regular expression: {problem}"
+    )
 }
 
 pub(super) fn too_complex() -> Error {
@@ -161,17 +186,32 @@ pub(super) fn parse(pattern: &str, flags: &str) -> Result<Pattern> {
     if pattern.len() > MAX_PATTERN_LENGTH {
         return Err(too_complex());
     }
-    let mut parser = Parser { rest: pattern, ..Parser::default() };
-    flags.chars().filter(|&flag| flag != 'g').try_for_each(|flag| parser.set_option(flag))?;
+    let mut parser = Parser {
+        rest: pattern,
+        ..Parser::default()
+    };
+    flags
+        .chars()
+        .filter(|&flag| flag != 'g')
+        .try_for_each(|flag| parser.set_option(flag))?;
     parser.read_prefix()?;
     let tree = match parser.literal {
-        true => Tree::Sequence(std::mem::take(&mut parser.rest).chars().map(|it| parser.character(it)).collect()),
+        true => Tree::Sequence(
+            std::mem::take(&mut parser.rest)
+                .chars()
+                .map(|it| parser.character(it))
+                .collect(),
+        ),
         false => parser.alternatives()?,
     };
     if !parser.rest.is_empty() {
         return Err(invalid("parentheses () not balanced"));
     }
-    Ok(Pattern { tree, groups: parser.groups.len(), ignores_case: parser.ignore_case })
+    Ok(Pattern {
+        tree,
+        groups: parser.groups.len(),
+        ignores_case: parser.ignore_case,
+    })
 }
 
 fn range(first: char, last: char) -> ClassUnicode {
@@ -179,10 +219,15 @@ fn range(first: char, last: char) -> ClassUnicode {
 }
 
 fn named_class(name: &str) -> Result<ClassUnicode> {
-    let (_, ends) =
-        CLASSES.iter().find(|(known, _)| *known == name).ok_or_else(|| invalid("invalid character class"))?;
+    let (_, ends) = CLASSES
+        .iter()
+        .find(|(known, _)| *known == name)
+        .ok_or_else(|| invalid("invalid character class"))?;
     let ends: Vec<char> = ends.chars().collect();
-    Ok(ClassUnicode::new(ends.chunks(2).map(|pair| ClassUnicodeRange::new(pair[0], pair[1]))))
+    Ok(ClassUnicode::new(
+        ends.chunks(2)
+            .map(|pair| ClassUnicodeRange::new(pair[0], pair[1])),
+    ))
 }
 
 impl<'a> Parser<'a> {
@@ -194,7 +239,10 @@ impl<'a> Parser<'a> {
     }
 
     fn take(&mut self, prefix: &str) -> bool {
-        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+        self.rest
+            .strip_prefix(prefix)
+            .map(|rest| self.rest = rest)
+            .is_some()
     }
 
     /// Takes the text up to `end`, and `end` too.
@@ -206,8 +254,13 @@ impl<'a> Parser<'a> {
 
     fn take_number(&mut self, radix: u32, most_digits: usize) -> Option<u32> {
         let digits;
-        (digits, self.rest) =
-            self.rest.split_at(self.rest.chars().take(most_digits).take_while(|digit| digit.is_digit(radix)).count());
+        (digits, self.rest) = self.rest.split_at(
+            self.rest
+                .chars()
+                .take(most_digits)
+                .take_while(|digit| digit.is_digit(radix))
+                .count(),
+        );
         u32::from_str_radix(digits, radix).ok()
     }
 
@@ -217,10 +270,14 @@ impl<'a> Parser<'a> {
             'x' | 't' => self.expanded = option == 'x',
             'q' => self.literal = true,
             'n' | 'm' | 'p' | 'w' | 's' => {
-                (self.stop_at_newline, self.anchor_at_newline) = ("nmp".contains(option), "nmw".contains(option));
+                (self.stop_at_newline, self.anchor_at_newline) =
+                    ("nmp".contains(option), "nmw".contains(option));
             }
             'b' | 'e' => return Err(Error::unsupported("a basic or extended regular expression")),
-            _ => bail!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{option}\""),
+            _ => bail!(
+                INVALID_PARAMETER_VALUE,
+                "invalid regular expression option: \"{option}\""
+            ),
         }
         Ok(())
     }
@@ -232,9 +289,14 @@ impl<'a> Parser<'a> {
             return Ok(());
         }
         self.take("***:");
-        if self.rest.strip_prefix("(?").is_some_and(|rest| rest.starts_with(|first: char| first.is_ascii_alphabetic()))
+        if self
+            .rest
+            .strip_prefix("(?")
+            .is_some_and(|rest| rest.starts_with(|first: char| first.is_ascii_alphabetic()))
         {
-            let options = self.take_until(")").ok_or_else(|| invalid("invalid embedded option"))?;
+            let options = self
+                .take_until(")")
+                .ok_or_else(|| invalid("invalid embedded option"))?;
             options[2..]
                 .chars()
                 .try_for_each(|option| self.set_option(option))
@@ -253,8 +315,13 @@ impl<'a> Parser<'a> {
             } else {
                 '\0'
             };
-            match self.rest.strip_prefix(|first: char| self.expanded && first.is_ascii_whitespace()) {
-                _ if end != '\0' => self.rest = self.rest.split_once(end).map_or("", |(_, rest)| rest),
+            match self
+                .rest
+                .strip_prefix(|first: char| self.expanded && first.is_ascii_whitespace())
+            {
+                _ if end != '\0' => {
+                    self.rest = self.rest.split_once(end).map_or("", |(_, rest)| rest)
+                }
                 Some(rest) => self.rest = rest,
                 None => return,
             }
@@ -266,7 +333,11 @@ impl<'a> Parser<'a> {
         while self.take("|") {
             branches.push(self.sequence()?);
         }
-        Ok(if branches.len() == 1 { branches.remove(0) } else { Tree::Alternatives(branches) })
+        Ok(if branches.len() == 1 {
+            branches.remove(0)
+        } else {
+            Tree::Alternatives(branches)
+        })
     }
 
     fn sequence(&mut self) -> Result<Tree> {
@@ -278,7 +349,11 @@ impl<'a> Parser<'a> {
             }
             let atom = self.atom()?;
             let is_constraint = matches!(atom, Tree::Look(_) | Tree::Around { .. });
-            parts.push(if is_constraint { atom } else { self.quantified(atom)? });
+            parts.push(if is_constraint {
+                atom
+            } else {
+                self.quantified(atom)?
+            });
         }
     }
 
@@ -288,8 +363,16 @@ impl<'a> Parser<'a> {
         }
         Ok(match self.next().unwrap_or_default() {
             '.' => self.all_but(ClassUnicode::empty()),
-            '^' => Tree::Look(if self.anchor_at_newline { Look::StartLF } else { Look::Start }),
-            '$' => Tree::Look(if self.anchor_at_newline { Look::EndLF } else { Look::End }),
+            '^' => Tree::Look(if self.anchor_at_newline {
+                Look::StartLF
+            } else {
+                Look::Start
+            }),
+            '$' => Tree::Look(if self.anchor_at_newline {
+                Look::EndLF
+            } else {
+                Look::End
+            }),
             '(' => self.parentheses()?,
             '[' if self.take("[:<:]]") => Tree::Look(Look::WordStartAscii),
             '[' if self.take("[:>:]]") => Tree::Look(Look::WordEndAscii),
@@ -299,8 +382,13 @@ impl<'a> Parser<'a> {
                 Escape::Class(class) => Tree::Class(class),
                 Escape::Constraint(look) => Tree::Look(look),
                 Escape::BackReference(number) => {
-                    let group = self.groups[number - 1].clone().filter(|_| !self.is_looking_around);
-                    Tree::BackReference(number, group.ok_or_else(|| invalid("invalid backreference number"))?)
+                    let group = self.groups[number - 1]
+                        .clone()
+                        .filter(|_| !self.is_looking_around);
+                    Tree::BackReference(
+                        number,
+                        group.ok_or_else(|| invalid("invalid backreference number"))?,
+                    )
                 }
             },
             character => self.character(character),
@@ -313,10 +401,14 @@ impl<'a> Parser<'a> {
 
     fn in_both_cases(&self, mut class: ClassUnicode) -> ClassUnicode {
         if self.ignore_case {
-            let letters =
-                class.iter().flat_map(|range| range.start()..=range.end().min('z')).filter(char::is_ascii_alphabetic);
+            let letters = class
+                .iter()
+                .flat_map(|range| range.start()..=range.end().min('z'))
+                .filter(char::is_ascii_alphabetic);
             let others = letters.map(|letter| char::from(letter as u8 ^ b' '));
-            class.union(&ClassUnicode::new(others.map(|letter| ClassUnicodeRange::new(letter, letter))));
+            class.union(&ClassUnicode::new(
+                others.map(|letter| ClassUnicodeRange::new(letter, letter)),
+            ));
         }
         class
     }
@@ -330,24 +422,33 @@ impl<'a> Parser<'a> {
     }
 
     fn parentheses(&mut self) -> Result<Tree> {
-        let kind = ["?:", "?=", "?!", "?<=", "?<!"].into_iter().find(|kind| self.take(kind));
-        let (around, was_looking_around) = (kind.filter(|kind| *kind != "?:"), self.is_looking_around);
+        let kind = ["?:", "?=", "?!", "?<=", "?<!"]
+            .into_iter()
+            .find(|kind| self.take(kind));
+        let (around, was_looking_around) =
+            (kind.filter(|kind| *kind != "?:"), self.is_looking_around);
         let number = (kind.is_none() && !was_looking_around).then_some(self.groups.len() + 1);
         self.groups.extend(number.map(|_| None));
         if self.depth == MAX_DEPTH || self.groups.len() > MAX_GROUPS {
             return Err(too_complex());
         }
-        (self.depth, self.is_looking_around) = (self.depth + 1, was_looking_around || around.is_some());
+        (self.depth, self.is_looking_around) =
+            (self.depth + 1, was_looking_around || around.is_some());
         let tree = self.alternatives()?;
         (self.depth, self.is_looking_around) = (self.depth - 1, was_looking_around);
         if !self.take(")") {
             return Err(invalid("parentheses () not balanced"));
         }
         Ok(match (number, around) {
-            (Some(number), _) => Tree::Group(number, self.groups[number - 1].insert(Rc::new(tree)).clone()),
-            (_, Some(kind)) => {
-                Tree::Around { tree: Box::new(tree), is_behind: kind.contains('<'), is_negated: kind.contains('!') }
-            }
+            (Some(number), _) => Tree::Group(
+                number,
+                self.groups[number - 1].insert(Rc::new(tree)).clone(),
+            ),
+            (_, Some(kind)) => Tree::Around {
+                tree: Box::new(tree),
+                is_behind: kind.contains('<'),
+                is_negated: kind.contains('!'),
+            },
             _ => tree,
         })
     }
@@ -357,23 +458,46 @@ impl<'a> Parser<'a> {
         Ok(match self.quantifier()? {
             None => atom,
             Some((_, Some(0), _)) => Tree::Sequence(Vec::new()),
-            Some((least, most, preference)) => Tree::Repeat { tree: Rc::new(atom), least, most, preference },
+            Some((least, most, preference)) => Tree::Repeat {
+                tree: Rc::new(atom),
+                least,
+                most,
+                preference,
+            },
         })
     }
 
     fn quantifier(&mut self) -> Result<Option<Quantifier>> {
-        let is_bound = self.rest.strip_prefix('{').is_some_and(|rest| rest.starts_with(|it: char| it.is_ascii_digit()));
-        let bound = match [("*", "0,"), ("+", "1,"), ("?", "0,1")].into_iter().find(|(sign, _)| self.take(sign)) {
+        let is_bound = self
+            .rest
+            .strip_prefix('{')
+            .is_some_and(|rest| rest.starts_with(|it: char| it.is_ascii_digit()));
+        let bound = match [("*", "0,"), ("+", "1,"), ("?", "0,1")]
+            .into_iter()
+            .find(|(sign, _)| self.take(sign))
+        {
             Some((_, bound)) => bound,
-            None if is_bound => &self.take_until("}").ok_or_else(|| invalid("braces {} not balanced"))?[1..],
+            None if is_bound => &self
+                .take_until("}")
+                .ok_or_else(|| invalid("braces {} not balanced"))?[1..],
             None => return Ok(None),
         };
-        let preference = if self.take("?") { Preference::Shortest } else { Preference::Longest };
+        let preference = if self.take("?") {
+            Preference::Shortest
+        } else {
+            Preference::Longest
+        };
         let (least, most) = bound.split_once(',').unwrap_or((bound, bound));
-        match (least.parse::<u32>(), Some(most).filter(|most| !most.is_empty()).map(str::parse).transpose()) {
-            (Ok(least), Ok(most)) if (least..=MAX_REPEAT).contains(&most.unwrap_or(least)) => {
-                Ok(Some((least, most, bound.contains(',').then_some(preference))))
-            }
+        match (
+            least.parse::<u32>(),
+            Some(most)
+                .filter(|most| !most.is_empty())
+                .map(str::parse)
+                .transpose(),
+        ) {
+            (Ok(least), Ok(most)) if (least..=MAX_REPEAT).contains(&most.unwrap_or(least)) => Ok(
+                Some((least, most, bound.contains(',').then_some(preference))),
+            ),
             _ => Err(invalid("invalid repetition count(s)")),
         }
     }
@@ -384,7 +508,11 @@ impl<'a> Parser<'a> {
         while ranges.is_empty() || !self.take("]") {
             let first = self.bracket_item()?.ok_or_else(unbalanced)?;
             let is_range = !self.rest.starts_with("-]") && self.take("-");
-            let last = if is_range { Some(self.bracket_item()?.ok_or_else(unbalanced)?) } else { None };
+            let last = if is_range {
+                Some(self.bracket_item()?.ok_or_else(unbalanced)?)
+            } else {
+                None
+            };
             match (first, last) {
                 (Escape::Character(only), None) => ranges.push(ClassUnicodeRange::new(only, only)),
                 (Escape::Class(class), None) => ranges.extend(class.iter()),
@@ -396,26 +524,44 @@ impl<'a> Parser<'a> {
             }
         }
         let class = self.in_both_cases(ClassUnicode::new(ranges));
-        Ok(if negated { self.all_but(class) } else { Tree::Class(class) })
+        Ok(if negated {
+            self.all_but(class)
+        } else {
+            Tree::Class(class)
+        })
     }
 
     fn bracket_item(&mut self) -> Result<Option<Escape>> {
         if self.take("[:") {
-            return named_class(self.take_until(":]").unwrap_or_default()).map(|class| Some(Escape::Class(class)));
+            return named_class(self.take_until(":]").unwrap_or_default())
+                .map(|class| Some(Escape::Class(class)));
         }
-        if let Some((_, end)) = [("[.", ".]"), ("[=", "=]")].into_iter().find(|(start, _)| self.take(start)) {
-            let element = self.take_until(end).and_then(|element| element.parse().ok());
+        if let Some((_, end)) = [("[.", ".]"), ("[=", "=]")]
+            .into_iter()
+            .find(|(start, _)| self.take(start))
+        {
+            let element = self
+                .take_until(end)
+                .and_then(|element| element.parse().ok());
             return element
                 .map(|element| Some(Escape::Character(element)))
                 .ok_or_else(|| invalid("invalid collating element"));
         }
-        if self.take("\\") { self.escape().map(Some) } else { Ok(self.next().map(Escape::Character)) }
+        if self.take("\\") {
+            self.escape().map(Some)
+        } else {
+            Ok(self.next().map(Escape::Character))
+        }
     }
 
     /// Reads what follows a backslash.
     fn escape(&mut self) -> Result<Escape> {
         let bad = || invalid("invalid escape \\ sequence");
-        let code = |code: Option<u32>| code.and_then(char::from_u32).map(Escape::Character).ok_or_else(bad);
+        let code = |code: Option<u32>| {
+            code.and_then(char::from_u32)
+                .map(Escape::Character)
+                .ok_or_else(bad)
+        };
         let start = self.rest;
         Ok(match self.next().ok_or_else(bad)? {
             letter @ ('d' | 'D' | 's' | 'S' | 'w' | 'W') => {
@@ -444,7 +590,9 @@ impl<'a> Parser<'a> {
             first @ '0'..='9' => {
                 self.rest = start;
                 match self.take_number(10, 3).unwrap_or(0) as usize {
-                    number if first != '0' && number <= self.groups.len() => Escape::BackReference(number),
+                    number if first != '0' && number <= self.groups.len() => {
+                        Escape::BackReference(number)
+                    }
                     1..=9 if first != '0' => return Err(invalid("invalid backreference number")),
                     _ => {
                         self.rest = start;
@@ -452,9 +600,11 @@ impl<'a> Parser<'a> {
                     }
                 }
             }
-            letter if letter.is_ascii_alphabetic() => {
-                code("abBefnrtv".find(letter).map(|at| b"\x07\x08\\\x1b\x0c\n\r\t\x0b"[at].into()))?
-            }
+            letter if letter.is_ascii_alphabetic() => code(
+                "abBefnrtv"
+                    .find(letter)
+                    .map(|at| b"\x07\x08\\\x1b\x0c\n\r\t\x0b"[at].into()),
+            )?,
             other => Escape::Character(other),
         })
     }

@@ -128,9 +128,14 @@ impl Type {
 }
 
 pub(super) fn find(oid: u32) -> Option<&'static BuiltinType> {
-    BUILTIN_TYPES.binary_search_by_key(&oid, |builtin| builtin.oid).ok().map(|index| &BUILTIN_TYPES[index])
+    BUILTIN_TYPES
+        .binary_search_by_key(&oid, |builtin| builtin.oid)
+        .ok()
+        .map(|index| &BUILTIN_TYPES[index])
 }
 
 pub(super) fn find_element(array_oid: u32) -> Option<&'static BuiltinType> {
-    BUILTIN_TYPES.iter().find(|builtin| builtin.array_oid == array_oid && array_oid != 0)
+    BUILTIN_TYPES
+        .iter()
+        .find(|builtin| builtin.array_oid == array_oid && array_oid != 0)
 }

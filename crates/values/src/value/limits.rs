@@ -22,7 +22,10 @@ pub(crate) fn check_length(length: usize) -> Result<()> {
 
 pub(crate) fn check_depth(depth: usize) -> Result<()> {
     if depth > MAX_DEPTH {
-        bail!(STATEMENT_TOO_COMPLEX, "a value is nested more than {MAX_DEPTH} deep");
+        bail!(
+            STATEMENT_TOO_COMPLEX,
+            "a value is nested more than {MAX_DEPTH} deep"
+        );
     }
     Ok(())
 }
@@ -43,7 +46,9 @@ pub(crate) struct BoundedText(pub String);
 
 impl fmt::Write for BoundedText {
     fn write_str(&mut self, text: &str) -> fmt::Result {
-        check_length(self.0.len() + text.len()).map_err(|_| fmt::Error).map(|()| self.0.push_str(text))
+        check_length(self.0.len() + text.len())
+            .map_err(|_| fmt::Error)
+            .map(|()| self.0.push_str(text))
     }
 }
 

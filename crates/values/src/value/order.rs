@@ -7,24 +7,34 @@ use crate::Value;
 
 /// Orders floats as PostgreSQL does: the zeros are equal, and NaN is above everything else.
 fn compare_floats(left: f64, right: f64) -> Ordering {
-    left.partial_cmp(&right).unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
+    left.partial_cmp(&right)
+        .unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
 }
 
 impl Value {
     /// Whether the two cannot be told apart. Unlike `==`, this separates `1.0` from `1.00` and `0` from `-0`.
     pub fn is_identical(&self, other: &Value) -> bool {
         let all = |left: &[Value], right: &[Value]| {
-            left.len() == right.len() && left.iter().zip(right).all(|(left, right)| left.is_identical(right))
+            left.len() == right.len()
+                && left
+                    .iter()
+                    .zip(right)
+                    .all(|(left, right)| left.is_identical(right))
         };
         match (self, other) {
             (Self::Float4(left), Self::Float4(right)) => left.to_bits() == right.to_bits(),
             (Self::Float8(left), Self::Float8(right)) => left.to_bits() == right.to_bits(),
-            (Self::Numeric(left), Self::Numeric(right)) => left == right && left.scale() == right.scale(),
-            (Self::Padded(left), Self::Padded(right)) | (Self::Caseless(left), Self::Caseless(right)) => left == right,
+            (Self::Numeric(left), Self::Numeric(right)) => {
+                left == right && left.scale() == right.scale()
+            }
+            (Self::Padded(left), Self::Padded(right))
+            | (Self::Caseless(left), Self::Caseless(right)) => left == right,
             (Self::Interval(left), Self::Interval(right)) => {
                 (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
             }
-            (Self::Jsonb(left), Self::Jsonb(right)) => left == right && left.to_string() == right.to_string(),
+            (Self::Jsonb(left), Self::Jsonb(right)) => {
+                left == right && left.to_string() == right.to_string()
+            }
             (Self::Array(left), Self::Array(right)) => {
                 left.dimensions() == right.dimensions() && all(left.elements(), right.elements())
             }
@@ -67,8 +77,12 @@ impl Value {
         match (self, other) {
             (Bool(left), Bool(right)) => left.cmp(right),
             (Time(left), Time(right)) | (Timestamp(left), Timestamp(right)) => left.cmp(right),
-            (Padded(left), Padded(right)) => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
-            (Caseless(left), Caseless(right)) => left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase()),
+            (Padded(left), Padded(right)) => {
+                left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
+            }
+            (Caseless(left), Caseless(right)) => {
+                left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
+            }
             (Bytes(left), Bytes(right)) => left.cmp(right),
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Date(left), Date(right)) => left.cmp(right),
@@ -94,7 +108,10 @@ impl Ord for Value {
             (Self::Int(left), Self::Int(right)) => left.cmp(right),
             (Self::TimestampTz(left), Self::TimestampTz(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
-            (Self::Enum(left), Self::Enum(right)) => left.order.total_cmp(&right.order).then(left.oid.cmp(&right.oid)),
+            (Self::Enum(left), Self::Enum(right)) => left
+                .order
+                .total_cmp(&right.order)
+                .then(left.oid.cmp(&right.oid)),
             (Self::Text(left), Self::Text(right)) => left.as_str().cmp(right.as_str()),
             _ => self.compare_uncommon(other),
         }
@@ -130,7 +147,9 @@ impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
             Self::Null => state.write_u16(0),
-            Self::Int(number) | Self::Timestamp(number) | Self::TimestampTz(number) => state.write_i64(*number),
+            Self::Int(number) | Self::Timestamp(number) | Self::TimestampTz(number) => {
+                state.write_i64(*number)
+            }
             Self::Date(days) => state.write_i32(*days),
             Self::Text(text) => text.as_str().hash(state),
             Self::Bool(value) => value.hash(state),

@@ -51,7 +51,10 @@ fn mutate(text: &str, edits: &[Edit]) -> String {
     let mut characters: Vec<char> = text.chars().collect();
     for (place, length, fragment) in edits {
         let start = place.index(characters.len() + 1);
-        characters.splice(start..(start + length).min(characters.len()), fragment.get(FRAGMENTS).chars());
+        characters.splice(
+            start..(start + length).min(characters.len()),
+            fragment.get(FRAGMENTS).chars(),
+        );
     }
     characters.into_iter().collect()
 }

@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use siding_fleet::Postgres;
 use siding_values::{
-    Aggregate, Body, Category, Coercion, DateStyle, Expr, ExprKind, Function, IntervalStyle, Result, Settings, Type,
-    Value, Volatility, builtins, oid, parse_time_zone, quote_literal,
+    Aggregate, Body, Category, Coercion, DateStyle, Expr, ExprKind, Function, IntervalStyle,
+    Result, Settings, Type, Value, Volatility, builtins, oid, parse_time_zone, quote_literal,
 };
 
 use crate::samples;
@@ -81,25 +81,45 @@ struct Oracle {
 
 impl Oracle {
     fn start() -> Self {
-        let server = Postgres::start(&["fsync=off", "timezone=Europe/London", "log_min_messages=fatal"]).unwrap();
-        let settings = Settings { time_zone: parse_time_zone("Europe/London").unwrap().0, ..Settings::default() };
+        let server = Postgres::start(&[
+            "fsync=off",
+            "timezone=Europe/London",
+            "log_min_messages=fatal",
+        ])
+        .unwrap();
+        let settings = Settings {
+            time_zone: parse_time_zone("Europe/London").unwrap().0,
+            ..Settings::default()
+        };
         let mut client = server.connect().unwrap();
         for extension in ["citext", "hstore", "pgcrypto", "uuid-ossp"] {
-            client.batch_execute(&format!("CREATE EXTENSION \"{extension}\"")).unwrap();
+            client
+                .batch_execute(&format!("CREATE EXTENSION \"{extension}\""))
+                .unwrap();
         }
-        Self { client, settings, differences: BTreeMap::new(), _server: server }
+        Self {
+            client,
+            settings,
+            differences: BTreeMap::new(),
+            _server: server,
+        }
     }
 
     fn ask(&mut self, expression: &str) -> Outcome {
-        let query = format!("SELECT pg_typeof(x), x FROM (SELECT {expression} AS x LIMIT {MOST_ROWS}) AS result");
+        let query = format!(
+            "SELECT pg_typeof(x), x FROM (SELECT {expression} AS x LIMIT {MOST_ROWS}) AS result"
+        );
         let messages = self
             .client
             .simple_query(&query)
             .map_err(|error| error.code().expect("the server is up").code().to_owned())?;
         let row = |message| match message {
-            SimpleQueryMessage::Row(row) => {
-                Some((row.get(0)?.to_owned(), row.try_get(1).unwrap_or(Some("(not UTF-8)")).map(str::to_owned)))
-            }
+            SimpleQueryMessage::Row(row) => Some((
+                row.get(0)?.to_owned(),
+                row.try_get(1)
+                    .unwrap_or(Some("(not UTF-8)"))
+                    .map(str::to_owned),
+            )),
             _ => None,
         };
         Ok(messages.into_iter().filter_map(row).collect())
@@ -109,52 +129,94 @@ impl Oracle {
         let (ty, rows) = rows.map_err(|error| error.state.to_string())?;
         Ok(rows
             .iter()
-            .map(|value| (ty.to_string(), (!value.is_null()).then(|| value.to_text(&ty, &self.settings))))
+            .map(|value| {
+                (
+                    ty.to_string(),
+                    (!value.is_null()).then(|| value.to_text(&ty, &self.settings)),
+                )
+            })
             .collect())
     }
 
     fn compare(&mut self, subject: &str, sql: &str, expr: Result<Expr>) {
         let rows = expr.and_then(|expr| {
-            Ok((expr.ty.clone(), expr.eval_set(&[], &self.settings)?.take(MOST_ROWS).collect::<Result<_>>()?))
+            Ok((
+                expr.ty.clone(),
+                expr.eval_set(&[], &self.settings)?
+                    .take(MOST_ROWS)
+                    .collect::<Result<_>>()?,
+            ))
         });
         self.compare_rows(subject, sql, rows);
     }
 
     fn compare_rows(&mut self, subject: &str, sql: &str, rows: Result<(Type, Vec<Value>)>) {
-        let mentions = |fragments: &str| fragments.split('|').any(|fragment| sql.contains(fragment));
-        if KNOWN_DIFFERENCES.iter().any(|known| known.split(" & ").all(mentions)) {
+        let mentions =
+            |fragments: &str| fragments.split('|').any(|fragment| sql.contains(fragment));
+        if KNOWN_DIFFERENCES
+            .iter()
+            .any(|known| known.split(" & ").all(mentions))
+        {
             return;
         }
         let (mut ours, mut theirs) = (self.outcome(rows), self.ask(sql));
-        if APPROXIMATE.split(' ').any(|name| subject.starts_with(&format!("{name}["))) {
-            for (_, text) in ours.iter_mut().chain(&mut theirs).flatten().filter(|(ty, _)| ty == "double precision") {
-                *text = text.take().map(|text| format!("{:.13e}", text.parse::<f64>().unwrap()));
+        if APPROXIMATE
+            .split(' ')
+            .any(|name| subject.starts_with(&format!("{name}[")))
+        {
+            for (_, text) in ours
+                .iter_mut()
+                .chain(&mut theirs)
+                .flatten()
+                .filter(|(ty, _)| ty == "double precision")
+            {
+                *text = text
+                    .take()
+                    .map(|text| format!("{:.13e}", text.parse::<f64>().unwrap()));
             }
         }
         if ours != theirs {
             self.differ(
                 subject,
-                format!("{sql}\n      ours {:.200}\n    theirs {:.200}", format!("{ours:?}"), format!("{theirs:?}")),
+                format!(
+                    "{sql}\n      ours {:.200}\n    theirs {:.200}",
+                    format!("{ours:?}"),
+                    format!("{theirs:?}")
+                ),
             );
         }
     }
 
     fn differ(&mut self, subject: &str, difference: String) {
-        self.differences.entry(subject.to_owned()).or_default().push(difference);
+        self.differences
+            .entry(subject.to_owned())
+            .or_default()
+            .push(difference);
     }
 
     fn literal(&self, (ty, text): &Sample) -> (String, Result<Expr>) {
-        let (sql, expr) = text
-            .map_or(("NULL".to_owned(), Expr::null(Type::UNKNOWN)), |text| (quote_literal(text), Expr::string(text)));
-        (format!("{sql}::{}", ty.full_name()), expr.coerce(ty, Coercion::Explicit, &self.settings))
+        let (sql, expr) = text.map_or(("NULL".to_owned(), Expr::null(Type::UNKNOWN)), |text| {
+            (quote_literal(text), Expr::string(text))
+        });
+        (
+            format!("{sql}::{}", ty.full_name()),
+            expr.coerce(ty, Coercion::Explicit, &self.settings),
+        )
     }
 
     fn finish(self) {
         for (subject, differences) in &self.differences {
             println!("{subject}: {} differences", differences.len());
-            differences.iter().take(3).for_each(|difference| println!("  {difference}"));
+            differences
+                .iter()
+                .take(3)
+                .for_each(|difference| println!("  {difference}"));
         }
-        assert!(self.differences.is_empty(), "{} subjects differ from PostgreSQL", self.differences.len());
+        assert!(
+            self.differences.is_empty(),
+            "{} subjects differ from PostgreSQL",
+            self.differences.len()
+        );
     }
 }
 
@@ -162,7 +224,10 @@ impl Oracle {
 type Sample = (Type, Option<&'static str>);
 
 fn samples_of(ty: &Type) -> Vec<Sample> {
-    samples::values(ty).into_iter().map(|(text, _)| (ty.clone(), Some(text))).collect()
+    samples::values(ty)
+        .into_iter()
+        .map(|(text, _)| (ty.clone(), Some(text)))
+        .collect()
 }
 
 fn samples_for(function: &Function, position: usize) -> Vec<Sample> {
@@ -170,21 +235,41 @@ fn samples_for(function: &Function, position: usize) -> Vec<Sample> {
     let special = samples::special_texts(&function.name, position, &function.arguments[0]);
     let types = match (declared.oid(), special) {
         (oid::TEXT | oid::NAME, Some(texts)) => {
-            return texts.into_iter().map(|text| (declared.clone(), Some(text))).collect();
+            return texts
+                .into_iter()
+                .map(|text| (declared.clone(), Some(text)))
+                .collect();
         }
         (oid::ANYARRAY | oid::ANYCOMPATIBLEARRAY, _) => vec![Type::INT4_ARRAY],
         (oid::ANYRANGE, _) => vec![Type::INT4RANGE, Type::NUMRANGE],
         (oid::ANYCOMPATIBLE, _) => vec![Type::INT4],
         (oid::ANY | oid::ANYELEMENT | oid::ANYNONARRAY, _) => {
-            vec![Type::BOOL, Type::TEXT, Type::NUMERIC, Type::TIMESTAMPTZ, Type::JSONB, Type::INT4_ARRAY]
+            vec![
+                Type::BOOL,
+                Type::TEXT,
+                Type::NUMERIC,
+                Type::TIMESTAMPTZ,
+                Type::JSONB,
+                Type::INT4_ARRAY,
+            ]
         }
         _ => vec![declared.clone()],
     };
     // PostgreSQL would really make the gigabytes that these ask for.
-    let allocates =
-        ["repeat", "lpad", "rpad", "array_fill", "factorial", "round", "trunc"].contains(&function.name.as_str());
-    let samples =
-        types.iter().flat_map(samples_of).filter(|(_, text)| !allocates || text.is_some_and(|text| text.len() < 5));
+    let allocates = [
+        "repeat",
+        "lpad",
+        "rpad",
+        "array_fill",
+        "factorial",
+        "round",
+        "trunc",
+    ]
+    .contains(&function.name.as_str());
+    let samples = types
+        .iter()
+        .flat_map(samples_of)
+        .filter(|(_, text)| !allocates || text.is_some_and(|text| text.len() < 5));
     let mut samples: Vec<_> = samples.collect();
     samples.extend(samples.first().map(|(ty, _)| (ty.clone(), None)));
     samples
@@ -192,17 +277,27 @@ fn samples_for(function: &Function, position: usize) -> Vec<Sample> {
 
 /// Lists of arguments for a function.
 fn cases(function: &Function) -> Vec<Vec<Sample>> {
-    let pools: Vec<_> = (0..function.arguments.len()).map(|position| samples_for(function, position)).collect();
+    let pools: Vec<_> = (0..function.arguments.len())
+        .map(|position| samples_for(function, position))
+        .collect();
     if pools.iter().map(Vec::len).product::<usize>() > MOST_CASES {
         let mut random = StdRng::seed_from_u64(0);
         return (0..MOST_CASES)
-            .map(|_| pools.iter().map(|pool| pool.choose(&mut random).unwrap().clone()).collect())
+            .map(|_| {
+                pools
+                    .iter()
+                    .map(|pool| pool.choose(&mut random).unwrap().clone())
+                    .collect()
+            })
             .collect();
     }
     pools.iter().fold(vec![Vec::new()], |cases, pool| {
         cases
             .iter()
-            .flat_map(|case| pool.iter().map(move |sample| [&case[..], std::slice::from_ref(sample)].concat()))
+            .flat_map(|case| {
+                pool.iter()
+                    .map(move |sample| [&case[..], std::slice::from_ref(sample)].concat())
+            })
             .collect()
     })
 }
@@ -218,15 +313,21 @@ fn call_text(function: &Function, arguments: &[String]) -> String {
 fn check_functions(wanted: impl Fn(&Function) -> bool) {
     let mut oracle = Oracle::start();
     let comparable = |function: &&Arc<Function>| {
-        function.volatility != Volatility::Volatile && !INCOMPARABLE.split(' ').any(|name| name == function.name)
+        function.volatility != Volatility::Volatile
+            && !INCOMPARABLE.split(' ').any(|name| name == function.name)
     };
-    for function in builtins().iter().filter(comparable).filter(|function| wanted(function)) {
+    for function in builtins()
+        .iter()
+        .filter(comparable)
+        .filter(|function| wanted(function))
+    {
         for mut case in cases(function) {
             // An array for a variadic argument is written out as its elements by callers, and the rest are the same.
             if function.variadic && function.arguments.last().is_some_and(Type::is_array) {
                 *case.last_mut().unwrap() = (Type::TEXT, Some("a"));
             }
-            let (texts, exprs): (Vec<_>, Vec<_>) = case.iter().map(|sample| oracle.literal(sample)).unzip();
+            let (texts, exprs): (Vec<_>, Vec<_>) =
+                case.iter().map(|sample| oracle.literal(sample)).unzip();
             let call = exprs
                 .into_iter()
                 .collect::<Result<_>>()
@@ -239,7 +340,9 @@ fn check_functions(wanted: impl Fn(&Function) -> bool) {
 
 #[test]
 fn functions_agree() {
-    check_functions(|function| matches!(function.body, Body::Scalar(_) | Body::Set(_)) && !function.is_operator());
+    check_functions(|function| {
+        matches!(function.body, Body::Scalar(_) | Body::Set(_)) && !function.is_operator()
+    });
 }
 
 #[test]
@@ -255,19 +358,31 @@ fn comparisons_agree() {
 #[test]
 fn aggregates_agree() {
     let mut oracle = Oracle::start();
-    for function in builtins()
-        .iter()
-        .filter(|function| matches!(function.body, Body::Aggregate(_)) && !function.arguments.is_empty())
-    {
+    for function in builtins().iter().filter(|function| {
+        matches!(function.body, Body::Aggregate(_)) && !function.arguments.is_empty()
+    }) {
         let cases = cases(function);
         let alike = |rows: &&[Vec<Sample>]| {
-            rows.iter().all(|row| row.iter().zip(&rows[0]).all(|(own, first)| own.0 == first.0))
+            rows.iter().all(|row| {
+                row.iter()
+                    .zip(&rows[0])
+                    .all(|(own, first)| own.0 == first.0)
+            })
         };
-        for rows in cases.chunks(1).take(10).chain(cases.windows(4).take(60)).filter(alike) {
-            let literals = |row: &Vec<Sample>| row.iter().map(|sample| oracle.literal(sample)).unzip();
+        for rows in cases
+            .chunks(1)
+            .take(10)
+            .chain(cases.windows(4).take(60))
+            .filter(alike)
+        {
+            let literals =
+                |row: &Vec<Sample>| row.iter().map(|sample| oracle.literal(sample)).unzip();
             let (texts, exprs): (Vec<Vec<_>>, Vec<Vec<_>>) = rows.iter().map(literals).unzip();
             let columns = &["a".to_owned(), "b".to_owned()][..function.arguments.len()];
-            let list: Vec<_> = texts.iter().map(|row| format!("({})", row.join(", "))).collect();
+            let list: Vec<_> = texts
+                .iter()
+                .map(|row| format!("({})", row.join(", ")))
+                .collect();
             let sql = format!(
                 "(SELECT {} FROM (VALUES {}) AS rows({}))",
                 call_text(function, columns),
@@ -281,18 +396,38 @@ fn aggregates_agree() {
     oracle.finish();
 }
 
-fn aggregate(name: &str, rows: Vec<Vec<Result<Expr>>>, settings: &Settings) -> Result<(Type, Vec<Value>)> {
+fn aggregate(
+    name: &str,
+    rows: Vec<Vec<Result<Expr>>>,
+    settings: &Settings,
+) -> Result<(Type, Vec<Value>)> {
     let mut running = None;
     for row in rows {
         let call = Expr::call(name, row.into_iter().collect::<Result<_>>()?, settings)?;
-        let ExprKind::Call { function, arguments } = call.kind else { panic!("{name} is not a call") };
-        let values = arguments.iter().map(|argument| argument.eval(&[], settings)).collect::<Result<Vec<_>>>()?;
-        let aggregate = Aggregate { function, arguments, result: call.ty };
+        let ExprKind::Call {
+            function,
+            arguments,
+        } = call.kind
+        else {
+            panic!("{name} is not a call")
+        };
+        let values = arguments
+            .iter()
+            .map(|argument| argument.eval(&[], settings))
+            .collect::<Result<Vec<_>>>()?;
+        let aggregate = Aggregate {
+            function,
+            arguments,
+            result: call.ty,
+        };
         let (aggregate, state) = running.get_or_insert((aggregate.clone(), aggregate.start()?));
         aggregate.add(state.as_mut(), &values, settings)?;
     }
     let (aggregate, state) = running.expect("there are rows");
-    Ok((aggregate.result.clone(), vec![aggregate.finish(state.as_ref(), settings)?]))
+    Ok((
+        aggregate.result.clone(),
+        vec![aggregate.finish(state.as_ref(), settings)?],
+    ))
 }
 
 #[test]
@@ -304,12 +439,28 @@ fn text_forms_agree() {
         ("sql_standard", IntervalStyle::SqlStandard, -3),
         ("iso_8601", IntervalStyle::Iso8601, 3),
     ];
-    let date_styles = [DateStyle::Iso, DateStyle::Postgres, DateStyle::Sql, DateStyle::German];
+    let date_styles = [
+        DateStyle::Iso,
+        DateStyle::Postgres,
+        DateStyle::Sql,
+        DateStyle::German,
+    ];
     for ((name, style, digits), date_style) in styles.into_iter().zip(date_styles) {
-        oracle.client.batch_execute(&format!("SET datestyle = '{date_style:?}, MDY'")).unwrap();
+        oracle
+            .client
+            .batch_execute(&format!("SET datestyle = '{date_style:?}, MDY'"))
+            .unwrap();
         oracle.settings.date_style = date_style;
-        oracle.client.batch_execute(&format!("SET intervalstyle = {name}; SET extra_float_digits = {digits}")).unwrap();
-        (oracle.settings.interval_style, oracle.settings.extra_float_digits) = (style, digits);
+        oracle
+            .client
+            .batch_execute(&format!(
+                "SET intervalstyle = {name}; SET extra_float_digits = {digits}"
+            ))
+            .unwrap();
+        (
+            oracle.settings.interval_style,
+            oracle.settings.extra_float_digits,
+        ) = (style, digits);
         for ty in samples::types() {
             for text in samples::texts(&ty) {
                 let (sql, expr) = oracle.literal(&(ty.clone(), Some(text)));
@@ -337,8 +488,13 @@ fn casts_agree() {
         for to in samples::types().iter().chain(&modified) {
             for sample in samples_of(&from) {
                 let (sql, expr) = oracle.literal(&sample);
-                let cast = expr.and_then(|expr| expr.coerce(to, Coercion::Explicit, &oracle.settings));
-                oracle.compare(&format!("{from} to {to:?}"), &format!("({sql})::{}", to.full_name()), cast);
+                let cast =
+                    expr.and_then(|expr| expr.coerce(to, Coercion::Explicit, &oracle.settings));
+                oracle.compare(
+                    &format!("{from} to {to:?}"),
+                    &format!("({sql})::{}", to.full_name()),
+                    cast,
+                );
             }
         }
     }
@@ -354,10 +510,18 @@ fn resolution_agrees() {
         let ((left_sql, left), (right_sql, right)) = (null_of(&left), null_of(&right));
         for symbol in ["=", "<", "+", "-", "*", "/", "%", "^", "||", "~~", "@>"] {
             let expr = Expr::binary(symbol, left.clone(), right.clone(), &oracle.settings);
-            oracle.compare(&format!("{symbol} of {left_sql}"), &format!("{left_sql} {symbol} {right_sql}"), expr);
+            oracle.compare(
+                &format!("{symbol} of {left_sql}"),
+                &format!("{left_sql} {symbol} {right_sql}"),
+                expr,
+            );
         }
         let expr = Expr::coalesce(vec![left, right], &oracle.settings);
-        oracle.compare("coalesce", &format!("coalesce({left_sql}, {right_sql})"), expr);
+        oracle.compare(
+            "coalesce",
+            &format!("coalesce({left_sql}, {right_sql})"),
+            expr,
+        );
     }
     oracle.finish();
 }
@@ -366,24 +530,43 @@ fn resolution_agrees() {
 #[test]
 fn overloads_agree() {
     let mut oracle = Oracle::start();
-    let others =
-        [Type::UNKNOWN, Type::INT2, Type::INT8, Type::NUMERIC, Type::FLOAT4, Type::VARCHAR, Type::BPCHAR, Type::DATE];
+    let others = [
+        Type::UNKNOWN,
+        Type::INT2,
+        Type::INT8,
+        Type::NUMERIC,
+        Type::FLOAT4,
+        Type::VARCHAR,
+        Type::BPCHAR,
+        Type::DATE,
+    ];
     let plain = |function: &&Arc<Function>| {
-        let concrete = function.arguments.iter().all(|ty| ty.category() != Category::Pseudo);
+        let concrete = function
+            .arguments
+            .iter()
+            .all(|ty| ty.category() != Category::Pseudo);
         concrete
             && function.strict
             && !function.is_operator()
             && matches!(function.body, Body::Scalar(_) | Body::Set(_))
     };
-    for function in
-        builtins().iter().filter(plain).filter(|function| !INCOMPARABLE.split(' ').any(|name| name == function.name))
+    for function in builtins()
+        .iter()
+        .filter(plain)
+        .filter(|function| !INCOMPARABLE.split(' ').any(|name| name == function.name))
     {
         let count = function.arguments.len();
-        for (changed, other) in
-            (0..=count).flat_map(|changed| others.iter().map(move |other| (changed, other))).take(count * 16)
+        for (changed, other) in (0..=count)
+            .flat_map(|changed| others.iter().map(move |other| (changed, other)))
+            .take(count * 16)
         {
-            let types = (0..count)
-                .map(|index| if [index, count].contains(&changed) { other } else { &function.arguments[index] });
+            let types = (0..count).map(|index| {
+                if [index, count].contains(&changed) {
+                    other
+                } else {
+                    &function.arguments[index]
+                }
+            });
             let (texts, exprs): (Vec<_>, Vec<_>) = types.map(null_of).unzip();
             let call = Expr::call(&function.name, exprs, &oracle.settings);
             oracle.compare(&function.name, &call_text(function, &texts), call);
@@ -393,14 +576,24 @@ fn overloads_agree() {
 }
 
 fn null_of(ty: &Type) -> (String, Expr) {
-    (if ty.is_unknown() { "NULL".to_owned() } else { format!("NULL::{ty:?}") }, Expr::null(ty.clone()))
+    (
+        if ty.is_unknown() {
+            "NULL".to_owned()
+        } else {
+            format!("NULL::{ty:?}")
+        },
+        Expr::null(ty.clone()),
+    )
 }
 
 /// The binary form of any type.
 struct Raw(Vec<u8>);
 
 impl FromSql<'_> for Raw {
-    fn from_sql(_: &WireType, bytes: &[u8]) -> std::result::Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+    fn from_sql(
+        _: &WireType,
+        bytes: &[u8],
+    ) -> std::result::Result<Self, Box<dyn std::error::Error + Sync + Send>> {
         Ok(Self(bytes.to_vec()))
     }
 
@@ -424,7 +617,10 @@ fn binary_forms_agree() {
         value.write_binary(ty, &oracle.settings, &mut ours).unwrap();
         let read = Value::from_binary(&theirs, ty, &oracle.settings);
         if ours != theirs || !read.as_ref().is_ok_and(|read| read.is_identical(&value)) {
-            oracle.differ(&ty.to_string(), format!("{sql}: wrote {ours:?} for {theirs:?}, which reads as {read:?}"));
+            oracle.differ(
+                &ty.to_string(),
+                format!("{sql}: wrote {ours:?} for {theirs:?}, which reads as {read:?}"),
+            );
         }
     }
     oracle.finish();
@@ -433,27 +629,57 @@ fn binary_forms_agree() {
 impl Oracle {
     /// Compares a call whose arguments are all literals of unknown type.
     fn compare_call(&mut self, function: &str, arguments: &[&str]) {
-        let quoted: Vec<String> = arguments.iter().map(|argument| quote_literal(argument)).collect();
-        let call = Expr::call(function, arguments.iter().map(|it| Expr::string(it)).collect(), &self.settings);
-        let outcome = call.clone().and_then(|call| call.eval_set(&[], &self.settings).map(drop));
+        let quoted: Vec<String> = arguments
+            .iter()
+            .map(|argument| quote_literal(argument))
+            .collect();
+        let call = Expr::call(
+            function,
+            arguments.iter().map(|it| Expr::string(it)).collect(),
+            &self.settings,
+        );
+        let outcome = call
+            .clone()
+            .and_then(|call| call.eval_set(&[], &self.settings).map(drop));
         if !outcome.is_err_and(|error| error.message.contains("must match several times")) {
-            self.compare(function, &format!("{function}({})", quoted.join(", ")), call);
+            self.compare(
+                function,
+                &format!("{function}({})", quoted.join(", ")),
+                call,
+            );
         }
     }
 }
 
 fn one_of<'a>(random: &mut StdRng, choices: &'a str) -> &'a str {
-    choices.split(' ').collect::<Vec<_>>().choose(random).unwrap()
+    choices
+        .split(' ')
+        .collect::<Vec<_>>()
+        .choose(random)
+        .unwrap()
 }
 
 fn random_pattern(random: &mut StdRng, depth: usize) -> String {
-    let mut part = || match one_of(random, if depth == 0 { "x x x x x x c" } else { "x x x ( ( ( (?: c around |" }) {
-        "x" => {
-            [one_of(random, r"a a b b . [ab] [^a] \w é \1"), one_of(random, "   * + ? *? +? ?? {2} {1,2}?")].concat()
-        }
+    let mut part = || match one_of(
+        random,
+        if depth == 0 {
+            "x x x x x x c"
+        } else {
+            "x x x ( ( ( (?: c around |"
+        },
+    ) {
+        "x" => [
+            one_of(random, r"a a b b . [ab] [^a] \w é \1"),
+            one_of(random, "   * + ? *? +? ?? {2} {1,2}?"),
+        ]
+        .concat(),
         "c" => one_of(random, r"^ $ \y \Y \m \M").to_owned(),
         "|" => "|".to_owned(),
-        "around" => format!("{}{})", one_of(random, "(?= (?! (?<= (?<!"), random_pattern(random, 0)),
+        "around" => format!(
+            "{}{})",
+            one_of(random, "(?= (?! (?<= (?<!"),
+            random_pattern(random, 0)
+        ),
         open => {
             let quantifier = one_of(random, "     * + ? *? +? ?? {2} {0,2} {1,1}? {2,}");
             format!("{open}{}){quantifier}", random_pattern(random, depth - 1))
@@ -468,8 +694,13 @@ fn regular_expressions_divide_text_alike() {
     let (mut oracle, mut random) = (Oracle::start(), StdRng::seed_from_u64(0));
     for _ in 0..6000 {
         let pattern = random_pattern(&mut random, 2);
-        let text: String = (0..7).map(|_| one_of(&mut random, "a a a b b A é - ")).collect();
-        oracle.compare_call("regexp_matches", &[&text, &pattern, one_of(&mut random, "g g gi")]);
+        let text: String = (0..7)
+            .map(|_| one_of(&mut random, "a a a b b A é - "))
+            .collect();
+        oracle.compare_call(
+            "regexp_matches",
+            &[&text, &pattern, one_of(&mut random, "g g gi")],
+        );
         oracle.compare_call("regexp_substr", &[&text, &pattern]);
     }
     oracle.finish();
@@ -482,12 +713,28 @@ fn json_paths_agree_on_order_errors_and_ids() {
     let steps = ".a .a .b .value .* [*] [*] [0] [2,0,9] [last] .** .keyvalue() .keyvalue() .abs() .double() .size() \
                  ?(@>1) ?(exists(@.*.abs())) ?(@.keyvalue().id>60)";
     for _ in 0..2000 {
-        let steps: String =
-            (0..*[1, 2, 3, 4].choose(&mut random).unwrap()).map(|_| one_of(&mut random, steps)).collect();
-        let path =
-            format!("{} {}{steps}", one_of(&mut random, "lax lax strict"), one_of(&mut random, "$ $ $[*] -$ $v"));
-        for function in ["jsonb_path_query_array", "jsonb_path_exists", "jsonb_path_match"] {
-            oracle.compare_call(function, &[document, &path, r#"{"v": {"a": {"b": 1}}}"#, one_of(&mut random, "t f")]);
+        let steps: String = (0..*[1, 2, 3, 4].choose(&mut random).unwrap())
+            .map(|_| one_of(&mut random, steps))
+            .collect();
+        let path = format!(
+            "{} {}{steps}",
+            one_of(&mut random, "lax lax strict"),
+            one_of(&mut random, "$ $ $[*] -$ $v")
+        );
+        for function in [
+            "jsonb_path_query_array",
+            "jsonb_path_exists",
+            "jsonb_path_match",
+        ] {
+            oracle.compare_call(
+                function,
+                &[
+                    document,
+                    &path,
+                    r#"{"v": {"a": {"b": 1}}}"#,
+                    one_of(&mut random, "t f"),
+                ],
+            );
         }
     }
     oracle.finish();

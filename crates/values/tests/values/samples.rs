@@ -12,7 +12,9 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
             "0; 1; -1; 6; 10239; 10485760; 5000000000; -9223372036854775808; 9223372036854775807; 9223372036854775808"
         }
         oid::OID => "0; 23; 4294967295; -1; 4294967296",
-        oid::FLOAT4 => "0; -0; 1; 0.1; -2.5; 1e6; 123456.7; 33554450; 3e38; 1e-40; inf; NaN; 1e39; 1e-50; 1x",
+        oid::FLOAT4 => {
+            "0; -0; 1; 0.1; -2.5; 1e6; 123456.7; 33554450; 3e38; 1e-40; inf; NaN; 1e39; 1e-50; 1x"
+        }
         oid::FLOAT8 => {
             "0; -0; 1; 0.5; -2.5; 3.5; 30; 0.1; 12.34; 0.0001; 1e-5; 1e15; 123456789.125; 1e23; 1e308; -inf; NaN; 1e309"
         }
@@ -101,18 +103,27 @@ pub fn texts(ty: &Type) -> Vec<&'static str> {
 
 /// The valid texts for a type, with their values.
 pub fn values(ty: &Type) -> Vec<(&'static str, Value)> {
-    texts(ty).into_iter().filter_map(|text| Some((text, Value::from_text(text, ty, &NoSession).ok()?))).collect()
+    texts(ty)
+        .into_iter()
+        .filter_map(|text| Some((text, Value::from_text(text, ty, &NoSession).ok()?)))
+        .collect()
 }
 
 /// Every type that has samples.
 pub fn types() -> Vec<Type> {
-    let builtin = siding_values::BUILTIN_TYPES.iter().filter_map(|builtin| Type::from_oid(builtin.oid));
-    builtin.chain([Type::INT4_ARRAY, Type::TEXT_ARRAY]).filter(|ty| !texts(ty).is_empty()).collect()
+    let builtin = siding_values::BUILTIN_TYPES
+        .iter()
+        .filter_map(|builtin| Type::from_oid(builtin.oid));
+    builtin
+        .chain([Type::INT4_ARRAY, Type::TEXT_ARRAY])
+        .filter(|ty| !texts(ty).is_empty())
+        .collect()
 }
 
 /// The texts for an argument that is a pattern, a template, a unit or the like, which general samples would never be.
 pub fn special_texts(function: &str, position: usize, first: &Type) -> Option<Vec<&'static str>> {
-    let is_regex = function.starts_with("regexp_") || ["~", "~*", "!~", "!~*", "substring"].contains(&function);
+    let is_regex = function.starts_with("regexp_")
+        || ["~", "~*", "!~", "!~*", "substring"].contains(&function);
     let list = match (function, position) {
         ("extract" | "date_part" | "date_trunc", 0) => {
             "microseconds; ms; second; minute; HOUR; day; week; month; quarter; year; decade; century; millennium; \

@@ -35,26 +35,40 @@ pub(super) fn during<T>(
 ) -> Result<(T, Visits)> {
     let is_over = &AtomicBool::new(false);
     thread::scope(|scope| {
-        let visiting = visitor.map(|(tablet, depot, crew)| scope.spawn(move || visit(tablet, depot, crew, is_over)));
+        let visiting = visitor
+            .map(|(tablet, depot, crew)| scope.spawn(move || visit(tablet, depot, crew, is_over)));
         let outcome = resync();
         is_over.store(true, Ordering::Relaxed);
-        let visits = visiting.map(|visiting| visiting.join().expect("the latecomer does not panic")).transpose()?;
+        let visits = visiting
+            .map(|visiting| visiting.join().expect("the latecomer does not panic"))
+            .transpose()?;
         Ok((outcome?, visits.unwrap_or_default()))
     })
 }
 
 /// Each visit has its own handshake and comparison, and meanwhile the tablet is being sent its mates' work.
-fn visit(tablet: &mut Tablet, depot: &Node, mut crew: Crew, is_over: &AtomicBool) -> Result<Visits> {
+fn visit(
+    tablet: &mut Tablet,
+    depot: &Node,
+    mut crew: Crew,
+    is_over: &AtomicBool,
+) -> Result<Visits> {
     let (mut watcher, mut waits) = (depot.connect()?, Vec::new());
     loop {
         crew.plan_insert();
         crew.commit(&mut tablet.node.connect()?)?;
-        let (query, start) = (crew.latest_insert_query().context("a row was inserted")?, Instant::now());
+        let (query, start) = (
+            crew.latest_insert_query().context("a row was inserted")?,
+            Instant::now(),
+        );
         tablet.links().for_each(Link::heal);
         arrival::wait_for_row(&mut watcher, &query, arrival::POLL_INTERVAL)?;
         waits.push(start.elapsed());
         if is_over.load(Ordering::Relaxed) {
-            return Ok(Visits { record: crew.into_record(), waits });
+            return Ok(Visits {
+                record: crew.into_record(),
+                waits,
+            });
         }
         tablet.go_offline()?;
     }

@@ -27,8 +27,13 @@ pub(super) enum Trouble {
 impl Trouble {
     /// Returns the depot that is to be killed, if this host has it.
     pub(super) fn prepare(self, share: &mut Share) -> Option<Node> {
-        share.backbone.iter().filter(|_| self == Self::Split).for_each(Link::cut);
-        let has_victim = self == Self::Kill && share.depots.first().is_some_and(|(number, _)| *number == 0);
+        share
+            .backbone
+            .iter()
+            .filter(|_| self == Self::Split)
+            .for_each(Link::cut);
+        let has_victim =
+            self == Self::Kill && share.depots.first().is_some_and(|(number, _)| *number == 0);
         has_victim.then(|| share.depots.remove(0).1)
     }
 
@@ -47,8 +52,12 @@ impl Trouble {
         }
         for (number, depot) in depots.iter().filter(|_| self == Self::Split) {
             let mut client = depot.connect()?;
-            let mut queries = arrivals.iter().filter(|(dialled, _)| dialled == number).flat_map(|(_, queries)| queries);
-            queries.try_for_each(|query| arrival::wait_for_row(&mut client, query, POLL_INTERVAL))?;
+            let mut queries = arrivals
+                .iter()
+                .filter(|(dialled, _)| dialled == number)
+                .flat_map(|(_, queries)| queries);
+            queries
+                .try_for_each(|query| arrival::wait_for_row(&mut client, query, POLL_INTERVAL))?;
         }
         hosts.keep_step()?;
         backbone.iter().for_each(Link::heal);
@@ -77,7 +86,9 @@ fn wait_for_a_quarter(depot: &Node, arrivals: &Arrivals) -> Result<()> {
     let left = awaited.len() - awaited.len().div_ceil(4);
     wait_until("the depot shows a quarter of the work", PATIENCE, || {
         for query in std::mem::take(&mut awaited) {
-            awaited.extend((client.query_one(query, &[])?.try_get::<_, i64>(0)? == 0).then_some(query));
+            awaited.extend(
+                (client.query_one(query, &[])?.try_get::<_, i64>(0)? == 0).then_some(query),
+            );
         }
         std::thread::sleep(4 * POLL_INTERVAL);
         Ok(awaited.len() <= left)

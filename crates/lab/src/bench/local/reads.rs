@@ -31,15 +31,27 @@ pub struct ReadsOptions {
 /// Runs `reads`.
 pub fn reads(options: &Options, own: &ReadsOptions) -> Result<Report> {
     let cache = if own.depot { "8192" } else { "256" };
-    let node =
-        Fleet::temporary(&options.binary)?.node("node").arguments(["--cache-mb", cache]).patience(PATIENCE).start()?;
+    let node = Fleet::temporary(&options.binary)?
+        .node("node")
+        .arguments(["--cache-mb", cache])
+        .patience(PATIENCE)
+        .start()?;
     let dataset = options.dataset();
-    let regions = if own.depot { dataset.regions() } else { vec![1] };
+    let regions = if own.depot {
+        dataset.regions()
+    } else {
+        vec![1]
+    };
     dataset.load(&node.url(), Target::Siding, &regions)?;
 
-    let (mut client, mut report) = (node.connect()?, Report::new(format!("reads, seed {}", options.seed)));
+    let (mut client, mut report) = (
+        node.connect()?,
+        Report::new(format!("reads, seed {}", options.seed)),
+    );
     report.count("rows", dataset.size(&regions));
-    for (query, limit) in Query::all().filter_map(|query| query.keys_max.map(|limit| (query, limit))) {
+    for (query, limit) in
+        Query::all().filter_map(|query| query.keys_max.map(|limit| (query, limit)))
+    {
         let mut most = 0;
         for sql in (0..ROUNDS).map(|round| query.sql(&dataset, round)) {
             let Counts { read, plan, .. } = count(&mut client, &sql)?;
@@ -61,13 +73,32 @@ struct Counts {
 
 fn count(client: &mut Client, sql: &str) -> Result<Counts> {
     let lines = answer(client, &format!("EXPLAIN (ANALYZE, BUFFERS) {sql}"))?;
-    let plan = lines.into_iter().flatten().flatten().collect::<Vec<_>>().join("\n");
-    let figure = |label| plan.split_once(label).and_then(|(_, rest)| rest.lines().next()?.parse().ok()).context(label);
-    Ok(Counts { read: figure("Keys Read: ")?, passed: figure("Stored Keys Passed: ")?, plan })
+    let plan = lines
+        .into_iter()
+        .flatten()
+        .flatten()
+        .collect::<Vec<_>>()
+        .join("\n");
+    let figure = |label| {
+        plan.split_once(label)
+            .and_then(|(_, rest)| rest.lines().next()?.parse().ok())
+            .context(label)
+    };
+    Ok(Counts {
+        read: figure("Keys Read: ")?,
+        passed: figure("Stored Keys Passed: ")?,
+        plan,
+    })
 }
 
 /// Reports what some queries pass when they first come, and requires that they pass little once `change` has followed.
-fn count_passed(client: &mut Client, name: &str, queries: &[&str], change: &str, report: &mut Report) -> Result<()> {
+fn count_passed(
+    client: &mut Client,
+    name: &str,
+    queries: &[&str],
+    change: &str,
+    report: &mut Report,
+) -> Result<()> {
     let (mut first, mut later) = (0, 0);
     for sql in queries {
         first = first.max(count(client, sql)?.passed);
@@ -96,7 +127,10 @@ fn hot_row(client: &mut Client, updates: u64, report: &mut Report) -> Result<()>
         progress.advance(1);
     }
     let found = answer(client, "SELECT n FROM counters WHERE id = 50")?;
-    ensure!(found == [[Some(updates.to_string())]], "after {updates} updates the hot row has {found:?}");
+    ensure!(
+        found == [[Some(updates.to_string())]],
+        "after {updates} updates the hot row has {found:?}"
+    );
     let queries = [
         "SELECT * FROM counters WHERE id = 50",
         "SELECT sum(n) FROM counters",
@@ -109,9 +143,13 @@ fn hot_row(client: &mut Client, updates: u64, report: &mut Report) -> Result<()>
 fn queue(client: &mut Client, rows: u64, report: &mut Report) -> Result<()> {
     client
         .batch_execute("CREATE TABLE jobs (id bigserial PRIMARY KEY, state text); CREATE INDEX ON jobs (state, id)")?;
-    let add = |count: u64| format!("INSERT INTO jobs (state) SELECT 'due' FROM generate_series(1, {count})");
+    let add = |count: u64| {
+        format!("INSERT INTO jobs (state) SELECT 'due' FROM generate_series(1, {count})")
+    };
     let take = |count: u64| {
-        format!("DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT {count} FOR UPDATE SKIP LOCKED)")
+        format!(
+            "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT {count} FOR UPDATE SKIP LOCKED)"
+        )
     };
     client.batch_execute(&add(rows / 2 + 10))?;
     client.batch_execute(&take(rows / 2))?;
@@ -122,11 +160,20 @@ fn queue(client: &mut Client, rows: u64, report: &mut Report) -> Result<()> {
         progress.advance(100);
     }
     let found = answer(client, "SELECT count(state) FROM jobs")?;
-    ensure!(found == [[Some("10".to_owned())]], "the queue should have 10 rows, and has {found:?}");
+    ensure!(
+        found == [[Some("10".to_owned())]],
+        "the queue should have 10 rows, and has {found:?}"
+    );
     let queries = [
         "SELECT min(id) FROM jobs",
         "SELECT * FROM jobs WHERE state = 'due' ORDER BY id LIMIT 1",
         "SELECT count(state) FROM jobs",
     ];
-    count_passed(client, "a queue", &queries, &format!("{}; {}", add(1), take(1)), report)
+    count_passed(
+        client,
+        "a queue",
+        &queries,
+        &format!("{}; {}", add(1), take(1)),
+        report,
+    )
 }

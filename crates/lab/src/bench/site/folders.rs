@@ -27,10 +27,26 @@ pub(super) fn provide(
     let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
     fs::create_dir_all(&parent)?;
     let fleet = Fleet::temporary_in(&options.binary, &parent)?;
-    let name = format!("seed-{}-rows-{}", options.seed, dataset.size(&dataset.regions()));
-    let kept = if options.keep.is_some() { Fleet::at(&options.binary, parent.join(name))? } else { fleet.clone() };
-    let depots = depots.iter().map(|&number| (depot_name(number), depot_settings(&kept, number), None));
-    let tablet = |&number| (tablet_name(number), tablet_settings(&kept, number), Some(region_of(dataset, number)));
+    let name = format!(
+        "seed-{}-rows-{}",
+        options.seed,
+        dataset.size(&dataset.regions())
+    );
+    let kept = if options.keep.is_some() {
+        Fleet::at(&options.binary, parent.join(name))?
+    } else {
+        fleet.clone()
+    };
+    let depots = depots
+        .iter()
+        .map(|&number| (depot_name(number), depot_settings(&kept, number), None));
+    let tablet = |&number| {
+        (
+            tablet_name(number),
+            tablet_settings(&kept, number),
+            Some(region_of(dataset, number)),
+        )
+    };
     let nodes = Vec::from_iter(depots.chain(tablets.iter().map(tablet)));
     if hosts.is_first() {
         load(&kept, dataset)?;
@@ -60,28 +76,53 @@ fn load(fleet: &Fleet, dataset: &Dataset) -> Result<()> {
 }
 
 /// Makes those of this host's `nodes` that are not there. Each has its name, its settings and, if a tablet, its region.
-fn enrol(hosts: &Hosts, fleet: &Fleet, nodes: &[(String, NodeBuilder, Option<Region>)]) -> Result<()> {
-    let own = Vec::from_iter(nodes.iter().filter(|(name, ..)| !marker(fleet, name).exists()));
+fn enrol(
+    hosts: &Hosts,
+    fleet: &Fleet,
+    nodes: &[(String, NodeBuilder, Option<Region>)],
+) -> Result<()> {
+    let own = Vec::from_iter(
+        nodes
+            .iter()
+            .filter(|(name, ..)| !marker(fleet, name).exists()),
+    );
     let missing = hosts.gather(own.iter().map(|(.., region)| (hosts.own, *region)))?;
     if missing.is_empty() {
         return Ok(());
     }
-    let mut depot = hosts.is_first().then(|| hosts.expose(depot_settings(fleet, 0)).start()).transpose()?;
+    let mut depot = hosts
+        .is_first()
+        .then(|| hosts.expose(depot_settings(fleet, 0)).start())
+        .transpose()?;
     let mut invites = Vec::new();
-    for (depot, &(host, region)) in depot.iter().flat_map(|depot| missing.iter().map(move |node| (depot, node))) {
+    for (depot, &(host, region)) in depot
+        .iter()
+        .flat_map(|depot| missing.iter().map(move |node| (depot, node)))
+    {
         let scope = region.map(|region| region.to_string());
-        invites.push((host, depot.invite(scope.as_deref().as_slice())?, depot.sync_address()));
+        invites.push((
+            host,
+            depot.invite(scope.as_deref().as_slice())?,
+            depot.sync_address(),
+        ));
     }
-    let invites = hosts.gather(invites)?.into_iter().filter(|(host, ..)| *host == hosts.own);
+    let invites = hosts
+        .gather(invites)?
+        .into_iter()
+        .filter(|(host, ..)| *host == hosts.own);
     let progress = Progress::start("enrolling nodes", own.len() as u64);
-    parallel::map(own.into_iter().zip(invites), parallel::connections(), |((name, node, _), (_, invite, address))| {
-        remove_folder(&fleet.folder().join(name))?;
-        let mut node = node.clone().join(invite).peer(address).start()?;
-        node.wait_for_sync()?;
-        put_away(&mut node)?;
-        progress.advance(1);
-        Ok(fs::write(marker(fleet, name), "")?)
-    })?;
+    parallel::map(
+        own.into_iter().zip(invites),
+        parallel::connections(),
+        |((name, node, _), (_, invite, address))| {
+            remove_folder(&fleet.folder().join(name))?;
+            let mut node = node.clone().join(invite).peer(address).start()?;
+            node.wait_for_sync()?;
+            put_away(&mut node)?;
+            progress.advance(1);
+            Ok(fs::write(marker(fleet, name), "")?)
+        },
+    )?;
     hosts.keep_step()?;
     depot.iter_mut().try_for_each(put_away)
 }
@@ -106,7 +147,10 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         let (source, copy) = (entry.path(), to.join(entry.file_name()));
         if source.is_dir() {
             copy_folder(&source, &copy)?;
-        } else if source.extension().is_some_and(|extension| extension == "sst") {
+        } else if source
+            .extension()
+            .is_some_and(|extension| extension == "sst")
+        {
             fs::hard_link(source, copy)?;
         } else {
             fs::copy(source, copy)?;

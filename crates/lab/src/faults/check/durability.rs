@@ -22,8 +22,12 @@ enum Step<'a> {
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
     // What it had only in a region that it was given for a while goes with that region.
     let member = &history.members[node];
-    let stays =
-        |id: &Id| history.writes.get(id).is_none_or(|write| write.marks.iter().any(|region| member.holds(*region)));
+    let stays = |id: &Id| {
+        history
+            .writes
+            .get(id)
+            .is_none_or(|write| write.marks.iter().any(|region| member.holds(*region)))
+    };
     let mut steps = steps(history, node);
     steps.sort_by_key(|(at, _)| *at);
     // In the order in which they became known.
@@ -48,7 +52,10 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
             }
         };
         // An answer can reach its client after the folder that it came from has been thrown away.
-        for id in ids.into_iter().filter(|id| since > last_rewind && stays(id)) {
+        for id in ids
+            .into_iter()
+            .filter(|id| since > last_rewind && stays(id))
+        {
             known.insert(id);
             learnt.push((at, id));
         }
@@ -60,19 +67,34 @@ fn steps<'a>(history: &History<'a>, node: usize) -> Vec<(Micros, Step<'a>)> {
     for event in history.events {
         match event {
             Event::Write(write) => {
-                let is_own = write.node == node && matches!(write.fate(), Fate::Acknowledged | Fate::Unconfirmed);
-                let Member { guarantors, quorum, .. } = &history.members[write.node];
+                let is_own = write.node == node
+                    && matches!(write.fate(), Fate::Acknowledged | Fate::Unconfirmed);
+                let Member {
+                    guarantors, quorum, ..
+                } = &history.members[write.node];
                 let is_vouched = guarantors.contains(&node) && *quorum == guarantors.len();
                 if is_own || (is_vouched && write.fate() == Fate::Acknowledged) {
-                    steps.push((write.end, Step::Has { ids: vec![write.id], since: write.start }));
+                    steps.push((
+                        write.end,
+                        Step::Has {
+                            ids: vec![write.id],
+                            since: write.start,
+                        },
+                    ));
                 }
             }
             Event::Read(read) if read.node == node => {
-                steps.extend([(read.start, Step::Reads(read)), (read.end, Step::Showed(read))]);
+                steps.extend([
+                    (read.start, Step::Reads(read)),
+                    (read.end, Step::Showed(read)),
+                ]);
             }
-            Event::Rewind { node: rewound, to, at, .. } if *rewound == node => {
-                steps.push((*at, Step::Rewinds { to: *to }))
-            }
+            Event::Rewind {
+                node: rewound,
+                to,
+                at,
+                ..
+            } if *rewound == node => steps.push((*at, Step::Rewinds { to: *to })),
             _ => {}
         }
     }
@@ -80,11 +102,24 @@ fn steps<'a>(history: &History<'a>, node: usize) -> Vec<(Micros, Step<'a>)> {
 }
 
 fn report(history: &History<'_>, read: &Read, first: Id, count: usize, verdict: &mut Verdict) {
-    let writer = history.writes.get(&first).map(|write| &history.members[write.node]);
+    let writer = history
+        .writes
+        .get(&first)
+        .map(|write| &history.members[write.node]);
     let is_strict = writer.is_some_and(|writer| writer.guarantors.contains(&read.node));
-    let (place, first) = (history.place(read.node, read.start), history.describe(first));
-    let promise = if is_strict { Promise::StrictCopies } else { Promise::Durability };
-    verdict.violate(promise, format!("{place} lacks {count} that it must have, such as {first}"));
+    let (place, first) = (
+        history.place(read.node, read.start),
+        history.describe(first),
+    );
+    let promise = if is_strict {
+        Promise::StrictCopies
+    } else {
+        Promise::Durability
+    };
+    verdict.violate(
+        promise,
+        format!("{place} lacks {count} that it must have, such as {first}"),
+    );
 }
 
 fn set_of(learnt: &[(Micros, Id)]) -> Ids {

@@ -6,44 +6,93 @@ use super::{History, Promise, Verdict};
 use crate::faults::record::{Event, Id, Member, Read, Thing, UNSCOPED, Write};
 
 pub fn check(history: &History<'_>, verdict: &mut Verdict) {
-    let reads = Vec::from_iter(history.reads.iter().flatten().copied().filter(|read| read.closing.is_some()));
+    let reads = Vec::from_iter(
+        history
+            .reads
+            .iter()
+            .flatten()
+            .copied()
+            .filter(|read| read.closing.is_some()),
+    );
     if let Some(how) = disagreement(history.members, &reads) {
         verdict.violate(Promise::Convergence, how);
     }
-    if let Some(Event::End { after, limit }) = history.events.iter().find(|event| matches!(event, Event::End { .. })) {
+    if let Some(Event::End { after, limit }) = history
+        .events
+        .iter()
+        .find(|event| matches!(event, Event::End { .. }))
+    {
         verdict.tally("agreed-after-ms", after / 1000);
         if after > limit {
-            verdict.violate(Promise::Convergence, format!("the nodes did not agree within {} s", limit / 1_000_000));
+            verdict.violate(
+                Promise::Convergence,
+                format!("the nodes did not agree within {} s", limit / 1_000_000),
+            );
         }
     }
     for read in &reads {
-        for row in read.closing.iter().flat_map(|closing| &closing.disagreements) {
-            verdict.violate(Promise::Indexes, format!("siding.check() on {}: {row}", history.members[read.node].name));
+        for row in read
+            .closing
+            .iter()
+            .flat_map(|closing| &closing.disagreements)
+        {
+            verdict.violate(
+                Promise::Indexes,
+                format!(
+                    "siding.check() on {}: {row}",
+                    history.members[read.node].name
+                ),
+            );
         }
     }
     if let Some(depot) = reads.first().filter(|read| read.node == 0) {
         let visible = depot.visible();
-        let mut writes = Vec::from_iter(history.writes.values().copied().filter(|write| visible.contains(write.id)));
+        let mut writes = Vec::from_iter(
+            history
+                .writes
+                .values()
+                .copied()
+                .filter(|write| visible.contains(write.id)),
+        );
         writes.sort_by_key(|write| write.id);
         verdict.tally("halves-released", u64::from(depot.halves.len() == 1));
         check_serial_keys(history, &writes, verdict);
         check_lost_updates(history, &writes, depot, verdict);
-        depot.conflicts.iter().for_each(|conflict| verdict.tally(format!("conflict-{}", conflict.kind), 1));
+        depot
+            .conflicts
+            .iter()
+            .for_each(|conflict| verdict.tally(format!("conflict-{}", conflict.kind), 1));
     }
 }
 
 /// How the nodes' last reads differ, if they do. The first node is a depot.
 pub fn disagreement(members: &[Member], reads: &[&Read]) -> Option<String> {
-    if let Some(silent) = (0..members.len()).find(|node| !reads.iter().any(|read| read.node == *node)) {
+    if let Some(silent) =
+        (0..members.len()).find(|node| !reads.iter().any(|read| read.node == *node))
+    {
         return Some(format!("{} cannot be read", members[silent].name));
     }
     reads.iter().find_map(|read| {
         let member = &members[read.node];
-        let like = reads.iter().find(|other| members[other.node].regions == member.regions)?;
-        let mut digests = read.closing.as_ref()?.digests.iter().zip(&like.closing.as_ref()?.digests);
-        let by_query = digests.find(|(own, other)| own != other).map(|((sql, _), _)| (like.node, sql.clone()));
-        let (other, what) = unlike_depot(member, read, reads[0]).map(|what| (0, what)).or(by_query)?;
-        Some(format!("{} and {} differ in {what}", member.name, members[other].name))
+        let like = reads
+            .iter()
+            .find(|other| members[other.node].regions == member.regions)?;
+        let mut digests = read
+            .closing
+            .as_ref()?
+            .digests
+            .iter()
+            .zip(&like.closing.as_ref()?.digests);
+        let by_query = digests
+            .find(|(own, other)| own != other)
+            .map(|((sql, _), _)| (like.node, sql.clone()));
+        let (other, what) = unlike_depot(member, read, reads[0])
+            .map(|what| (0, what))
+            .or(by_query)?;
+        Some(format!(
+            "{} and {} differ in {what}",
+            member.name, members[other].name
+        ))
     })
 }
 
@@ -55,20 +104,33 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
         if own != other {
             let (more, fewer) = (own.without(other), other.without(own));
             let some = |ids: &[Id]| format!("{} such as {:?}", ids.len(), ids.first());
-            return Some(format!("the marks of region {region}: {} more, {} fewer", some(&more), some(&fewer)));
+            return Some(format!(
+                "the marks of region {region}: {} more, {} fewer",
+                some(&more),
+                some(&fewer)
+            ));
         }
     }
     let cells = Vec::from_iter(depot.cells.iter().filter(|cell| holds(&cell.1)));
     let odd = read.cells.iter().find(|cell| !cells.contains(cell));
-    if let Some(cell) = odd.or(cells.iter().copied().find(|cell| !read.cells.contains(cell))) {
+    if let Some(cell) = odd.or(cells
+        .iter()
+        .copied()
+        .find(|cell| !read.cells.contains(cell)))
+    {
         return Some(format!("{cell:?}"));
     }
     let things = BTreeSet::from_iter(depot.things.iter().filter(|thing| match thing {
-        Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => holds(region),
+        Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => {
+            holds(region)
+        }
         Thing::Tag { cell, .. } => cells.iter().any(|row| row.0 == *cell),
         Thing::Addition { .. } => true,
     }));
-    things.symmetric_difference(&read.things.iter().collect()).next().map(|thing| format!("{thing:?}"))
+    things
+        .symmetric_difference(&read.things.iter().collect())
+        .next()
+        .map(|thing| format!("{thing:?}"))
 }
 
 /// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer. The run
@@ -76,25 +138,40 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
     let mut takers = HashMap::new();
     for write in writes {
-        let serials = write.serials.iter().flat_map(|&(large, small)| [(64, large), (32, small)]);
+        let serials = write
+            .serials
+            .iter()
+            .flat_map(|&(large, small)| [(64, large), (32, small)]);
         for key in serials.chain(write.tickets.iter().map(|ticket| (16, *ticket))) {
             if let Some(other) = takers.insert(key, write)
                 && !(key.0 <= 32 && history.is_copied(write.node) && history.is_copied(other.node))
                 && !(key.0 == 16 && history.has_stale_lender(write.end.max(other.end)))
             {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
-                verdict.violate(Promise::SerialKeys, format!("{first} and {second} both got {}", key.1));
+                verdict.violate(
+                    Promise::SerialKeys,
+                    format!("{first} and {second} both got {}", key.1),
+                );
             }
         }
     }
 }
 
 /// Each site that is listed as `update_delete`, and the write that its entry shows.
-fn listed_notes<'a>(history: &History<'a>, depot: &Read, verdict: &mut Verdict) -> BTreeMap<Id, &'a Write> {
+fn listed_notes<'a>(
+    history: &History<'a>,
+    depot: &Read,
+    verdict: &mut Verdict,
+) -> BTreeMap<Id, &'a Write> {
     let mut listed = BTreeMap::new();
     for &(key, note) in depot.closing.iter().flat_map(|closing| &closing.lost_notes) {
-        let found = history.writes.get(&note).and_then(|write| Some((write.noted?, *write)));
-        match found.filter(|(site, write)| key == *site || (key == 0 && may_lose_key(history, write))) {
+        let found = history
+            .writes
+            .get(&note)
+            .and_then(|write| Some((write.noted?, *write)));
+        match found
+            .filter(|(site, write)| key == *site || (key == 0 && may_lose_key(history, write)))
+        {
             Some((site, write)) => _ = listed.insert(site, write),
             None => {
                 let how = format!("{} is listed with the key {key}", history.describe(note));
@@ -119,37 +196,62 @@ fn may_miss_collection(history: &History<'_>, write: &Write) -> bool {
 
 /// Only the writer still has the key of a collected row, and it may lose its folder or the scope before it is asked.
 fn may_lose_key(history: &History<'_>, write: &Write) -> bool {
-    let is_rewound = history.rewinds.iter().any(|&(node, (_, at))| node == write.node && at > write.start);
-    is_rewound || write.marks.iter().any(|region| !history.members[write.node].holds(*region))
+    let is_rewound = history
+        .rewinds
+        .iter()
+        .any(|&(node, (_, at))| node == write.node && at > write.start);
+    is_rewound
+        || write
+            .marks
+            .iter()
+            .any(|region| !history.members[write.node].holds(*region))
 }
 
 /// A deleted site is listed if its latest note is one that no deleter saw, and is not if all of them saw it.
-fn check_lost_updates(history: &History<'_>, writes: &[&Write], depot: &Read, verdict: &mut Verdict) {
-    let (mut notes, mut seen) = (BTreeMap::<Id, Vec<&Write>>::new(), BTreeMap::<Id, Vec<Id>>::new());
+fn check_lost_updates(
+    history: &History<'_>,
+    writes: &[&Write],
+    depot: &Read,
+    verdict: &mut Verdict,
+) {
+    let (mut notes, mut seen) = (
+        BTreeMap::<Id, Vec<&Write>>::new(),
+        BTreeMap::<Id, Vec<Id>>::new(),
+    );
     for write in writes {
         if let Some(site) = write.noted {
             notes.entry(site).or_default().push(write);
         }
-        if let Some((Thing::Site { made, .. }, note)) = write.deleted.last().zip(write.deleted_note) {
+        if let Some((Thing::Site { made, .. }, note)) = write.deleted.last().zip(write.deleted_note)
+        {
             seen.entry(*made).or_default().push(note);
         }
     }
     let listed = listed_notes(history, depot, verdict);
     for site in listed.keys().filter(|site| !seen.contains_key(site)) {
-        verdict.violate(Promise::ConflictsListed, format!("site {site} is listed as deleted, and is not"));
+        verdict.violate(
+            Promise::ConflictsListed,
+            format!("site {site} is listed as deleted, and is not"),
+        );
     }
     for (site, seen) in &seen {
         let notes = notes.get(site).map_or(&[][..], Vec::as_slice);
-        let may_be_latest = |note: &&&Write| !notes.iter().any(|other| history.is_surely_before(note, other));
+        let may_be_latest = |note: &&&Write| {
+            !notes
+                .iter()
+                .any(|other| history.is_surely_before(note, other))
+        };
         let latest = Vec::from_iter(notes.iter().filter(may_be_latest).map(|note| note.id));
         let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));
         let may = |note: &&Write| {
-            (latest.contains(&note.id) || may_miss_collection(history, note)) && seen.iter().any(|saw| *saw != note.id)
+            (latest.contains(&note.id) || may_miss_collection(history, note))
+                && seen.iter().any(|saw| *saw != note.id)
         };
         if listed.get(site).map_or(must, |note| !may(note)) {
             let entry = listed.get(site).map(|note| note.id);
-            let how =
-                format!("site {site} has the notes {latest:?}, its deleters saw {seen:?}, and {entry:?} is listed");
+            let how = format!(
+                "site {site} has the notes {latest:?}, its deleters saw {seen:?}, and {entry:?} is listed"
+            );
             verdict.violate(Promise::ConflictsListed, how);
         }
     }

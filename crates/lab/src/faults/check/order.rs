@@ -17,31 +17,52 @@ type Facts = BTreeSet<(Id, Id)>;
 
 pub fn check(history: &History<'_>, verdict: &mut Verdict) {
     let mut facts = BTreeMap::<Slot, Facts>::new();
-    for write in history.writes.values().filter(|write| write.fate() != Fate::Refused) {
+    for write in history
+        .writes
+        .values()
+        .filter(|write| write.fate() != Fate::Refused)
+    {
         for &Update(row, column, saw) in &write.updates {
-            facts.entry((row, column)).or_default().insert((saw, write.id));
+            facts
+                .entry((row, column))
+                .or_default()
+                .insert((saw, write.id));
         }
     }
     for reads in &history.reads {
         let (mut before, mut shown_before) = (Ids::default(), HashMap::new());
         for read in reads {
-            let (member, visible, mut shown) = (history.member_at(read), read.visible(), shown(read));
+            let (member, visible, mut shown) =
+                (history.member_at(read), read.visible(), shown(read));
             shown.retain(|slot, _| member.is_sure_of(slot.0));
             if !before.without(&visible).is_empty() {
                 (before, shown_before) = Default::default();
             }
             // What the last read contained is known to come before what it showed, so only that and the new ones count.
-            let arrived = visible.without(&before).into_iter().filter_map(|id| history.writes.get(&id));
-            let arrived = arrived.flat_map(|write| write.updates.iter().map(|update| ((update.0, update.1), write.id)));
+            let arrived = visible
+                .without(&before)
+                .into_iter()
+                .filter_map(|id| history.writes.get(&id));
+            let arrived = arrived.flat_map(|write| {
+                write
+                    .updates
+                    .iter()
+                    .map(|update| ((update.0, update.1), write.id))
+            });
             for (slot, loser) in arrived.chain(shown_before) {
-                let Some(&winner) = shown.get(&slot).filter(|&&winner| winner != loser) else { continue };
+                let Some(&winner) = shown.get(&slot).filter(|&&winner| winner != loser) else {
+                    continue;
+                };
                 let facts = facts.entry(slot).or_default();
                 match objection(history, facts, loser, winner) {
                     None => _ = facts.insert((loser, winner)),
                     Some(promise) => {
                         let place = history.place(read.node, read.start);
                         let (winner, loser) = (history.describe(winner), history.describe(loser));
-                        verdict.violate(promise, format!("{place}: {} has {winner}, not {loser}", name(slot)));
+                        verdict.violate(
+                            promise,
+                            format!("{place}: {} has {winner}, not {loser}", name(slot)),
+                        );
                     }
                 }
             }
@@ -50,14 +71,22 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
     }
     for (slot, facts) in &facts {
         if let Some(id) = first_in_cycle(facts) {
-            let how = format!("the writes of {} have no one order, from {} on", name(*slot), history.describe(id));
+            let how = format!(
+                "the writes of {} have no one order, from {} on",
+                name(*slot),
+                history.describe(id)
+            );
             verdict.violate(Promise::MergeRule, how);
         }
     }
 }
 
 fn shown(read: &Read) -> HashMap<Slot, Id> {
-    let slots = |&Cell(row, _, values): &Cell| (0..).zip(values).map(move |(column, id)| ((row, column), id));
+    let slots = |&Cell(row, _, values): &Cell| {
+        (0..)
+            .zip(values)
+            .map(move |(column, id)| ((row, column), id))
+    };
     read.cells.iter().flat_map(slots).collect()
 }
 
@@ -67,7 +96,9 @@ fn objection(history: &History<'_>, facts: &Facts, loser: Id, winner: Id) -> Opt
         return Some(Promise::WholeTransactions);
     }
     let (loser, winner) = (history.writes.get(&loser)?, history.writes.get(&winner)?);
-    history.is_surely_before(winner, loser).then_some(Promise::MergeRule)
+    history
+        .is_surely_before(winner, loser)
+        .then_some(Promise::MergeRule)
 }
 
 /// Takes away writes that nothing comes before, for as long as there are any. What is left is in or after a cycle.
@@ -77,11 +108,18 @@ fn first_in_cycle(facts: &Facts) -> Option<Id> {
         earlier.entry(first).or_default();
         *earlier.entry(second).or_default() += 1;
     }
-    let mut free = Vec::from_iter(earlier.iter().filter(|(_, count)| **count == 0).map(|(id, _)| *id));
+    let mut free = Vec::from_iter(
+        earlier
+            .iter()
+            .filter(|(_, count)| **count == 0)
+            .map(|(id, _)| *id),
+    );
     while let Some(id) = free.pop() {
         earlier.remove(&id);
         for (_, later) in facts.range((id, 0)..=(id, Id::MAX)) {
-            let count = earlier.get_mut(later).expect("a write stays while one before it does");
+            let count = earlier
+                .get_mut(later)
+                .expect("a write stays while one before it does");
             *count -= 1;
             free.extend((*count == 0).then_some(*later));
         }

@@ -3,20 +3,36 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::{Fate, History, Promise, Verdict};
-use crate::faults::record::{CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, REGIONS, SETTLED_PER_REGION};
+use crate::faults::record::{
+    CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, REGIONS, SETTLED_PER_REGION,
+};
 use crate::faults::record::{Member, Micros, Read, Region, Thing, Update, Write};
 
 pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
     let mut expected = Expected::default();
     for &read in &history.reads[node] {
         let (visible, place) = (read.visible(), history.place(node, read.start));
-        let mut violate = |promise, how: String| verdict.violate(promise, format!("{place}: {how}"));
+        let mut violate =
+            |promise, how: String| verdict.violate(promise, format!("{place}: {how}"));
         let member = &history.member_at(read);
-        let mut snapshot = Snapshot { history, member, read, visible, violate: &mut violate };
+        let mut snapshot = Snapshot {
+            history,
+            member,
+            read,
+            visible,
+            violate: &mut violate,
+        };
         // Only what is new is looked at, unless something has gone. Whether it may go is a question of durability.
-        let has_shrunk = expected.marks.iter().zip(&read.marks).any(|(before, now)| !before.without(now).is_empty());
+        let has_shrunk = expected
+            .marks
+            .iter()
+            .zip(&read.marks)
+            .any(|(before, now)| !before.without(now).is_empty());
         if has_shrunk || expected.regions != member.regions {
-            expected = Expected { regions: member.regions.clone(), ..Expected::default() };
+            expected = Expected {
+                regions: member.regions.clone(),
+                ..Expected::default()
+            };
         }
         snapshot.check_arrivals(&mut expected);
         snapshot.check_cells();
@@ -24,8 +40,15 @@ pub fn check(history: &History<'_>, node: usize, verdict: &mut Verdict) {
         snapshot.check_halves();
         snapshot.check_conflicts();
         snapshot.check_late_writes(&expected);
-        for (by_index, by_table) in read.probes.iter().filter(|(by_index, by_table)| by_index != by_table) {
-            violate(Promise::Indexes, format!("an index gave {by_index} and its table {by_table}"));
+        for (by_index, by_table) in read
+            .probes
+            .iter()
+            .filter(|(by_index, by_table)| by_index != by_table)
+        {
+            violate(
+                Promise::Indexes,
+                format!("an index gave {by_index} and its table {by_table}"),
+            );
         }
     }
 }
@@ -60,7 +83,12 @@ impl Snapshot<'_> {
                 continue;
             };
             self.check_arrival(write);
-            expected.things.extend(write.inserted.iter().filter(|thing| !expected.deleted.contains_key(thing)));
+            expected.things.extend(
+                write
+                    .inserted
+                    .iter()
+                    .filter(|thing| !expected.deleted.contains_key(thing)),
+            );
             for thing in &write.deleted {
                 expected.things.remove(thing);
                 let done = expected.deleted.entry(*thing).or_default();
@@ -76,14 +104,26 @@ impl Snapshot<'_> {
             (self.violate)(Promise::Refusals, format!("{} is visible", name()));
         }
         for (region, marks) in (0..).zip(&self.read.marks) {
-            if marks.contains(write.id) != (write.marks.contains(&region) && self.member.holds(region)) {
-                (self.violate)(Promise::WholeTransactions, format!("{} is wrong in region {region}", name()));
+            if marks.contains(write.id)
+                != (write.marks.contains(&region) && self.member.holds(region))
+            {
+                (self.violate)(
+                    Promise::WholeTransactions,
+                    format!("{} is wrong in region {region}", name()),
+                );
             }
         }
-        for &Update(row, _, saw) in write.updates.iter().filter(|update| self.member.is_sure_of(update.0)) {
+        for &Update(row, _, saw) in write
+            .updates
+            .iter()
+            .filter(|update| self.member.is_sure_of(update.0))
+        {
             if saw != 0 && !self.visible.contains(saw) {
-                let how =
-                    format!("{} is here without {}, which it read in row {row}", name(), self.history.describe(saw));
+                let how = format!(
+                    "{} is here without {}, which it read in row {row}",
+                    name(),
+                    self.history.describe(saw)
+                );
                 (self.violate)(Promise::WholeTransactions, how);
             }
         }
@@ -92,25 +132,51 @@ impl Snapshot<'_> {
     fn check_cells(&mut self) {
         let mut ids = Vec::from_iter(self.read.cells.iter().map(|cell| cell.0));
         ids.sort_unstable();
-        let is_missing = |row: &u32| self.member.is_sure_of(*row) && ids.binary_search(row).is_err();
-        if let Some(row) = (0..CELLS).find(is_missing).or(ids.windows(2).find(|two| two[0] == two[1]).map(|two| two[0]))
+        let is_missing =
+            |row: &u32| self.member.is_sure_of(*row) && ids.binary_search(row).is_err();
+        if let Some(row) = (0..CELLS).find(is_missing).or(ids
+            .windows(2)
+            .find(|two| two[0] == two[1])
+            .map(|two| two[0]))
         {
-            (self.violate)(Promise::WholeTransactions, format!("row {row} is missing, or there twice"));
+            (self.violate)(
+                Promise::WholeTransactions,
+                format!("row {row} is missing, or there twice"),
+            );
         }
         for &Cell(row, region, values) in &self.read.cells {
-            let start = if row < FIRST_ROAMER { row / SETTLED_PER_REGION } else { row % REGIONS };
-            let home = self.history.writes.get(&values[MOVER]).and_then(|write| write.moved_to).unwrap_or(start);
+            let start = if row < FIRST_ROAMER {
+                row / SETTLED_PER_REGION
+            } else {
+                row % REGIONS
+            };
+            let home = self
+                .history
+                .writes
+                .get(&values[MOVER])
+                .and_then(|write| write.moved_to)
+                .unwrap_or(start);
             if region != home || !self.member.regions.contains(&region) {
-                (self.violate)(Promise::MergeRule, format!("row {row} is in region {region}, and was put in {home}"));
+                (self.violate)(
+                    Promise::MergeRule,
+                    format!("row {row} is in region {region}, and was put in {home}"),
+                );
             }
             for (column, id) in values.into_iter().enumerate().filter(|(_, id)| *id != 0) {
-                let has_written = |write: &&&Write| write.updates.iter().any(|it| (it.0, it.1) == (row, column));
+                let has_written =
+                    |write: &&&Write| write.updates.iter().any(|it| (it.0, it.1) == (row, column));
                 let write = self.history.writes.get(&id).filter(has_written);
                 let name = || self.history.describe(id);
                 if write.is_none_or(|write| write.fate() == Fate::Refused) {
-                    (self.violate)(Promise::Refusals, format!("row {row} has a value of {}", name()));
+                    (self.violate)(
+                        Promise::Refusals,
+                        format!("row {row} has a value of {}", name()),
+                    );
                 } else if self.member.is_sure_of(row) && !self.visible.contains(id) {
-                    (self.violate)(Promise::WholeTransactions, format!("row {row} shows {} without its mark", name()));
+                    (self.violate)(
+                        Promise::WholeTransactions,
+                        format!("row {row} shows {} without its mark", name()),
+                    );
                 }
             }
         }
@@ -118,31 +184,53 @@ impl Snapshot<'_> {
 
     fn check_things(&mut self, expected: &Expected) {
         let is_known = |thing: &&Thing| match thing {
-            Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => {
-                self.member.regions.contains(region)
-            }
+            Thing::Site { region, .. }
+            | Thing::Visit { region, .. }
+            | Thing::Load { region, .. } => self.member.regions.contains(region),
             Thing::Tag { .. } => self.member.holds_everything(),
             Thing::Addition { .. } => self.read.closing.is_some(),
         };
         let is_tag = |thing: &&Thing| matches!(thing, Thing::Tag { .. });
         let wanted = Vec::from_iter(expected.things.iter().filter(is_known));
-        let found = Vec::from_iter(self.read.things.iter().filter(|thing| is_known(thing) || !is_tag(thing)));
+        let found = Vec::from_iter(
+            self.read
+                .things
+                .iter()
+                .filter(|thing| is_known(thing) || !is_tag(thing)),
+        );
         if wanted != found {
-            let missing = Vec::from_iter(wanted.iter().filter(|thing| !found.contains(thing)).take(3));
-            let extra = Vec::from_iter(found.iter().filter(|thing| !wanted.contains(thing)).take(3));
-            (self.violate)(Promise::WholeTransactions, format!("{missing:?} are missing and {extra:?} are too many"));
+            let missing =
+                Vec::from_iter(wanted.iter().filter(|thing| !found.contains(thing)).take(3));
+            let extra =
+                Vec::from_iter(found.iter().filter(|thing| !wanted.contains(thing)).take(3));
+            (self.violate)(
+                Promise::WholeTransactions,
+                format!("{missing:?} are missing and {extra:?} are too many"),
+            );
         }
     }
 
     /// A node that holds both regions shows one half alone only after a release, which is then listed.
     fn check_halves(&mut self) {
-        let is_alone = |&(region, other): &_| self.member.holds(other) && !self.read.halves.contains(&(other, region));
-        let is_listed = self.read.conflicts.iter().any(|entry| entry.kind == "incomplete");
+        let is_alone = |&(region, other): &_| {
+            self.member.holds(other) && !self.read.halves.contains(&(other, region))
+        };
+        let is_listed = self
+            .read
+            .conflicts
+            .iter()
+            .any(|entry| entry.kind == "incomplete");
         let is_torn = self.read.halves.iter().any(is_alone);
         if (is_torn || is_listed) && self.read.end < self.history.released_at {
-            (self.violate)(Promise::WholeTransactions, "half of a transaction is released, and nobody asked".into());
+            (self.violate)(
+                Promise::WholeTransactions,
+                "half of a transaction is released, and nobody asked".into(),
+            );
         } else if is_torn && !is_listed {
-            (self.violate)(Promise::ConflictsListed, "half of a transaction is shown, and is not listed".into());
+            (self.violate)(
+                Promise::ConflictsListed,
+                "half of a transaction is shown, and is not listed".into(),
+            );
         }
     }
 
@@ -155,32 +243,59 @@ impl Snapshot<'_> {
                 sites.insert(made);
             }
         }
-        let entry = |kind: &str, table: &str, made: Id| Some(Conflict { kind: kind.into(), table: table.into(), made });
+        let entry = |kind: &str, table: &str, made: Id| {
+            Some(Conflict {
+                kind: kind.into(),
+                table: table.into(),
+                made,
+            })
+        };
         let mut wanted = Vec::from_iter(self.read.things.iter().filter_map(|thing| match *thing {
             Thing::Site { made, code, .. } if codes[&code] > 1 => entry("unique", "sites", made),
-            Thing::Visit { made, site, .. } if !sites.contains(&site) => entry("foreign_key", "visits", made),
+            Thing::Visit { made, site, .. } if !sites.contains(&site) => {
+                entry("foreign_key", "visits", made)
+            }
             Thing::Tag { made, cell } if !self.read.cells.iter().any(|row| row.0 == cell) => {
                 entry("foreign_key", "tags", made)
             }
             _ => None,
         }));
-        wanted.extend((0..self.read.repeated_tickets).filter_map(|_| entry("unique", "tickets", 0)));
+        wanted
+            .extend((0..self.read.repeated_tickets).filter_map(|_| entry("unique", "tickets", 0)));
         let is_checked_elsewhere = |it: &Conflict| {
-            it.kind == "incomplete" || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
+            it.kind == "incomplete"
+                || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
         };
-        let mut found = Vec::from_iter(self.read.conflicts.iter().filter(|it| !is_checked_elsewhere(it)).cloned());
+        let mut found = Vec::from_iter(
+            self.read
+                .conflicts
+                .iter()
+                .filter(|it| !is_checked_elsewhere(it))
+                .cloned(),
+        );
         wanted.sort();
         found.sort();
         if wanted != found {
-            let missing = Vec::from_iter(wanted.iter().filter(|entry| !found.contains(entry)).take(3));
-            let extra = Vec::from_iter(found.iter().filter(|entry| !wanted.contains(entry)).take(3));
-            (self.violate)(Promise::ConflictsListed, format!("{missing:?} are not listed and {extra:?} should not be"));
+            let missing =
+                Vec::from_iter(wanted.iter().filter(|entry| !found.contains(entry)).take(3));
+            let extra =
+                Vec::from_iter(found.iter().filter(|entry| !wanted.contains(entry)).take(3));
+            (self.violate)(
+                Promise::ConflictsListed,
+                format!("{missing:?} are not listed and {extra:?} should not be"),
+            );
         }
     }
 
     /// A site may be listed as `schema` if it had a column that is now dropped, and must be if it was made after that.
     fn check_late_writes(&mut self, expected: &Expected) {
-        let listed = BTreeSet::from_iter(self.read.conflicts.iter().filter(|it| it.kind == "schema").map(|it| it.made));
+        let listed = BTreeSet::from_iter(
+            self.read
+                .conflicts
+                .iter()
+                .filter(|it| it.kind == "schema")
+                .map(|it| it.made),
+        );
         let sites = self.read.things.iter().filter_map(|thing| match thing {
             Thing::Site { made, .. } => Some(*made),
             _ => None,
@@ -188,9 +303,17 @@ impl Snapshot<'_> {
         for site in sites.chain(listed.iter().copied()) {
             let write = self.history.writes.get(&site);
             let columns = write.into_iter().flat_map(|write| &write.filled);
-            let dropped = columns.filter_map(|&made| expected.deleted.get(&Thing::Addition { made })).min();
-            let is_late = write.zip(dropped).is_some_and(|(write, dropped)| *dropped < write.start);
-            if if listed.contains(&site) { dropped.is_none() } else { is_late } {
+            let dropped = columns
+                .filter_map(|&made| expected.deleted.get(&Thing::Addition { made }))
+                .min();
+            let is_late = write
+                .zip(dropped)
+                .is_some_and(|(write, dropped)| *dropped < write.start);
+            if if listed.contains(&site) {
+                dropped.is_none()
+            } else {
+                is_late
+            } {
                 (self.violate)(
                     Promise::ConflictsListed,
                     format!("site {site} is wrongly listed as `schema`, or is not"),
@@ -203,6 +326,7 @@ impl Snapshot<'_> {
 impl Member {
     /// Whether it has this row of `cells`, and the marks of all who wrote it, whatever has moved.
     pub(super) fn is_sure_of(&self, row: u32) -> bool {
-        self.holds_everything() || (row < FIRST_ROAMER && self.regions.contains(&(row / SETTLED_PER_REGION)))
+        self.holds_everything()
+            || (row < FIRST_ROAMER && self.regions.contains(&(row / SETTLED_PER_REGION)))
     }
 }

@@ -30,14 +30,21 @@ impl Victim<'_> {
         self.wait(1.0, 4.0);
         self.machine.hardware.set(Switch::DiskFull, 0)?;
         if is_starting {
-            self.record(Event::BadDisk { node: self.node, at, until: self.now() + 5_000_000 });
+            self.record(Event::BadDisk {
+                node: self.node,
+                at,
+                until: self.now() + 5_000_000,
+            });
         }
         Ok(())
     }
 
     pub(super) fn fail_fsync(&mut self) -> Result<()> {
         let at = self.now();
-        self.machine.hardware.set(Switch::FsyncFails, if self.random.random() { EIO } else { ENOSPC })?;
+        self.machine.hardware.set(
+            Switch::FsyncFails,
+            if self.random.random() { EIO } else { ENOSPC },
+        )?;
         self.wait(0.1, 1.0);
         if self.random.random() {
             self.machine.hardware.set(Switch::FsyncFails, 0)?;
@@ -47,7 +54,11 @@ impl Victim<'_> {
         self.machine.hardware.set(Switch::FsyncFails, 0)?;
         let loses_power = self.random.random();
         self.crash(loses_power)?;
-        self.record(Event::BadDisk { node: self.node, at, until: self.now() });
+        self.record(Event::BadDisk {
+            node: self.node,
+            at,
+            until: self.now(),
+        });
         Ok(())
     }
 
@@ -56,24 +67,35 @@ impl Victim<'_> {
         if !self.is_serving() {
             return Ok(false);
         }
-        self.fleet.routes_of(self.node).for_each(|route| route.bar());
+        self.fleet
+            .routes_of(self.node)
+            .for_each(|route| route.bar());
         self.kill()?;
         self.machine.hardware.set(Switch::DiskFull, 1)?;
         let loses_power = self.random.random();
         self.crash(loses_power)?;
         self.insist("serves reads from a full disk", || self.is_serving());
-        self.fleet.routes_of(self.node).for_each(|route| route.unbar());
+        self.fleet
+            .routes_of(self.node)
+            .for_each(|route| route.unbar());
         self.wait(0.5, 3.0);
-        self.machine.hardware.set(Switch::DiskFull, 0).map(|()| true)
+        self.machine
+            .hardware
+            .set(Switch::DiskFull, 0)
+            .map(|()| true)
     }
 
     fn is_serving(&self) -> bool {
-        self.clients.confirms(self.node, "SELECT count(*) > 0 FROM cells")
+        self.clients
+            .confirms(self.node, "SELECT count(*) > 0 FROM cells")
     }
 
     pub(super) fn fail_fsync_for_a_while(&mut self) -> Result<()> {
         let at = self.now();
-        self.machine.hardware.set(Switch::FsyncFails, if self.random.random() { EIO } else { ENOSPC })?;
+        self.machine.hardware.set(
+            Switch::FsyncFails,
+            if self.random.random() { EIO } else { ENOSPC },
+        )?;
         self.wait(0.1, 3.0);
         self.machine.hardware.set(Switch::FsyncFails, 0)?;
         let (node, clients) = (self.node, self.clients);
@@ -85,14 +107,20 @@ impl Victim<'_> {
         if super::record_exit(clients, node, self.machine)? {
             self.machine.node.respawn()?;
         }
-        self.record(Event::BadDisk { node, at, until: self.now() });
+        self.record(Event::BadDisk {
+            node,
+            at,
+            until: self.now(),
+        });
         Ok(())
     }
 
     /// A commit that exists only in a damaged block cannot be saved, so the harm is done to what the peers have. The end
     /// of the log is the exception, and losing it is like going back to an older folder.
     pub(super) fn damage(&mut self, fault: Fault) -> Result<bool> {
-        let Some(held) = self.clients.hold_writers(self.node) else { return Ok(false) };
+        let Some(held) = self.clients.hold_writers(self.node) else {
+            return Ok(false);
+        };
         let kind = match fault {
             Fault::Damage if self.random.random_bool(0.75) => ".sst",
             Fault::Damage => "MANIFEST",
@@ -104,45 +132,89 @@ impl Victim<'_> {
         if !self.clients.syncs(self.node) {
             return Ok(false);
         }
-        self.fleet.routes_of(self.node).for_each(|route| route.bar());
+        self.fleet
+            .routes_of(self.node)
+            .for_each(|route| route.bar());
         drop(held);
         self.wait(0.5, 1.5);
         self.kill()?;
-        let file = files.into_iter().filter(|(path, _)| path.exists()).choose(self.random);
+        let file = files
+            .into_iter()
+            .filter(|(path, _)| path.exists())
+            .choose(self.random);
         if let Some((path, length)) = &file {
-            self.record(Event::BadDisk { node: self.node, at: self.now(), until: Micros::MAX });
+            self.record(Event::BadDisk {
+                node: self.node,
+                at: self.now(),
+                until: Micros::MAX,
+            });
             if fault == Fault::LostFile && kind == LOG {
-                self.record(Event::Rewind { node: self.node, to, at: self.now(), is_copy: false });
+                self.record(Event::Rewind {
+                    node: self.node,
+                    to,
+                    at: self.now(),
+                    is_copy: false,
+                });
             }
             let how = self.spoil(fault, path, *length)?;
-            self.record(Event::Spoilt { node: self.node, at: self.now(), how: format!("{} {how}", path.display()) });
+            self.record(Event::Spoilt {
+                node: self.node,
+                at: self.now(),
+                how: format!("{} {how}", path.display()),
+            });
             self.machine.is_damaged = true;
         }
         self.machine.node.respawn()?;
         self.wait(0.0, 3.0);
-        self.fleet.routes_of(self.node).for_each(|route| route.unbar());
+        self.fleet
+            .routes_of(self.node)
+            .for_each(|route| route.unbar());
         Ok(file.is_some())
     }
 
     /// Each with the length of what has been written to it, which for a log leaves out the zeros at its end.
     fn files_of_kind(&self, kind: &str) -> Vec<(PathBuf, u64)> {
-        let entries = fs::read_dir(self.machine.node.data().join("rows")).into_iter().flatten().flatten();
-        let paths =
-            entries.filter(|entry| entry.file_name().to_string_lossy().contains(kind)).map(|entry| entry.path());
+        let entries = fs::read_dir(self.machine.node.data().join("rows"))
+            .into_iter()
+            .flatten()
+            .flatten();
+        let paths = entries
+            .filter(|entry| entry.file_name().to_string_lossy().contains(kind))
+            .map(|entry| entry.path());
         let length = |path: &Path| match kind {
-            LOG => Some(fs::read(path).ok()?.iter().rposition(|byte| *byte != 0)?.checked_sub(SPOILT_BYTES)? as u64),
+            LOG => Some(
+                fs::read(path)
+                    .ok()?
+                    .iter()
+                    .rposition(|byte| *byte != 0)?
+                    .checked_sub(SPOILT_BYTES)? as u64,
+            ),
             _ => Some(fs::metadata(path).ok()?.len()),
         };
-        paths.filter_map(|path| length(&path).filter(|length| *length > 0).map(|length| (path, length))).collect()
+        paths
+            .filter_map(|path| {
+                length(&path)
+                    .filter(|length| *length > 0)
+                    .map(|length| (path, length))
+            })
+            .collect()
     }
 
     /// Says what it did.
     fn spoil(&mut self, fault: Fault, path: &Path, length: u64) -> Result<String> {
         let file = File::options().write(true).open(path)?;
         let is_log = path.to_string_lossy().ends_with(LOG);
-        let at = self.random.random_range(0..if is_log { length } else { file.metadata()?.len().max(1) });
+        let at = self.random.random_range(
+            0..if is_log {
+                length
+            } else {
+                file.metadata()?.len().max(1)
+            },
+        );
         Ok(match fault {
-            Fault::LostFile if self.random.random() => fs::remove_file(path).map(|()| "is deleted".into())?,
+            Fault::LostFile if self.random.random() => {
+                fs::remove_file(path).map(|()| "is deleted".into())?
+            }
             Fault::LostFile => file.set_len(at).map(|()| format!("is cut at {at}"))?,
             _ => {
                 file.write_all_at(&self.random.random::<[u8; SPOILT_BYTES]>(), at)?;

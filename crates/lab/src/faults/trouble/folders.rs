@@ -54,10 +54,23 @@ impl Victim<'_> {
 
     pub(super) fn restore_seed(&mut self) -> Result<bool> {
         let (member, data) = (&self.fleet.members[self.node], self.machine.node.data());
-        let depot = data.with_file_name(&self.fleet.members[self.random.random_range(0..LOSABLE_DEPOT)].name);
+        let depot = data
+            .with_file_name(&self.fleet.members[self.random.random_range(0..LOSABLE_DEPOT)].name);
         let scopes = Vec::from_iter(member.regions.iter().map(u32::to_string)).join(",");
         let (file, arguments) = (data.with_extension("seed"), ["--scopes", &scopes]);
-        if self.command("seed", &depot, if member.holds_everything() { &[] } else { &arguments }, &file).is_err() {
+        if self
+            .command(
+                "seed",
+                &depot,
+                if member.holds_everything() {
+                    &[]
+                } else {
+                    &arguments
+                },
+                &file,
+            )
+            .is_err()
+        {
             return Ok(false);
         }
         self.wait(1.0, 8.0);
@@ -68,18 +81,29 @@ impl Victim<'_> {
     /// The tablet has two regions, and its mate one of them.
     pub(super) fn lose_half(&mut self) -> Result<bool> {
         let (clients, mate) = (self.clients, self.node + 1);
-        let (Some(_held), Some(invite)) = (clients.hold_writers(self.node), self.new_invite()) else {
+        let (Some(_held), Some(invite)) = (clients.hold_writers(self.node), self.new_invite())
+        else {
             return Ok(false);
         };
         if !clients.syncs(self.node) || clients.carrier.set(mate).is_err() {
             return Ok(false);
         }
-        let routes = Vec::from_iter(self.fleet.routes_of(self.node).filter(|route| route.from == self.node));
+        let routes = Vec::from_iter(
+            self.fleet
+                .routes_of(self.node)
+                .filter(|route| route.from == self.node),
+        );
         routes.iter().for_each(|route| route.bar());
-        let [first, second] = self.fleet.members[self.node].regions[..] else { unreachable!("it has two regions") };
-        clients.run(self.node, &format!("INSERT INTO halves VALUES ({first}, {second}), ({second}, {first})"));
+        let [first, second] = self.fleet.members[self.node].regions[..] else {
+            unreachable!("it has two regions")
+        };
+        clients.run(
+            self.node,
+            &format!("INSERT INTO halves VALUES ({first}, {second}), ({second}, {first})"),
+        );
         let is_carried = || Ok(clients.confirms(mate, "SELECT count(*) > 0 FROM halves"));
-        let is_carried = wait_until("the mate has its half", Duration::from_secs(3), is_carried).is_ok();
+        let is_carried =
+            wait_until("the mate has its half", Duration::from_secs(3), is_carried).is_ok();
         self.discard_folder(0)?;
         routes.iter().for_each(|route| route.unbar());
         self.machine.node.reconfigure(|node| node.join(invite));
@@ -87,7 +111,9 @@ impl Victim<'_> {
     }
 
     fn join_again(&mut self, seed: Option<&Path>) -> Result<bool> {
-        let Some(invite) = self.new_invite() else { return Ok(false) };
+        let Some(invite) = self.new_invite() else {
+            return Ok(false);
+        };
         if !self.discard_folder(0)? {
             return Ok(false);
         }
@@ -105,7 +131,10 @@ impl Victim<'_> {
         let is_offline = self.random.random();
         self.set_offline(is_offline);
         if is_offline {
-            self.record(Event::OldAndOffline { node: self.node, at: self.now() });
+            self.record(Event::OldAndOffline {
+                node: self.node,
+                at: self.now(),
+            });
         }
         self.machine.node.respawn()?;
         self.wait(2.0, 4.0);
@@ -119,7 +148,8 @@ impl Victim<'_> {
     fn discard_folder(&mut self, to: Micros) -> Result<bool> {
         let is_careful = self.node == LOSABLE_DEPOT && !self.fleet.style.is_reckless;
         let routes = self.fleet.routes_of(self.node).filter(|_| is_careful);
-        let (callers, mut depots): (Vec<&Route>, Vec<&Route>) = routes.partition(|route| route.to == self.node);
+        let (callers, mut depots): (Vec<&Route>, Vec<&Route>) =
+            routes.partition(|route| route.to == self.node);
         callers.iter().for_each(|route| route.bar());
         let is_safe = !is_careful || self.clients.syncs(self.node);
         depots.retain(|_| is_safe);
@@ -127,25 +157,44 @@ impl Victim<'_> {
             depots.iter().for_each(|route| route.bar());
             self.wait(0.0, 1.0);
             self.kill()?;
-            self.record(Event::Rewind { node: self.node, to, at: self.now(), is_copy: to > 0 });
+            self.record(Event::Rewind {
+                node: self.node,
+                to,
+                at: self.now(),
+                is_copy: to > 0,
+            });
             if self.machine.node.data().exists() {
                 fs::remove_dir_all(self.machine.node.data())?;
             }
         }
-        callers.iter().chain(&depots).for_each(|route| route.unbar());
+        callers
+            .iter()
+            .chain(&depots)
+            .for_each(|route| route.unbar());
         Ok(is_safe)
     }
 
     fn restore(&self, file: &Path) {
         if let Err(error) = self.command("restore", self.machine.node.data(), &[], file) {
-            self.record(Event::Stuck(format!("{} cannot be restored: {error:#}", file.display())));
+            self.record(Event::Stuck(format!(
+                "{} cannot be restored: {error:#}",
+                file.display()
+            )));
         }
     }
 
     fn command(&self, name: &str, data: &Path, arguments: &[&str], file: &Path) -> Result<()> {
-        let output =
-            Command::new(&self.fleet.binary).args([name, "--data"]).arg(data).args(arguments).arg(file).output()?;
-        anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let output = Command::new(&self.fleet.binary)
+            .args([name, "--data"])
+            .arg(data)
+            .args(arguments)
+            .arg(file)
+            .output()?;
+        anyhow::ensure!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
         Ok(())
     }
 }

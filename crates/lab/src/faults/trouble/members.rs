@@ -13,8 +13,17 @@ const HAND_OVER_ROWS: u32 = 20_000;
 
 impl Victim<'_> {
     pub(super) fn revoke(&mut self) -> Result<bool> {
-        let Some(invite) = self.clients.connect(self.node).and_then(|_| self.new_invite()) else { return Ok(false) };
-        let sql = format!("SELECT siding.revoke('{}')", self.fleet.members[self.node].name);
+        let Some(invite) = self
+            .clients
+            .connect(self.node)
+            .and_then(|_| self.new_invite())
+        else {
+            return Ok(false);
+        };
+        let sql = format!(
+            "SELECT siding.revoke('{}')",
+            self.fleet.members[self.node].name
+        );
         let is_revoked = self.clients.run(0, &sql);
         self.wait(0.5, 4.0);
         self.machine.node.reconfigure(|node| node.join(invite));
@@ -22,22 +31,40 @@ impl Victim<'_> {
     }
 
     pub(super) fn new_invite(&self) -> Option<String> {
-        invite(&mut self.clients.connect(0)?, &self.fleet.members[self.node]).ok()
+        invite(
+            &mut self.clients.connect(0)?,
+            &self.fleet.members[self.node],
+        )
+        .ok()
     }
 
     /// The tablet writes in the region while it has it, and may be offline when it is taken away.
     pub(super) fn rescope(&mut self) -> bool {
         let member = &self.fleet.members[self.node];
-        let Some(region) = (0..REGIONS).filter(|region| !member.holds(*region)).choose(self.random) else {
+        let Some(region) = (0..REGIONS)
+            .filter(|region| !member.holds(*region))
+            .choose(self.random)
+        else {
             return false;
         };
-        self.record(Event::Rescope { node: self.node, region, at: self.now() });
+        self.record(Event::Rescope {
+            node: self.node,
+            region,
+            at: self.now(),
+        });
         let is_given = self.set_scopes(Some(region));
         self.wait(1.0, 5.0);
         let is_offline = self.random.random();
         self.set_offline(is_offline);
-        self.clients.write(self.node, &mut None, self.random, Work::Backlog(region, HAND_OVER_ROWS));
-        self.insist("can be given its own scopes again", || self.set_scopes(None));
+        self.clients.write(
+            self.node,
+            &mut None,
+            self.random,
+            Work::Backlog(region, HAND_OVER_ROWS),
+        );
+        self.insist("can be given its own scopes again", || {
+            self.set_scopes(None)
+        });
         self.wait(0.0, 7.0);
         self.set_offline(false);
         is_given
@@ -46,6 +73,12 @@ impl Victim<'_> {
     fn set_scopes(&self, added: Option<Region>) -> bool {
         let member = &self.fleet.members[self.node];
         let scopes = Vec::from_iter(member.regions.iter().copied().chain(added));
-        self.clients.run(0, &format!("SELECT siding.set_scopes('{}', ARRAY{scopes:?}::text[])", member.name))
+        self.clients.run(
+            0,
+            &format!(
+                "SELECT siding.set_scopes('{}', ARRAY{scopes:?}::text[])",
+                member.name
+            ),
+        )
     }
 }

@@ -8,19 +8,26 @@ use siding_store::{ColumnId, Holdings, Location, RowId, RowKey, Store, TableId};
 use super::Scene;
 use crate::node::{Node, eventually, open_store, scope, write};
 
-const SCHEMA_ROW: RowKey = RowKey { table: TableId(1), row: RowId(7) };
+const SCHEMA_ROW: RowKey = RowKey {
+    table: TableId(1),
+    row: RowId(7),
+};
 
 fn change_schema(store: &Store, text: &str) {
     let snapshot = store.snapshot();
     let mut draft = store.draft(&snapshot);
     let seen = snapshot.document(SCHEMA_ROW).unwrap();
-    draft.update(SCHEMA_ROW, &seen, Location::GLOBAL, [(ColumnId(17), text)]).unwrap();
+    draft
+        .update(SCHEMA_ROW, &seen, Location::GLOBAL, [(ColumnId(17), text)])
+        .unwrap();
     store.commit(draft).unwrap();
 }
 
 fn schema(node: &Node) -> Option<String> {
     let document = node.store.snapshot().document(SCHEMA_ROW).unwrap();
-    document.value(ColumnId(17)).map(|text| String::from_utf8_lossy(text).into_owned())
+    document
+        .value(ColumnId(17))
+        .map(|text| String::from_utf8_lossy(text).into_owned())
 }
 
 /// The stolen node was a depot, changed the schema, and was made a tablet of scope 3. Then a month passed on the depot,
@@ -30,17 +37,44 @@ fn demoted(waits: bool) -> Scene {
     depot.put(2, "4", "secret");
     let former = depot.depot("stolen").ready();
     change_schema(&former.store, "honest");
-    depot.network.membership().set_scopes("stolen", &Scopes::only(["3"])).unwrap();
-    let member = || depot.network.membership().roster().member(former.store.node()).unwrap().unwrap();
-    eventually("it has said that it is done", || member().lapses_at.is_some());
+    depot
+        .network
+        .membership()
+        .set_scopes("stolen", &Scopes::only(["3"]))
+        .unwrap();
+    let member = || {
+        depot
+            .network
+            .membership()
+            .roster()
+            .member(former.store.node())
+            .unwrap()
+            .unwrap()
+    };
+    eventually("it has said that it is done", || {
+        member().lapses_at.is_some()
+    });
     let folder = former.stop();
     let depot = match waits {
-        true => depot.stop().ahead_by(Duration::from_secs(31 * 86_400)).ready(),
-        false => depot.network.membership().distrust("stolen").map(|()| depot).unwrap(),
+        true => depot
+            .stop()
+            .ahead_by(Duration::from_secs(31 * 86_400))
+            .ready(),
+        false => depot
+            .network
+            .membership()
+            .distrust("stolen")
+            .map(|()| depot)
+            .unwrap(),
     };
     let honest = depot.tablet("honest", &["3"]).ready();
     assert_eq!(schema(&honest).unwrap(), "honest");
-    Scene { stolen: open_store(folder.folder.path()), depot, honest, folder }
+    Scene {
+        stolen: open_store(folder.folder.path()),
+        depot,
+        honest,
+        folder,
+    }
 }
 
 #[test]
@@ -75,11 +109,19 @@ fn a_former_depot_cannot_invite() {
     let former = depot.depot("former").ready();
     // It signs as it would with altered software: without having heard.
     let former = former.stop().peers(&[]).ready();
-    depot.network.membership().set_scopes("former", &Scopes::only(["3"])).unwrap();
+    depot
+        .network
+        .membership()
+        .set_scopes("former", &Scopes::only(["3"]))
+        .unwrap();
     depot.network.membership().distrust("former").unwrap();
     let newcomer = former.depot("newcomer").ready();
     let credential = newcomer.network.membership().roster().credential().unwrap();
-    let verdict = depot.network.membership().admit(newcomer.store.node(), &credential, Caller::Peer);
+    let verdict =
+        depot
+            .network
+            .membership()
+            .admit(newcomer.store.node(), &credential, Caller::Peer);
     assert_eq!(verdict.unwrap().unwrap_err(), Refusal::UnknownIssuer);
 }
 
@@ -88,15 +130,23 @@ fn what_a_stolen_depot_signs_is_not_taken_from_a_tablet_but_all_depots_agree() {
     let founder = Node::founder();
     let links = [(); 3].map(|()| founder.link());
     let stolen = founder.depot("stolen").peers(&[links[0].address()]).ready();
-    let tablet = founder.tablet("tablet", &["3"]).peers(&[links[1].address(), stolen.address()]).ready();
-    let other = founder.depot("other").peers(&[links[2].address(), stolen.address()]).ready();
+    let tablet = founder
+        .tablet("tablet", &["3"])
+        .peers(&[links[1].address(), stolen.address()])
+        .ready();
+    let other = founder
+        .depot("other")
+        .peers(&[links[2].address(), stolen.address()])
+        .ready();
     other.sync();
     tablet.sync();
     links.iter().for_each(|link| link.cut());
     founder.network.membership().revoke("stolen").unwrap();
     founder.network.membership().distrust("stolen").unwrap();
     change_schema(&stolen.store, "late");
-    eventually("those who have not heard take it", || schema(&tablet).and(schema(&other)).is_some());
+    eventually("those who have not heard take it", || {
+        schema(&tablet).and(schema(&other)).is_some()
+    });
     drop(stolen);
 
     links[1].heal();

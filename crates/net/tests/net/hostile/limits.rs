@@ -25,12 +25,21 @@ fn a_stranger_that_never_greets_or_sends_too_much_is_cut_off() {
     let scene = Scene::new();
     block_on(async {
         let address = scene.depot.address();
-        let (silent, mut flooding) = (Call::dial(address, &stranger()).await, Call::dial(address, &stranger()).await);
+        let (silent, mut flooding) = (
+            Call::dial(address, &stranger()).await,
+            Call::dial(address, &stranger()).await,
+        );
         // It pings, so only the limit on the greeting can end it.
         let line = silent.link.line.clone();
         tokio::spawn(async move { line.watch().await });
         let mut sent = 0;
-        while flooding.ours.bulk.write(vec![0; 1 << 16].into()).await.is_ok() {
+        while flooding
+            .ours
+            .bulk
+            .write(vec![0; 1 << 16].into())
+            .await
+            .is_ok()
+        {
             sent += 1 << 16;
         }
         assert!(sent < 8 << 20, "{sent}");
@@ -64,7 +73,11 @@ fn a_crowd_of_strangers_keeps_no_member_out() {
         honest
     });
     assert!(depot.has(3));
-    assert_eq!(depot.network.peers().len(), 2, "strangers take no room in the table of peers");
+    assert_eq!(
+        depot.network.peers().len(),
+        2,
+        "strangers take no room in the table of peers"
+    );
 }
 
 #[test]
@@ -78,7 +91,10 @@ fn a_member_gets_four_connections() {
             tokio::spawn(async move { line.watch().await });
             calls.push(call);
         }
-        assert_eq!(calls.remove(0).hung_up().await, Rejection::Duplicate.to_string());
+        assert_eq!(
+            calls.remove(0).hung_up().await,
+            Rejection::Duplicate.to_string()
+        );
     });
     scene.assert_unharmed();
 }
@@ -90,7 +106,12 @@ fn a_frame_that_is_too_large_is_refused_by_its_length() {
     for lane in 0..3 {
         let reason = block_on(async {
             let mut call = scene.greet().await;
-            let Lanes { control, bulk, strict, .. } = &mut call.ours;
+            let Lanes {
+                control,
+                bulk,
+                strict,
+                ..
+            } = &mut call.ours;
             let lane = [control, bulk, strict].into_iter().nth(lane).unwrap();
             tokio::select! {
                 reason = Call::farewell(&mut call.theirs.as_mut().unwrap().greeting) => reason,
@@ -104,10 +125,20 @@ fn a_frame_that_is_too_large_is_refused_by_its_length() {
 
 #[test]
 fn a_member_cannot_fill_the_disk_with_strict_copies() {
-    let Scene { depot, honest, stolen, folder } = Scene::new();
+    let Scene {
+        depot,
+        honest,
+        stolen,
+        folder,
+    } = Scene::new();
     let mut depot = depot.stop();
     depot.config.staging_bytes_per_peer = 1 << 20;
-    let scene = Scene { depot: depot.ready(), honest, stolen, folder };
+    let scene = Scene {
+        depot: depot.ready(),
+        honest,
+        stolen,
+        folder,
+    };
     let (key, change) = invented_move(9, "3");
     let (mut id, mut encoded) = (change.cells()[0].version, Vec::new());
     change.encode(&mut encoded);
@@ -117,8 +148,18 @@ fn a_member_cannot_fill_the_disk_with_strict_copies() {
             let mut call = scene.greet().await;
             for _ in 0..20 {
                 id.time.micros += 1;
-                call.send_strict(Message::Part { id, number: 0, rows: vec![(key, encoded.clone()); 1000] }).await;
-                call.send_strict(Message::Prepare { id, rows: 1000, after: vec![] }).await;
+                call.send_strict(Message::Part {
+                    id,
+                    number: 0,
+                    rows: vec![(key, encoded.clone()); 1000],
+                })
+                .await;
+                call.send_strict(Message::Prepare {
+                    id,
+                    rows: 1000,
+                    after: vec![],
+                })
+                .await;
             }
             call.hung_up().await
         });

@@ -51,14 +51,25 @@ enum Edge {
 }
 
 impl<'a> Frames<'a> {
-    pub fn new(partition: &'a Partition, definition: &'a Frame, run: &Run, frame: &mut [Value]) -> Result<Self> {
-        let by_units = if definition.units == FrameUnits::Rows { Edge::Rows } else { Edge::Groups };
+    pub fn new(
+        partition: &'a Partition,
+        definition: &'a Frame,
+        run: &Run,
+        frame: &mut [Value],
+    ) -> Result<Self> {
+        let by_units = if definition.units == FrameUnits::Rows {
+            Edge::Rows
+        } else {
+            Edge::Groups
+        };
         let mut edge = |bound: &FrameBound, side: &str| -> Result<Edge> {
             Ok(match bound {
                 FrameBound::Unbounded => Edge::Unbounded,
                 FrameBound::Current => by_units(0),
                 FrameBound::Count { offset, preceding } => {
-                    let count = checked(offset.eval(frame, run)?, side)?.as_int().unwrap_or(0);
+                    let count = checked(offset.eval(frame, run)?, side)?
+                        .as_int()
+                        .unwrap_or(0);
                     by_units(if *preceding { -count } else { count })
                 }
                 FrameBound::Distance { offset, key, edge } => {
@@ -94,9 +105,16 @@ impl<'a> Frames<'a> {
 
     /// The first row of a frame, or the row after its last.
     fn position(&self, edge: &Edge, row: usize, is_end: bool) -> usize {
-        let Partition { window, rows, peers, starts } = self.partition;
+        let Partition {
+            window,
+            rows,
+            peers,
+            starts,
+        } = self.partition;
         let moved = |from: usize, by: i64, most: usize| {
-            (from + usize::from(is_end)).saturating_add_signed(by as isize).min(most)
+            (from + usize::from(is_end))
+                .saturating_add_signed(by as isize)
+                .min(most)
         };
         match edge {
             Edge::Unbounded if is_end => rows.len(),
@@ -107,7 +125,9 @@ impl<'a> Frames<'a> {
                 // An infinite distance from an infinite key is not a number, and is taken to reach every number.
                 let reaches_all = is_nan(&edges[row]) && !is_nan(&keys[row]);
                 let ordering = match reaches_all {
-                    true if is_nan(key) || key.is_null() => window.order[0].order.compare(key, &keys[row]),
+                    true if is_nan(key) || key.is_null() => {
+                        window.order[0].order.compare(key, &keys[row])
+                    }
                     true => Ordering::Equal,
                     false => window.order[0].order.compare(key, &edges[row]),
                 };
@@ -126,14 +146,20 @@ fn is_nan(value: &Value) -> bool {
 
 fn checked(offset: Value, side: &str) -> Result<Value> {
     let is_valid = match &offset {
-        Value::Null => bail!(NULL_VALUE_NOT_ALLOWED, "frame {side} offset must not be null"),
+        Value::Null => bail!(
+            NULL_VALUE_NOT_ALLOWED,
+            "frame {side} offset must not be null"
+        ),
         Value::Int(number) => *number >= 0,
         Value::Float8(number) => *number >= 0.0,
         Value::Numeric(number) => *number >= Numeric::from(0) && !number.is_nan(),
         other => *other >= Value::Interval(Interval::default()),
     };
     if !is_valid {
-        bail!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame {side} offset must not be negative");
+        bail!(
+            INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+            "frame {side} offset must not be negative"
+        );
     }
     Ok(offset)
 }

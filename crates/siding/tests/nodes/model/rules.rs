@@ -96,46 +96,78 @@ pub struct State<'a>(Vec<(usize, &'a Event)>);
 
 impl<'a> State<'a> {
     pub fn new(events: &'a [Event], known: &Knowledge) -> Self {
-        Self(known.iter().map(|place| (*place, &events[*place])).collect())
+        Self(
+            known
+                .iter()
+                .map(|place| (*place, &events[*place]))
+                .collect(),
+        )
     }
 
     fn last(&self, wanted: Event) -> Option<usize> {
-        self.0.iter().rfind(|(_, event)| **event == wanted).map(|(place, _)| *place)
+        self.0
+            .iter()
+            .rfind(|(_, event)| **event == wanted)
+            .map(|(place, _)| *place)
     }
 
     pub fn has(&self, rule: Rule) -> bool {
         let (added, dropped) = (self.last(Event::Add(rule)), self.last(Event::Drop(rule)));
-        if rule.can_come_back() { added > dropped } else { added.is_some() && dropped.is_none() }
+        if rule.can_come_back() {
+            added > dropped
+        } else {
+            added.is_some() && dropped.is_none()
+        }
     }
 
     pub fn columns(&self, table: Table) -> Vec<&'static str> {
-        let added = ["x", "y", "z"].into_iter().filter(|name| table == Table::Parents && self.has(Rule::Column(name)));
+        let added = ["x", "y", "z"]
+            .into_iter()
+            .filter(|name| table == Table::Parents && self.has(Rule::Column(name)));
         ["id", "a", "b", "up"].into_iter().chain(added).collect()
     }
 
     /// What SQL calls a column now.
     pub fn name(&self, table: Table, column: &'static str) -> &'static str {
-        if (table, column) == (Table::Parents, "b") && self.has(Rule::Renamed) { "bee" } else { column }
+        if (table, column) == (Table::Parents, "b") && self.has(Rule::Renamed) {
+            "bee"
+        } else {
+            column
+        }
     }
 
     pub fn names(&self, table: Table) -> String {
-        Vec::from_iter(self.columns(table).into_iter().map(|column| self.name(table, column))).join(", ")
+        Vec::from_iter(
+            self.columns(table)
+                .into_iter()
+                .map(|column| self.name(table, column)),
+        )
+        .join(", ")
     }
 
     fn inserted(&self, table: Table) -> impl Iterator<Item = usize> {
-        self.0.iter().filter(move |(_, event)| **event == Event::Insert { table }).map(|(tag, _)| *tag)
+        self.0
+            .iter()
+            .filter(move |(_, event)| **event == Event::Insert { table })
+            .map(|(tag, _)| *tag)
     }
 
     pub fn rows(&self, table: Table) -> impl Iterator<Item = usize> {
-        self.inserted(table).filter(|&tag| self.last(Event::Delete { tag }).is_none())
+        self.inserted(table)
+            .filter(|&tag| self.last(Event::Delete { tag }).is_none())
     }
 
     /// Rule 1: the place and value of the latest write.
     fn latest(&self, row: usize, name: &str) -> Option<(usize, Option<i32>)> {
-        self.0.iter().rev().find_map(|(place, event)| match **event {
-            Event::Write { tag, column, value } if tag == row && column == name => Some((*place, value)),
-            _ => None,
-        })
+        self.0
+            .iter()
+            .rev()
+            .find_map(|(place, event)| match **event {
+                Event::Write { tag, column, value } if tag == row && column == name => {
+                    Some((*place, value))
+                }
+                _ => None,
+            })
     }
 
     pub fn value(&self, tag: usize, column: &str) -> Option<i32> {
@@ -145,15 +177,23 @@ impl<'a> State<'a> {
     /// The latest writes to these columns that nobody who removed them has seen.
     fn unseen(&self, tag: usize, columns: &[&str]) -> Vec<(usize, Option<i32>)> {
         let latest = columns.iter().filter_map(|column| self.latest(tag, column));
-        latest.filter(|&(write, _)| self.last(Event::Seen { write }).is_none()).collect()
+        latest
+            .filter(|&(write, _)| self.last(Event::Seen { write }).is_none())
+            .collect()
     }
 
     fn see(&self, tag: usize, columns: &[&str]) -> Vec<Event> {
-        self.unseen(tag, columns).into_iter().map(|(write, _)| Event::Seen { write }).collect()
+        self.unseen(tag, columns)
+            .into_iter()
+            .map(|(write, _)| Event::Seen { write })
+            .collect()
     }
 
     fn dropped_columns(&self) -> Vec<&'static str> {
-        ["x", "y", "z"].into_iter().filter(|name| self.last(Event::Drop(Rule::Column(name))).is_some()).collect()
+        ["x", "y", "z"]
+            .into_iter()
+            .filter(|name| self.last(Event::Drop(Rule::Column(name))).is_some())
+            .collect()
     }
 
     /// With the cascade, unless another parent has the same key.
@@ -161,8 +201,14 @@ impl<'a> State<'a> {
         let mut events = self.see(tag, &EVERY_COLUMN);
         events.push(Event::Delete { tag });
         let id = self.value(tag, "id");
-        if self.rows(Table::Parents).filter(|other| self.value(*other, "id") == id).eq([tag]) {
-            let children = self.rows(Table::Children).filter(|child| self.value(*child, "a") == id);
+        if self
+            .rows(Table::Parents)
+            .filter(|other| self.value(*other, "id") == id)
+            .eq([tag])
+        {
+            let children = self
+                .rows(Table::Children)
+                .filter(|child| self.value(*child, "a") == id);
             events.extend(children.flat_map(|child| self.delete(child)));
         }
         events
@@ -172,29 +218,47 @@ impl<'a> State<'a> {
         if self.last(Event::Delete { tag }).is_some() {
             return self.see(tag, &EVERY_COLUMN);
         }
-        let late = self.unseen(tag, &self.dropped_columns()).into_iter().filter(|(_, value)| value.is_some());
+        let late = self
+            .unseen(tag, &self.dropped_columns())
+            .into_iter()
+            .filter(|(_, value)| value.is_some());
         late.map(|(write, _)| Event::Seen { write }).collect()
     }
 
     /// The statement that adds the rule or takes it away.
     pub fn toggle(&self, rule: Rule) -> Option<(String, Vec<Event>)> {
         let is_gone = !rule.can_come_back() && self.last(Event::Drop(rule)).is_some();
-        let mut events = vec![if self.has(rule) { Event::Drop(rule) } else { Event::Add(rule) }];
+        let mut events = vec![if self.has(rule) {
+            Event::Drop(rule)
+        } else {
+            Event::Add(rule)
+        }];
         let b = self.name(Table::Parents, "b");
         let sql = match (rule, self.has(rule)) {
             _ if is_gone => return None,
             (Rule::Column(name), false) => format!("ALTER TABLE parents ADD {name} int DEFAULT 7"),
             (Rule::Column(name), true) => {
-                events.extend(self.rows(Table::Parents).flat_map(|tag| self.see(tag, &[name])));
+                events.extend(
+                    self.rows(Table::Parents)
+                        .flat_map(|tag| self.see(tag, &[name])),
+                );
                 format!("ALTER TABLE parents DROP {name}")
             }
-            (Rule::UniqueIndex, false) => "CREATE UNIQUE INDEX high ON children (b) WHERE b > 4".into(),
+            (Rule::UniqueIndex, false) => {
+                "CREATE UNIQUE INDEX high ON children (b) WHERE b > 4".into()
+            }
             (Rule::UniqueIndex, true) => "DROP INDEX high".into(),
-            (Rule::UniquePair, false) => format!("CREATE UNIQUE INDEX pair ON parents ((a + up), ({b} % 2))"),
+            (Rule::UniquePair, false) => {
+                format!("CREATE UNIQUE INDEX pair ON parents ((a + up), ({b} % 2))")
+            }
             (Rule::UniquePair, true) => "DROP INDEX pair".into(),
-            (Rule::SmallSum, false) => format!("ALTER TABLE parents ADD CONSTRAINT small CHECK (is_small(a, {b}))"),
+            (Rule::SmallSum, false) => {
+                format!("ALTER TABLE parents ADD CONSTRAINT small CHECK (is_small(a, {b}))")
+            }
             (Rule::SmallSum, true) => "ALTER TABLE parents DROP CONSTRAINT small".into(),
-            (Rule::View, false) => format!("CREATE VIEW shown AS SELECT tag, {b} AS b FROM parents WHERE {b} > 0"),
+            (Rule::View, false) => {
+                format!("CREATE VIEW shown AS SELECT tag, {b} AS b FROM parents WHERE {b} > 0")
+            }
             (Rule::View, true) => "DROP VIEW shown".into(),
             (Rule::Renamed, false) => "ALTER TABLE parents RENAME b TO bee".into(),
             (Rule::Renamed, true) => "ALTER TABLE parents RENAME bee TO b".into(),
@@ -210,20 +274,38 @@ impl<'a> State<'a> {
     pub fn violations(&self) -> BTreeSet<Conflict> {
         let mut found = BTreeSet::new();
         for table in [Table::Parents, Table::Children] {
-            let rows = Vec::from_iter(
-                self.rows(table).map(|tag| (tag, ["id", "a", "b", "up"].map(|column| self.value(tag, column)))),
-            );
+            let rows = Vec::from_iter(self.rows(table).map(|tag| {
+                (
+                    tag,
+                    ["id", "a", "b", "up"].map(|column| self.value(tag, column)),
+                )
+            }));
             for &(tag, [id, a, b, up]) in &rows {
                 let mut list_if = |is_broken: bool, kind, constraint, key| {
-                    found.extend(is_broken.then_some(Conflict { tag, kind, constraint, key }))
+                    found.extend(is_broken.then_some(Conflict {
+                        tag,
+                        kind,
+                        constraint,
+                        key,
+                    }))
                 };
-                let is_shared = |place: usize, value| rows.iter().filter(|(_, row)| row[place] == value).count() > 1;
+                let is_shared = |place: usize, value| {
+                    rows.iter().filter(|(_, row)| row[place] == value).count() > 1
+                };
                 list_if(id.is_none(), "not_null", "id", None);
-                list_if(up.is_some() && rows.iter().all(|(_, row)| row[0] != up), "foreign_key", "up", up);
+                list_if(
+                    up.is_some() && rows.iter().all(|(_, row)| row[0] != up),
+                    "foreign_key",
+                    "up",
+                    up,
+                );
                 if table == Table::Parents {
                     let pair = |[_, a, b, up]: [Option<i32>; 4]| Some((a? + up?) * 2 + b? % 2);
                     let own = pair([id, a, b, up]).filter(|_| self.has(Rule::UniquePair));
-                    let sharing = rows.iter().filter(|(_, row)| own.is_some() && pair(*row) == own).count();
+                    let sharing = rows
+                        .iter()
+                        .filter(|(_, row)| own.is_some() && pair(*row) == own)
+                        .count();
                     list_if(sharing > 1, "unique", "pair", own);
                     list_if(
                         self.has(Rule::SmallSum) && a.zip(b).is_some_and(|(a, b)| a + b > 11),
@@ -232,13 +314,30 @@ impl<'a> State<'a> {
                         None,
                     );
                     list_if(is_shared(0, id), "unique", "parents_id", id);
-                    list_if(a.zip(b).is_some_and(|(a, b)| a > b), "check", "ordered", None);
+                    list_if(
+                        a.zip(b).is_some_and(|(a, b)| a > b),
+                        "check",
+                        "ordered",
+                        None,
+                    );
                 } else {
-                    let has_parent = self.rows(Table::Parents).any(|parent| self.value(parent, "id") == a);
+                    let has_parent = self
+                        .rows(Table::Parents)
+                        .any(|parent| self.value(parent, "id") == a);
                     list_if(is_shared(0, id), "unique", "children_id", id);
                     list_if(a.is_some() && !has_parent, "foreign_key", "parent", a);
-                    list_if(self.has(Rule::UniqueIndex) && b > Some(4) && is_shared(2, b), "unique", "high", b);
-                    list_if(self.has(Rule::NotNull) && b.is_none(), "not_null", "children_b_not_null", None);
+                    list_if(
+                        self.has(Rule::UniqueIndex) && b > Some(4) && is_shared(2, b),
+                        "unique",
+                        "high",
+                        b,
+                    );
+                    list_if(
+                        self.has(Rule::NotNull) && b.is_none(),
+                        "not_null",
+                        "children_b_not_null",
+                        None,
+                    );
                 }
             }
         }
@@ -248,9 +347,21 @@ impl<'a> State<'a> {
     /// With rule 3 and late writes to dropped columns.
     pub fn conflicts(&self) -> BTreeSet<Conflict> {
         let mut found = self.violations();
-        for tag in self.inserted(Table::Parents).chain(self.inserted(Table::Children)) {
-            let kind = if self.last(Event::Delete { tag }).is_some() { "update_delete" } else { "schema" };
-            found.extend((!self.dismiss(tag).is_empty()).then_some(Conflict { tag, kind, constraint: "", key: None }));
+        for tag in self
+            .inserted(Table::Parents)
+            .chain(self.inserted(Table::Children))
+        {
+            let kind = if self.last(Event::Delete { tag }).is_some() {
+                "update_delete"
+            } else {
+                "schema"
+            };
+            found.extend((!self.dismiss(tag).is_empty()).then_some(Conflict {
+                tag,
+                kind,
+                constraint: "",
+                key: None,
+            }));
         }
         found
     }

@@ -6,11 +6,18 @@ use siding_syntax::ast;
 use siding_values::{Error, Result, bail};
 
 use super::Parser;
-use crate::procedural::program::{Action, DeclaredType, Into, Loop, Part, Raise, Slot, Source, Sql, find};
+use crate::procedural::program::{
+    Action, DeclaredType, Into, Loop, Part, Raise, Slot, Source, Sql, find,
+};
 use crate::procedural::tokens::Kind;
 
-const SEVERITIES: [(&str, &str); 5] =
-    [("debug", "DEBUG"), ("log", "LOG"), ("info", "INFO"), ("notice", "NOTICE"), ("warning", "WARNING")];
+const SEVERITIES: [(&str, &str); 5] = [
+    ("debug", "DEBUG"),
+    ("log", "LOG"),
+    ("info", "INFO"),
+    ("notice", "NOTICE"),
+    ("warning", "WARNING"),
+];
 
 /// The name of the hidden variable that holds the operand of a CASE.
 const CASE_OPERAND: &str = "case operand";
@@ -27,7 +34,9 @@ impl Parser<'_> {
         } else if self.sees_assignment() {
             return self.assignment();
         }
-        let Kind::Word(word) = self.token().kind.clone() else { return self.plain_sql() };
+        let Kind::Word(word) = self.token().kind.clone() else {
+            return self.plain_sql();
+        };
         self.advance();
         match word.as_str() {
             "if" => self.conditional(),
@@ -64,9 +73,17 @@ impl Parser<'_> {
         let (slot, fields) = self.writable()?;
         let mut path: Vec<Part> = fields.into_iter().map(Part::Field).collect();
         while !self.take_any(&[":=", "="]) {
-            path.push(if self.take(".") { Part::Field(self.name()?) } else { self.subscripts()? });
+            path.push(if self.take(".") {
+                Part::Field(self.name()?)
+            } else {
+                self.subscripts()?
+            });
         }
-        Ok(Action::Assign { slot, path, value: Box::new(self.expression(&[";"])?) })
+        Ok(Action::Assign {
+            slot,
+            path,
+            value: Box::new(self.expression(&[";"])?),
+        })
     }
 
     fn subscripts(&mut self) -> Result<Part> {
@@ -105,11 +122,17 @@ impl Parser<'_> {
             text += " ";
             text += self.text_until(&[";", "into"])?;
         }
-        Ok(Action::Run { source: Source::Written(Box::new(self.sql(text)?)), into })
+        Ok(Action::Run {
+            source: Source::Written(Box::new(self.sql(text)?)),
+            into,
+        })
     }
 
     fn destination(&mut self) -> Result<Into> {
-        Ok(Into { strict: self.take("strict"), targets: self.targets()? })
+        Ok(Into {
+            strict: self.take("strict"),
+            targets: self.targets()?,
+        })
     }
 
     fn execute(&mut self) -> Result<Action> {
@@ -121,7 +144,10 @@ impl Parser<'_> {
             } else if arguments.is_empty() && self.take("using") {
                 arguments = self.expressions(&[";", "into"])?;
             } else {
-                return Ok(Action::Run { source: Source::Dynamic { text, arguments }, into });
+                return Ok(Action::Run {
+                    source: Source::Dynamic { text, arguments },
+                    into,
+                });
             }
         }
     }
@@ -132,7 +158,11 @@ impl Parser<'_> {
             return Ok(Source::Written(Box::new(self.query(&[end])?)));
         }
         let text = Box::new(self.expression(&[end, "using"])?);
-        let arguments = if self.take("using") { self.expressions(&[end])? } else { Vec::new() };
+        let arguments = if self.take("using") {
+            self.expressions(&[end])?
+        } else {
+            Vec::new()
+        };
         Ok(Source::Dynamic { text, arguments })
     }
 
@@ -143,10 +173,18 @@ impl Parser<'_> {
             self.advance();
             branches.push((condition, self.steps()?));
         }
-        let otherwise = if self.take("else") { self.steps()? } else { Vec::new() };
+        let otherwise = if self.take("else") {
+            self.steps()?
+        } else {
+            Vec::new()
+        };
         self.expect("end")?;
         self.expect("if")?;
-        Ok(Action::If { branches, otherwise: Some(otherwise), operand: None })
+        Ok(Action::If {
+            branches,
+            otherwise: Some(otherwise),
+            operand: None,
+        })
     }
 
     fn case(&mut self) -> Result<Action> {
@@ -154,7 +192,10 @@ impl Parser<'_> {
         let mut operand = None;
         if !self.sees("when") {
             let value = Box::new(self.expression(&["when"])?);
-            operand = Some((self.declare(&None, CASE_OPERAND, DeclaredType::Given), value));
+            operand = Some((
+                self.declare(&None, CASE_OPERAND, DeclaredType::Given),
+                value,
+            ));
         }
         let mut branches = Vec::new();
         while self.take("when") {
@@ -165,11 +206,19 @@ impl Parser<'_> {
             self.advance();
             branches.push((self.sql(text)?, self.steps()?));
         }
-        let otherwise = if self.take("else") { Some(self.steps()?) } else { None };
+        let otherwise = if self.take("else") {
+            Some(self.steps()?)
+        } else {
+            None
+        };
         self.expect("end")?;
         self.expect("case")?;
         self.names = outer;
-        Ok(Action::If { branches, otherwise, operand })
+        Ok(Action::If {
+            branches,
+            otherwise,
+            operand,
+        })
     }
 
     fn repetition(&mut self, label: Option<Rc<str>>) -> Result<Action> {
@@ -180,11 +229,19 @@ impl Parser<'_> {
             self.for_loop(&label)?
         } else if self.take("foreach") {
             let targets = self.targets()?;
-            let slice = if self.take("slice") { self.text_until(&["in"])?.parse().ok() } else { Some(0) };
+            let slice = if self.take("slice") {
+                self.text_until(&["in"])?.parse().ok()
+            } else {
+                Some(0)
+            };
             let slice = slice.ok_or_else(|| self.unexpected())?;
             self.expect("in")?;
             self.expect("array")?;
-            Loop::Elements { targets, slice, array: Box::new(self.expression(&["loop"])?) }
+            Loop::Elements {
+                targets,
+                slice,
+                array: Box::new(self.expression(&["loop"])?),
+            }
         } else {
             Loop::Endless
         };
@@ -214,9 +271,19 @@ impl Parser<'_> {
             let from = Box::new(self.expression(&[".."])?);
             self.advance();
             let to = Box::new(self.expression(&["by", "loop"])?);
-            let step = if self.take("by") { Some(Box::new(self.expression(&["loop"])?)) } else { None };
+            let step = if self.take("by") {
+                Some(Box::new(self.expression(&["loop"])?))
+            } else {
+                None
+            };
             let counter = self.declare(label, &name, DeclaredType::Given);
-            return Ok(Loop::Counted { counter, reverse, from, to, step });
+            return Ok(Loop::Counted {
+                counter,
+                reverse,
+                from,
+                to,
+                step,
+            });
         }
         let source = match self.cursor() {
             Ok(cursor) if self.variables[cursor].cursor.is_some() => {
@@ -236,16 +303,32 @@ impl Parser<'_> {
     }
 
     fn leave(&mut self, repeat: bool) -> Result<Action> {
-        let label: Option<Rc<str>> = if self.sees_any(&[";", "when"]) { None } else { Some(self.name()?.into()) };
+        let label: Option<Rc<str>> = if self.sees_any(&[";", "when"]) {
+            None
+        } else {
+            Some(self.name()?.into())
+        };
         let reaches = |(enclosing, is_loop): &(Option<Rc<str>>, bool)| match label {
             Some(_) => *enclosing == label && (*is_loop || !repeat),
             None => *is_loop,
         };
         if !self.enclosing.iter().any(reaches) {
-            bail!(SYNTAX_ERROR, "{} has no loop or label to go to", if repeat { "CONTINUE" } else { "EXIT" });
+            bail!(
+                SYNTAX_ERROR,
+                "{} has no loop or label to go to",
+                if repeat { "CONTINUE" } else { "EXIT" }
+            );
         }
-        let condition = if self.take("when") { Some(Box::new(self.expression(&[";"])?)) } else { None };
-        Ok(Action::Leave { label, repeat, condition })
+        let condition = if self.take("when") {
+            Some(Box::new(self.expression(&[";"])?))
+        } else {
+            None
+        };
+        Ok(Action::Leave {
+            label,
+            repeat,
+            condition,
+        })
     }
 
     fn returning(&mut self) -> Result<Action> {
@@ -253,20 +336,37 @@ impl Parser<'_> {
             return Ok(Action::ReturnQuery(self.source(";")?));
         }
         let next = self.take("next");
-        let value = if self.sees(";") { None } else { Some(Box::new(self.expression(&[";"])?)) };
+        let value = if self.sees(";") {
+            None
+        } else {
+            Some(Box::new(self.expression(&[";"])?))
+        };
         match value {
             Some(_) if !next && !self.returns_value => {
-                bail!(DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function")
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "RETURN cannot have a parameter in this function"
+                )
             }
-            None if !next && self.returns_value => bail!(SYNTAX_ERROR, "missing expression at or near \";\""),
+            None if !next && self.returns_value => {
+                bail!(SYNTAX_ERROR, "missing expression at or near \";\"")
+            }
             _ => {}
         }
-        Ok(if next { Action::ReturnNext(value) } else { Action::Return(value) })
+        Ok(if next {
+            Action::ReturnNext(value)
+        } else {
+            Action::Return(value)
+        })
     }
 
     fn assertion(&mut self) -> Result<Action> {
         let condition = Box::new(self.expression(&[";", ","])?);
-        let message = if self.take(",") { Some(Box::new(self.expression(&[";"])?)) } else { None };
+        let message = if self.take(",") {
+            Some(Box::new(self.expression(&[";"])?))
+        } else {
+            None
+        };
         Ok(Action::Assert { condition, message })
     }
 
@@ -274,9 +374,18 @@ impl Parser<'_> {
         if self.sees(";") {
             return Ok(Action::Reraise);
         }
-        let severity = SEVERITIES.iter().find(|(word, _)| self.take(word)).map(|(_, severity)| *severity);
+        let severity = SEVERITIES
+            .iter()
+            .find(|(word, _)| self.take(word))
+            .map(|(_, severity)| *severity);
         self.take("exception");
-        let mut raise = Raise { severity, condition: None, format: None, arguments: Vec::new(), options: Vec::new() };
+        let mut raise = Raise {
+            severity,
+            condition: None,
+            format: None,
+            arguments: Vec::new(),
+            options: Vec::new(),
+        };
         if self.token().kind == Kind::String {
             let format = self.string()?;
             if self.take(",") {
@@ -284,14 +393,22 @@ impl Parser<'_> {
             }
             let wanted = format.replace("%%", "").matches('%').count();
             if wanted != raise.arguments.len() {
-                let amount = if wanted > raise.arguments.len() { "few" } else { "many" };
+                let amount = if wanted > raise.arguments.len() {
+                    "few"
+                } else {
+                    "many"
+                };
                 bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
             }
             raise.format = Some(format);
         } else if !self.sees("using") {
             raise.condition = Some(self.condition()?);
         }
-        while self.take(if raise.options.is_empty() { "using" } else { "," }) {
+        while self.take(if raise.options.is_empty() {
+            "using"
+        } else {
+            ","
+        }) {
             let option = self.name()?;
             if !self.take_any(&["=", ":="]) {
                 return Err(self.unexpected());
@@ -319,36 +436,62 @@ impl Parser<'_> {
         let path = self.dotted_name()?;
         match find(&self.names, &path) {
             Some((slot, [])) => Ok(slot),
-            _ => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", path.join(".")),
+            _ => bail!(
+                SYNTAX_ERROR,
+                "\"{}\" is not a known variable",
+                path.join(".")
+            ),
         }
     }
 
     /// A cursor's arguments are given in order or by name.
     fn cursor_source(&mut self, cursor: Slot) -> Result<Source> {
-        let parameters = self.variables[cursor].cursor.as_ref().map(|(parameters, _)| parameters.clone());
+        let parameters = self.variables[cursor]
+            .cursor
+            .as_ref()
+            .map(|(parameters, _)| parameters.clone());
         let mut given: Vec<(Option<usize>, Sql)> = Vec::new();
         while self.take(if given.is_empty() { "(" } else { "," }) {
             let mut position = Some(given.len());
             if self.is(self.at + 1, ":=") {
                 let name = self.name()?;
                 self.advance();
-                position = parameters.iter().flatten().position(|slot| self.variables[*slot].name == name);
+                position = parameters
+                    .iter()
+                    .flatten()
+                    .position(|slot| self.variables[*slot].name == name);
             }
             given.push((position, self.expression(&[",", ")"])?));
         }
         self.take(")");
         given.sort_by_key(|(position, _)| *position);
-        if parameters.is_none_or(|all| !given.iter().map(|(position, _)| *position).eq((0..all.len()).map(Some))) {
-            bail!(SYNTAX_ERROR, "wrong arguments for cursor \"{}\"", self.variables[cursor].name);
+        if parameters.is_none_or(|all| {
+            !given
+                .iter()
+                .map(|(position, _)| *position)
+                .eq((0..all.len()).map(Some))
+        }) {
+            bail!(
+                SYNTAX_ERROR,
+                "wrong arguments for cursor \"{}\"",
+                self.variables[cursor].name
+            );
         }
-        Ok(Source::Cursor { cursor, arguments: given.into_iter().map(|(_, argument)| argument).collect() })
+        Ok(Source::Cursor {
+            cursor,
+            arguments: given.into_iter().map(|(_, argument)| argument).collect(),
+        })
     }
 
     fn open(&mut self) -> Result<Action> {
         let cursor = self.cursor()?;
         self.take("no");
         self.take("scroll");
-        let source = if self.take("for") { self.source(";")? } else { self.cursor_source(cursor)? };
+        let source = if self.take("for") {
+            self.source(";")?
+        } else {
+            self.cursor_source(cursor)?
+        };
         Ok(Action::Open { cursor, source })
     }
 
@@ -359,7 +502,14 @@ impl Parser<'_> {
         if !self.is(self.at + 1, "into") && !self.is(self.at + 1, ";") {
             let start = self.at;
             let text = format!("FETCH {} FROM c", self.text_until(&["from", "in"])?);
-            if let Ok(Sql { statement: ast::Statement::Fetch { direction: given, .. }, .. }) = self.sql(text) {
+            if let Ok(Sql {
+                statement:
+                    ast::Statement::Fetch {
+                        direction: given, ..
+                    },
+                ..
+            }) = self.sql(text)
+            {
                 direction = given;
             } else {
                 self.at = start;
@@ -369,16 +519,33 @@ impl Parser<'_> {
                     ("backward", Backward(0)),
                     ("forward", Forward(0)),
                 ];
-                direction = words.into_iter().find(|(word, _)| self.take(word)).map_or(direction, |(_, kind)| kind);
+                direction = words
+                    .into_iter()
+                    .find(|(word, _)| self.take(word))
+                    .map_or(direction, |(_, kind)| kind);
                 count = Some(Box::new(self.expression(&["from", "in"])?));
             }
             self.advance();
         }
-        if into_targets && matches!(direction, Forward(rows) | Backward(rows) if rows != 1 || count.is_some()) {
-            bail!(FEATURE_NOT_SUPPORTED, "FETCH statement cannot return multiple rows");
+        if into_targets
+            && matches!(direction, Forward(rows) | Backward(rows) if rows != 1 || count.is_some())
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "FETCH statement cannot return multiple rows"
+            );
         }
         let cursor = self.cursor()?;
-        let targets = if into_targets { self.expect("into").and_then(|()| self.targets())? } else { Vec::new() };
-        Ok(Action::Fetch { cursor, direction, count, targets })
+        let targets = if into_targets {
+            self.expect("into").and_then(|()| self.targets())?
+        } else {
+            Vec::new()
+        };
+        Ok(Action::Fetch {
+            cursor,
+            direction,
+            count,
+            targets,
+        })
     }
 }

@@ -5,9 +5,14 @@ use siding_values::{BUILTIN_TYPES, Call, Category, Error, Library, Result, Type,
 use crate::system::pg_types::codec_prefix;
 
 pub fn declare(library: &mut Library) {
-    let types = BUILTIN_TYPES.iter().filter_map(|built_in| Type::from_oid(built_in.oid));
+    let types = BUILTIN_TYPES
+        .iter()
+        .filter_map(|built_in| Type::from_oid(built_in.oid));
     for ty in types.filter(|ty| {
-        !matches!(ty.category(), Category::Pseudo | Category::Range | Category::Unknown) && *ty != Type::REFCURSOR
+        !matches!(
+            ty.category(),
+            Category::Pseudo | Category::Range | Category::Unknown
+        ) && *ty != Type::REFCURSOR
     }) {
         declare_four(library, &codec_prefix(&ty), &ty.name(), |call| {
             Value::from_text(call.text(0), call.result, call.context)
@@ -29,19 +34,27 @@ pub fn declare(library: &mut Library) {
 fn declare_four(library: &mut Library, prefix: &str, ty: &str, input: fn(&Call) -> Result<Value>) {
     let mut declare = |suffix: &str, signature: String, body| {
         if builtins().named(&format!("{prefix}{suffix}")).is_empty() {
-            library.scalar(&format!("{prefix}{suffix}{signature}"), body).stable();
+            library
+                .scalar(&format!("{prefix}{suffix}{signature}"), body)
+                .stable();
         }
     };
     declare("in", format!("(cstring) -> {ty}"), input);
     declare("recv", format!("(internal) -> {ty}"), uncallable);
-    declare("out", format!("({ty}) -> cstring"), |call| Ok(call.value(0).to_text(call.ty(0), call.context).into()));
+    declare("out", format!("({ty}) -> cstring"), |call| {
+        Ok(call.value(0).to_text(call.ty(0), call.context).into())
+    });
     declare("send", format!("({ty}) -> bytea"), |call| {
         let mut bytes = Vec::new();
-        call.value(0).write_binary(call.ty(0), call.context, &mut bytes)?;
+        call.value(0)
+            .write_binary(call.ty(0), call.context, &mut bytes)?;
         Ok(bytes.into())
     });
 }
 
 fn uncallable(call: &Call) -> Result<Value> {
-    Err(Error::unsupported(format_args!("calling {} from SQL", call.function.name)))
+    Err(Error::unsupported(format_args!(
+        "calling {} from SQL",
+        call.function.name
+    )))
 }

@@ -7,17 +7,34 @@ use super::{reader, stable};
 
 pub fn declare(library: &mut Library) {
     let columns = "word text, catcode char, barelabel bool, catdesc text, baredesc text";
-    library.set(&format!("pg_get_keywords() -> ({columns})"), keywords).stable();
-    stable(library, &["pg_index_column_has_property(regclass, int4, text) -> bool"], |call| {
-        let (reader, position) = (reader(call)?, usize::try_from(call.int(1) - 1).ok());
-        let index = reader.catalog.index(call.oid(0));
-        Ok(index.zip(position).and_then(|(index, position)| column_property(index, position, call.text(2))).into())
-    });
-    stable(library, &["pg_indexam_has_property(oid, text) -> bool"], |call| {
-        let methods = ["btree", "hash", "gist", "gin", "brin"];
-        let method = methods.into_iter().find(|name| crate::system::pg_objects::access_method(name) == call.oid(0));
-        Ok(method.and_then(|method| method_property(method, call.text(1))).into())
-    });
+    library
+        .set(&format!("pg_get_keywords() -> ({columns})"), keywords)
+        .stable();
+    stable(
+        library,
+        &["pg_index_column_has_property(regclass, int4, text) -> bool"],
+        |call| {
+            let (reader, position) = (reader(call)?, usize::try_from(call.int(1) - 1).ok());
+            let index = reader.catalog.index(call.oid(0));
+            Ok(index
+                .zip(position)
+                .and_then(|(index, position)| column_property(index, position, call.text(2)))
+                .into())
+        },
+    );
+    stable(
+        library,
+        &["pg_indexam_has_property(oid, text) -> bool"],
+        |call| {
+            let methods = ["btree", "hash", "gist", "gin", "brin"];
+            let method = methods
+                .into_iter()
+                .find(|name| crate::system::pg_objects::access_method(name) == call.oid(0));
+            Ok(method
+                .and_then(|method| method_property(method, call.text(1)))
+                .into())
+        },
+    );
 }
 
 /// `keywords.txt` has a paragraph for each category and for whether a column's alias needs AS.
@@ -25,7 +42,10 @@ fn keywords(call: &Call) -> Result<siding_values::Rows> {
     let mut all = Vec::new();
     for paragraph in include_str!("keywords.txt").split("\n\n") {
         let mut words = paragraph.split_whitespace();
-        let (category, is_bare) = (words.next().unwrap_or_default(), words.next() == Some("bare"));
+        let (category, is_bare) = (
+            words.next().unwrap_or_default(),
+            words.next() == Some("bare"),
+        );
         all.extend(words.map(|word| (word, category, is_bare)));
     }
     all.sort_unstable();
@@ -36,8 +56,18 @@ fn keywords(call: &Call) -> Result<siding_values::Rows> {
             "T" => "reserved (can be function or type name)",
             _ => "reserved",
         };
-        let label = if is_bare { "can be bare label" } else { "requires AS" };
-        call.record(vec![word.into(), category.into(), Value::from(is_bare), meaning.into(), label.into()])
+        let label = if is_bare {
+            "can be bare label"
+        } else {
+            "requires AS"
+        };
+        call.record(vec![
+            word.into(),
+            category.into(),
+            Value::from(is_bare),
+            meaning.into(),
+            label.into(),
+        ])
     }))
 }
 

@@ -16,27 +16,44 @@ const KINDS: [(&str, &str); 10] = [
     ("language", "usage"),
     ("schema", "create usage"),
     ("sequence", "usage select update"),
-    ("table", "select insert update delete truncate references trigger"),
+    (
+        "table",
+        "select insert update delete truncate references trigger",
+    ),
     ("tablespace", "create"),
     ("type", "usage"),
 ];
 
 pub fn declare(library: &mut Library) {
     for (kind, _) in KINDS {
-        let columns: &[&str] = if kind == "column" { &["text, ", "int2, "] } else { &[""] };
-        for (role, column) in
-            ["", "name, ", "oid, "].into_iter().flat_map(|role| columns.iter().map(move |column| (role, column)))
+        let columns: &[&str] = if kind == "column" {
+            &["text, ", "int2, "]
+        } else {
+            &[""]
+        };
+        for (role, column) in ["", "name, ", "oid, "]
+            .into_iter()
+            .flat_map(|role| columns.iter().map(move |column| (role, column)))
         {
             stable(
                 library,
-                &[&format!("has_{kind}_privilege({role}T, {column}text) -> bool for text oid")],
+                &[&format!(
+                    "has_{kind}_privilege({role}T, {column}text) -> bool for text oid"
+                )],
                 has_privilege,
             );
         }
     }
-    let signatures = ["", "name, ", "oid, "].map(|role| format!("pg_has_role({role}T, text) -> bool for name oid"));
-    stable(library, &signatures.each_ref().map(String::as_str), has_role);
-    library.scalar("acldefault(char, oid) -> aclitem[]", default_rights).stable();
+    let signatures = ["", "name, ", "oid, "]
+        .map(|role| format!("pg_has_role({role}T, text) -> bool for name oid"));
+    stable(
+        library,
+        &signatures.each_ref().map(String::as_str),
+        has_role,
+    );
+    library
+        .scalar("acldefault(char, oid) -> aclitem[]", default_rights)
+        .stable();
 }
 
 /// The name of the role that an argument gives, or of the current one.
@@ -51,23 +68,38 @@ fn role_argument(reader: &Reader, argument: Option<&Value>) -> Result<Option<Str
 
 fn has_privilege(call: &Call) -> Result<Value> {
     let reader = reader(call)?;
-    let kind = call.function.name.trim_start_matches("has_").trim_end_matches("_privilege");
-    let (role, arguments) = call.values.split_at(call.values.len() - if kind == "column" { 3 } else { 2 });
+    let kind = call
+        .function
+        .name
+        .trim_start_matches("has_")
+        .trim_end_matches("_privilege");
+    let (role, arguments) = call
+        .values
+        .split_at(call.values.len() - if kind == "column" { 3 } else { 2 });
     let role = role_argument(&reader, role.first())?;
     let role = role.and_then(|name| reader.runner.roles().remove(&name));
     if !exists(&reader, kind, arguments)? {
         return Ok(Value::Null);
     }
-    let known = KINDS.iter().find(|(name, _)| *name == kind).map_or("", |(_, privileges)| privileges);
+    let known = KINDS
+        .iter()
+        .find(|(name, _)| *name == kind)
+        .map_or("", |(_, privileges)| privileges);
     let mut has_any = false;
     for privilege in call.text(call.values.len() - 1).split(',').map(str::trim) {
         let lower = privilege.to_ascii_lowercase();
         let name = lower.trim_end_matches(" with grant option");
         if !known.split(' ').any(|known| known == name) {
-            bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{privilege}\"");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "unrecognized privilege type: \"{privilege}\""
+            );
         }
-        let only_reads = matches!(name, "select" | "connect" | "execute") || (name == "usage" && kind != "sequence");
-        has_any |= role.as_ref().is_some_and(|role| only_reads || role.writes || role.superuser);
+        let only_reads = matches!(name, "select" | "connect" | "execute")
+            || (name == "usage" && kind != "sequence");
+        has_any |= role
+            .as_ref()
+            .is_some_and(|role| only_reads || role.writes || role.superuser);
     }
     Ok(has_any.into())
 }
@@ -88,13 +120,21 @@ fn exists(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<bool> {
         ("function", _) => reader.routine(find(&Type::REGPROCEDURE)?).is_some(),
         ("type", _) => reader.runner.type_by_oid(find(&Type::REGTYPE)?).is_some(),
         _ => {
-            let Some(relation) = reader.relation(relation_argument(reader, &arguments[0])?) else { return Ok(false) };
+            let Some(relation) = reader.relation(relation_argument(reader, &arguments[0])?) else {
+                return Ok(false);
+            };
             let columns = reader.attributes(&relation);
             match (kind, arguments[1].as_str()) {
                 ("column", Some(name)) if columns.iter().all(|column| column.name != name) => {
-                    bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", relation.name)
+                    bail!(
+                        UNDEFINED_COLUMN,
+                        "column \"{name}\" of relation \"{}\" does not exist",
+                        relation.name
+                    )
                 }
-                ("column", None) => columns.iter().any(|column| Some(column.number.into()) == arguments[1].as_int()),
+                ("column", None) => columns
+                    .iter()
+                    .any(|column| Some(column.number.into()) == arguments[1].as_int()),
                 _ => true,
             }
         }
@@ -104,9 +144,15 @@ fn exists(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<bool> {
 fn has_role(call: &Call) -> Result<Value> {
     let reader = reader(call)?;
     let (member, role) = call.values.split_at(call.values.len() - 2);
-    let (member, role) = (role_argument(&reader, member.first())?, role_argument(&reader, role.first())?);
-    let is_superuser =
-        reader.runner.roles().values().any(|found| found.superuser && Some(&found.name) == member.as_ref());
+    let (member, role) = (
+        role_argument(&reader, member.first())?,
+        role_argument(&reader, role.first())?,
+    );
+    let is_superuser = reader
+        .runner
+        .roles()
+        .values()
+        .any(|found| found.superuser && Some(&found.name) == member.as_ref());
     Ok((is_superuser || (member.is_some() && member == role)).into())
 }
 
@@ -124,10 +170,18 @@ fn default_rights(call: &Call) -> Result<Value> {
         "p" => ("", "sA"),
         "t" => ("", "C"),
         "F" | "S" => ("", "U"),
-        other => bail!(INVALID_PARAMETER_VALUE, "unrecognized object type abbreviation: {other}"),
+        other => bail!(
+            INVALID_PARAMETER_VALUE,
+            "unrecognized object type abbreviation: {other}"
+        ),
     };
-    let owner =
-        reader(call)?.role_name(call.oid(1)).map_or_else(|| call.oid(1).to_string(), |name| quote_identifier(&name));
-    let rights = [("", public), (&owner, own)].into_iter().filter(|(_, letters)| !letters.is_empty());
-    Ok(Value::array(rights.map(|(grantee, letters)| format!("{grantee}={letters}/{owner}"))))
+    let owner = reader(call)?
+        .role_name(call.oid(1))
+        .map_or_else(|| call.oid(1).to_string(), |name| quote_identifier(&name));
+    let rights = [("", public), (&owner, own)]
+        .into_iter()
+        .filter(|(_, letters)| !letters.is_empty());
+    Ok(Value::array(rights.map(|(grantee, letters)| {
+        format!("{grantee}={letters}/{owner}")
+    })))
 }

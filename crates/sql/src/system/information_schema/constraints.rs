@@ -12,15 +12,29 @@ use crate::system::pg_relations::constrained_columns;
 
 impl Reader<'_> {
     fn constraints(&self) -> impl Iterator<Item = (&Table, &Constraint)> {
-        self.catalog.tables().flat_map(|table| table.constraints.iter().map(|constraint| (&**table, &**constraint)))
+        self.catalog.tables().flat_map(|table| {
+            table
+                .constraints
+                .iter()
+                .map(|constraint| (&**table, &**constraint))
+        })
     }
 
     /// The standard sees NOT NULL as a check, which PostgreSQL names after the column's place.
     fn not_null_checks(&self) -> impl Iterator<Item = (&Table, &Column, String)> {
-        let columns = self.catalog.tables().flat_map(|table| table.columns.iter().map(|column| (&**table, column)));
-        columns.filter(|(_, column)| column.not_null).map(|(table, column)| {
-            (table, column, format!("{}_{}_{}_not_null", table.schema, table.oid, column.number))
-        })
+        let columns = self
+            .catalog
+            .tables()
+            .flat_map(|table| table.columns.iter().map(|column| (&**table, column)));
+        columns
+            .filter(|(_, column)| column.not_null)
+            .map(|(table, column)| {
+                (
+                    table,
+                    column,
+                    format!("{}_{}_{}_not_null", table.schema, table.oid, column.number),
+                )
+            })
     }
 
     pub(super) fn table_constraints(&self, rows: &mut Rows) {
@@ -36,7 +50,9 @@ impl Reader<'_> {
                 ConstraintKind::ForeignKey(_) => set!(rows, constraint_type: "FOREIGN KEY"),
                 ConstraintKind::Check(_) => set!(rows, constraint_type: "CHECK"),
                 ConstraintKind::Unique { index } => {
-                    let distinct = table.index(index).map(|index| yes_or_no(!index.nulls_not_distinct));
+                    let distinct = table
+                        .index(index)
+                        .map(|index| yes_or_no(!index.nulls_not_distinct));
                     set!(rows, constraint_type: "UNIQUE", nulls_distinct: distinct);
                 }
             }
@@ -49,11 +65,19 @@ impl Reader<'_> {
     }
 
     pub(super) fn check_constraints(&self, rows: &mut Rows) {
-        let of_tables = self.constraints().map(|(table, constraint)| (table.schema, &constraint.name, constraint.oid));
-        let of_domains =
-            self.domains().flat_map(|domain| domain.checks.iter().map(|check| (domain.schema, &check.name, check.oid)));
+        let of_tables = self
+            .constraints()
+            .map(|(table, constraint)| (table.schema, &constraint.name, constraint.oid));
+        let of_domains = self.domains().flat_map(|domain| {
+            domain
+                .checks
+                .iter()
+                .map(|check| (domain.schema, &check.name, check.oid))
+        });
         for (schema, name, oid) in of_tables.chain(of_domains) {
-            let definition = self.constraint_definition(oid, Brackets::All).unwrap_or_default();
+            let definition = self
+                .constraint_definition(oid, Brackets::All)
+                .unwrap_or_default();
             if let Some(clause) = definition.strip_prefix("CHECK ") {
                 self.start(rows, "constraint", schema, name);
                 set!(rows, check_clause: clause);
@@ -66,13 +90,19 @@ impl Reader<'_> {
     }
 
     pub(super) fn key_column_usage(&self, rows: &mut Rows) {
-        for (table, constraint) in
-            self.constraints().filter(|(_, found)| !matches!(found.kind, ConstraintKind::Check(_)))
+        for (table, constraint) in self
+            .constraints()
+            .filter(|(_, found)| !matches!(found.kind, ConstraintKind::Check(_)))
         {
-            for (place, position) in constrained_columns(table, constraint).into_iter().enumerate() {
+            for (place, position) in constrained_columns(table, constraint)
+                .into_iter()
+                .enumerate()
+            {
                 let in_parent = constraint.foreign_key().and_then(|key| {
                     let keys = &self.catalog.index(key.parent_index)?.keys;
-                    keys.iter().position(|found| found.position() == key.parent_columns.get(place).copied())
+                    keys.iter().position(|found| {
+                        found.position() == key.parent_columns.get(place).copied()
+                    })
                 });
                 self.start(rows, "constraint", table.schema, &constraint.name);
                 self.name(rows, "table", table.schema, &table.name);
@@ -89,7 +119,9 @@ impl Reader<'_> {
         for (table, constraint) in self.constraints() {
             let (used, mut positions) = match &constraint.kind {
                 ConstraintKind::Check(_) if !of_columns => continue,
-                ConstraintKind::ForeignKey(key) if let Some(parent) = self.catalog.table(key.parent) => {
+                ConstraintKind::ForeignKey(key)
+                    if let Some(parent) = self.catalog.table(key.parent) =>
+                {
                     (&**parent, key.parent_columns.clone())
                 }
                 _ => (table, constrained_columns(table, constraint)),
@@ -105,7 +137,9 @@ impl Reader<'_> {
 
     pub(super) fn referential_constraints(&self, rows: &mut Rows) {
         for (table, constraint) in self.constraints() {
-            let Some(key) = constraint.foreign_key() else { continue };
+            let Some(key) = constraint.foreign_key() else {
+                continue;
+            };
             self.start(rows, "constraint", table.schema, &constraint.name);
             if let Some(parent) = self.catalog.table(key.parent)
                 && let Some(unique) = parent.constraint_of(key.parent_index)

@@ -13,12 +13,20 @@ impl Simulation {
     /// Has the links of a strict node and one of its peers do what chance alone would seldom get through in time.
     pub(super) fn be_strict(&mut self) {
         let (node, peer) = *self.strictness.pairs().choose(&mut self.random).unwrap();
-        let links = self.fleet.links.iter().filter(|(_, link)| link.has(node) && link.has(peer));
-        match (self.random.random_range(0..100), links.map(|(number, _)| *number).choose(&mut self.random)) {
+        let links = self
+            .fleet
+            .links
+            .iter()
+            .filter(|(_, link)| link.has(node) && link.has(peer));
+        match (
+            self.random.random_range(0..100),
+            links.map(|(number, _)| *number).choose(&mut self.random),
+        ) {
             (0..3, _) => _ = self.commit(node),
             (3..6, _) if self.has_clients(peer) => {
                 self.trace(|| format!("settling on {peer}"));
-                self.strictness.settle(&self.fleet, peer, &self.ledger, &mut self.random);
+                self.strictness
+                    .settle(&self.fleet, peer, &self.ledger, &mut self.random);
                 self.check_whole(peer);
             }
             (6..7, _) | (7..20, None) => _ = self.connect_to(node, peer),
@@ -38,7 +46,12 @@ impl Simulation {
             [&Step::SENDING[..], &Step::DELIVERING]
                 .iter()
                 .for_each(|steps| _ = self.fleet.link(link).exhaust(steps, now).unwrap());
-            self.fleet.links[&link].ends.each_ref().map(|end| end.node).into_iter().for_each(|node| self.publish(node));
+            self.fleet.links[&link]
+                .ends
+                .each_ref()
+                .map(|end| end.node)
+                .into_iter()
+                .for_each(|node| self.publish(node));
             self.poll_clients(0.7);
         }
     }
@@ -49,7 +62,9 @@ impl Simulation {
                 let (before, outcomes) = (self.ledger.committed(), self.strictness.outcomes);
                 let node = self.strictness.poll(index, &self.fleet, &mut self.ledger);
                 if self.ledger.committed() > before {
-                    self.trace(|| format!("strict client {index} is committed on {node}, after {outcomes:?}"));
+                    self.trace(|| {
+                        format!("strict client {index} is committed on {node}, after {outcomes:?}")
+                    });
                     self.check_whole(node);
                 }
             }
@@ -59,7 +74,8 @@ impl Simulation {
     /// With no time passing, each strict node's next commit is acknowledged, and then no copy is left.
     pub(super) fn assert_strict_mode_works(&mut self) {
         for node in BTreeSet::from_iter(self.strictness.pairs().into_iter().map(|(node, _)| node)) {
-            let (acknowledged, should_succeed) = (self.strictness.outcomes.acknowledged, self.commit(node));
+            let (acknowledged, should_succeed) =
+                (self.strictness.outcomes.acknowledged, self.commit(node));
             for _ in 0..3 {
                 self.poll_clients(1.0);
                 self.settle();

@@ -44,7 +44,13 @@ impl IndexKey {
     /// A column in ascending order.
     pub fn column(position: usize) -> Self {
         let source = KeySource::Column(position);
-        Self { source, descending: false, nulls_first: false, operator_class: None, collation: None }
+        Self {
+            source,
+            descending: false,
+            nulls_first: false,
+            operator_class: None,
+            collation: None,
+        }
     }
 
     /// The column's position, unless this is an expression.

@@ -46,12 +46,16 @@ pub struct BoundBody {
 impl Routine {
     /// The objects that its body keeps from being dropped.
     pub fn depends_on(&self) -> &[Oid] {
-        self.bound_body.as_ref().map_or(&[], |body| &body.depends_on)
+        self.bound_body
+            .as_ref()
+            .map_or(&[], |body| &body.depends_on)
     }
 
     /// The parameters that a caller passes, whose types tell functions of one name apart.
     pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
-        self.parameters.iter().filter(|parameter| !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table))
+        self.parameters.iter().filter(|parameter| {
+            !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+        })
     }
 }
 

@@ -13,10 +13,17 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
     let uses_whole_rows = depends_on.contains(&row_type_oid(change.then.oid));
     // For each column that is still there: whether it is used, its name in the query so far, and its name now.
     let mut columns = Vec::from_iter(
-        change.members().map(|(oid, old, new)| (is_view || depends_on.contains(&oid), old.to_owned(), new)),
+        change
+            .members()
+            .map(|(oid, old, new)| (is_view || depends_on.contains(&oid), old.to_owned(), new)),
     );
     let used = |columns: &[(bool, String, &str)]| {
-        Vec::from_iter(columns.iter().filter(|(is_used, ..)| *is_used).map(|(_, name, _)| name.clone()))
+        Vec::from_iter(
+            columns
+                .iter()
+                .filter(|(is_used, ..)| *is_used)
+                .map(|(_, name, _)| name.clone()),
+        )
     };
     while let Some(first) = columns.iter().position(|(_, old, new)| old != new) {
         let is_free = |name: &str| columns.iter().all(|(_, other, _)| other != name);
@@ -25,15 +32,29 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
             Some(place) => (place, columns[place].2.to_owned()),
             None => (first, format!("{first:_<64}")),
         };
-        ColumnRenaming { relation, uses_whole_rows, used: used(&columns), old: &columns[place].1, new: &new }
-            .apply(query);
+        ColumnRenaming {
+            relation,
+            uses_whole_rows,
+            used: used(&columns),
+            old: &columns[place].1,
+            new: &new,
+        }
+        .apply(query);
         columns[place].1 = new;
     }
     // A `*` must go on meaning the columns that a view had.
     let mut has_star = false;
-    Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..)))).query(query);
+    Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..))))
+        .query(query);
     if has_star && is_view && change.now.members.len() > change.then.members.len() {
-        ColumnRenaming { relation, uses_whole_rows, used: used(&columns), old: "", new: "" }.restore_names(query);
+        ColumnRenaming {
+            relation,
+            uses_whole_rows,
+            used: used(&columns),
+            old: "",
+            new: "",
+        }
+        .restore_names(query);
     }
 }
 
@@ -41,7 +62,9 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
 pub(super) fn follow_relations(query: &mut ast::Query, moves: &[(Name, Name)]) {
     let mut needs_alias = vec![false; moves.len()];
     Each(|node: Node| {
-        let Node::Expression(ast::Expr::Column(path, _) | ast::Expr::Star(path, _)) = node else { return };
+        let Node::Expression(ast::Expr::Column(path, _) | ast::Expr::Star(path, _)) = node else {
+            return;
+        };
         for ((old, new), needs_alias) in moves.iter().zip(&mut needs_alias) {
             *needs_alias |= path.contains(&old.name) && old.name != new.name;
             if path.len() > 1 && Some(&path[0]) == old.schema.as_ref() && path[1] == old.name {
@@ -52,21 +75,39 @@ pub(super) fn follow_relations(query: &mut ast::Query, moves: &[(Name, Name)]) {
     .query(query);
     // A new name may be what another source is called here.
     Each(|node: Node| {
-        let Node::Source(FromItem::Table { name, alias }) = node else { return };
+        let Node::Source(FromItem::Table { name, alias }) = node else {
+            return;
+        };
         let taken = alias.as_ref().map_or(&name.name, |alias| &alias.name);
-        let clashes = moves.iter().map(|(old, new)| new.name == *taken && old.name != new.name);
-        needs_alias.iter_mut().zip(clashes).for_each(|(needs_alias, clashes)| *needs_alias |= clashes);
+        let clashes = moves
+            .iter()
+            .map(|(old, new)| new.name == *taken && old.name != new.name);
+        needs_alias
+            .iter_mut()
+            .zip(clashes)
+            .for_each(|(needs_alias, clashes)| *needs_alias |= clashes);
     })
     .query(query);
     let shadows = common_table_names(query);
     Each(|node: Node| {
-        let Node::Source(FromItem::Table { name, alias }) = node else { return };
-        let Some(place) = moves.iter().position(|(old, _)| means(name, old, &shadows)) else { return };
+        let Node::Source(FromItem::Table { name, alias }) = node else {
+            return;
+        };
+        let Some(place) = moves.iter().position(|(old, _)| means(name, old, &shadows)) else {
+            return;
+        };
         let (old, new) = &moves[place];
         let keep_bare = name.schema.is_none() && !shadows.contains(&new.name);
-        *name = if keep_bare { Name::bare(&new.name) } else { new.clone() };
+        *name = if keep_bare {
+            Name::bare(&new.name)
+        } else {
+            new.clone()
+        };
         if needs_alias[place] {
-            alias.get_or_insert(ast::Alias { name: old.name.clone(), columns: Vec::new() });
+            alias.get_or_insert(ast::Alias {
+                name: old.name.clone(),
+                columns: Vec::new(),
+            });
         }
     })
     .query(query);
@@ -75,7 +116,10 @@ pub(super) fn follow_relations(query: &mut ast::Query, moves: &[(Name, Name)]) {
 fn common_table_names(query: &mut ast::Query) -> Vec<String> {
     let mut names = Vec::new();
     Each(|node: Node| {
-        if let Node::Query(ast::Query { with: Some(with), .. }) = node {
+        if let Node::Query(ast::Query {
+            with: Some(with), ..
+        }) = node
+        {
             names.extend(with.tables.iter().map(|table| table.name.clone()));
         }
     })
@@ -86,7 +130,11 @@ fn common_table_names(query: &mut ast::Query) -> Vec<String> {
 /// Whether a name in a view that uses `relation` stands for it, rather than for a query of WITH.
 fn means(name: &Name, relation: &Name, shadows: &[String]) -> bool {
     name.name == relation.name
-        && if name.schema.is_none() { !shadows.contains(&name.name) } else { name.schema == relation.schema }
+        && if name.schema.is_none() {
+            !shadows.contains(&name.name)
+        } else {
+            name.schema == relation.schema
+        }
 }
 
 /// What the renaming of a column does to one view.
@@ -102,7 +150,8 @@ struct ColumnRenaming<'a> {
 impl ColumnRenaming<'_> {
     fn apply(&self, query: &mut ast::Query) {
         match self.alias_if_plain(query) {
-            _ if !self.used.iter().any(|name| name == self.old) && !mentions_in_query(query, self.new) => {}
+            _ if !self.used.iter().any(|name| name == self.old)
+                && !mentions_in_query(query, self.new) => {}
             Some(alias) => self.rename_references(query, &alias),
             None => self.restore_names(query),
         }
@@ -111,43 +160,66 @@ impl ColumnRenaming<'_> {
     /// What the relation is called in a query where it is plain to see which references are to the column: it is read
     /// once, by the outermost SELECT, and a name that has no qualifier can mean nothing else.
     fn alias_if_plain(&self, query: &mut ast::Query) -> Option<String> {
-        let ast::QueryBody::Select(select) = &query.body else { return None };
+        let ast::QueryBody::Select(select) = &query.body else {
+            return None;
+        };
         let is_either = |name: &str| [self.old, self.new].contains(&name);
         let may_name_outputs = !query.order_by.is_empty()
             || !select.group_by.is_empty()
             || matches!(select.distinct, ast::Distinct::On(_));
-        let hides =
-            may_name_outputs && select.targets.iter().any(|target| target.alias.as_deref().is_some_and(is_either));
+        let hides = may_name_outputs
+            && select
+                .targets
+                .iter()
+                .any(|target| target.alias.as_deref().is_some_and(is_either));
         let is_alone = matches!(&select.from[..], [FromItem::Table { name, .. }] if means(name, self.relation, &[]));
-        let (mut aliases, mut others, mut queries, mut plain) = (Vec::new(), Vec::new(), 0, query.with.is_none());
+        let (mut aliases, mut others, mut queries, mut plain) =
+            (Vec::new(), Vec::new(), 0, query.with.is_none());
         Each(|node: Node| match node {
             Node::Query(query) => {
                 let is_nested = queries > 0;
-                plain &= (is_alone || !is_nested) && !(self.has_bare_name(query) && (is_nested || hides || !is_alone));
+                plain &= (is_alone || !is_nested)
+                    && !(self.has_bare_name(query) && (is_nested || hides || !is_alone));
                 queries += 1;
             }
             Node::Source(FromItem::Table { name, alias }) => {
                 plain &= alias.as_ref().is_none_or(|alias| alias.columns.is_empty());
-                let list = if means(name, self.relation, &[]) { &mut aliases } else { &mut others };
-                list.push(alias.as_ref().map_or(&name.name, |alias| &alias.name).clone());
+                let list = if means(name, self.relation, &[]) {
+                    &mut aliases
+                } else {
+                    &mut others
+                };
+                list.push(
+                    alias
+                        .as_ref()
+                        .map_or(&name.name, |alias| &alias.name)
+                        .clone(),
+                );
             }
             Node::Source(FromItem::Join(join)) => {
                 plain &= join.alias.is_none()
-                    && matches!(join.condition, ast::JoinCondition::On(_) | ast::JoinCondition::Cross);
+                    && matches!(
+                        join.condition,
+                        ast::JoinCondition::On(_) | ast::JoinCondition::Cross
+                    );
             }
             Node::Source(_) | Node::Expression(ast::Expr::Field { .. }) => plain = false,
             _ => {}
         })
         .query(query);
-        aliases.pop().filter(|alias| plain && aliases.is_empty() && !others.contains(alias))
+        aliases
+            .pop()
+            .filter(|alias| plain && aliases.is_empty() && !others.contains(alias))
     }
 
     /// Whether a query mentions the old or the new name with no qualifier.
     fn has_bare_name(&self, query: &mut ast::Query) -> bool {
         let is_bare = |path: &[String]| path == [self.old] || path == [self.new];
         let mut found = false;
-        Each(|node: Node| found |= matches!(node, Node::Expression(ast::Expr::Column(path, _)) if is_bare(path)))
-            .query(query);
+        Each(|node: Node| {
+            found |= matches!(node, Node::Expression(ast::Expr::Column(path, _)) if is_bare(path))
+        })
+        .query(query);
         found
     }
 
@@ -180,15 +252,24 @@ impl ColumnRenaming<'_> {
         }
         let shadows = common_table_names(query);
         let target = |name: &String| match name == self.old {
-            true => ast::Target { expr: ast::Expr::column(self.new), alias: Some(name.to_owned()) },
-            false => ast::Target { expr: ast::Expr::column(name), alias: None },
+            true => ast::Target {
+                expr: ast::Expr::column(self.new),
+                alias: Some(name.to_owned()),
+            },
+            false => ast::Target {
+                expr: ast::Expr::column(name),
+                alias: None,
+            },
         };
         Each(|node: Node| {
             if let Node::Source(source) = node
                 && let FromItem::Table { name, alias } = source
                 && means(name, self.relation, &shadows)
             {
-                let alias = alias.take().or(Some(ast::Alias { name: name.name.clone(), columns: Vec::new() }));
+                let alias = alias.take().or(Some(ast::Alias {
+                    name: name.name.clone(),
+                    columns: Vec::new(),
+                }));
                 let select = ast::Select {
                     targets: self.used.iter().map(target).collect(),
                     from: vec![source.clone()],

@@ -47,7 +47,10 @@ pub fn column_of<'a>(node: Node<'a>) -> Option<&'a mut String> {
 /// Whether an expression over one table uses a column.
 pub fn mentions_column(sql: &str, name: &str) -> bool {
     let mut found = false;
-    let mut search = Each(|node: Node| found |= column_of(node).is_some_and(|column| column == name));
-    parse_expression(sql).iter_mut().for_each(|expr| search.expression(expr));
+    let mut search =
+        Each(|node: Node| found |= column_of(node).is_some_and(|column| column == name));
+    parse_expression(sql)
+        .iter_mut()
+        .for_each(|expr| search.expression(expr));
     found
 }

@@ -16,8 +16,12 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar(&signature("exists", "bool"), exists);
     library.scalar(&signature("match", "bool"), matches);
     library.set(&signature("query", "jsonb"), |call| call.rows(query(call)?));
-    library.scalar(&signature("query_array", "jsonb"), |call| Json::Array(query(call)?).checked());
-    library.scalar(&signature("query_first", "jsonb"), |call| Ok(query(call)?.into_iter().next().into()));
+    library.scalar(&signature("query_array", "jsonb"), |call| {
+        Json::Array(query(call)?).checked()
+    });
+    library.scalar(&signature("query_first", "jsonb"), |call| {
+        Ok(query(call)?.into_iter().next().into())
+    });
 }
 
 /// The operators are silent.
@@ -29,9 +33,17 @@ fn is_silent(call: &Call) -> bool {
 fn evaluate<T>(call: &Call, run: impl FnOnce(Path, Input) -> Result<T>) -> Result<Option<T>> {
     let variables = call.has(2).then(|| call.jsonb(2));
     if variables.is_some_and(|variables| !matches!(variables, Json::Object(_))) {
-        bail!(INVALID_PARAMETER_VALUE, "\"vars\" argument is not an object");
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "\"vars\" argument is not an object"
+        );
     }
-    let input = Input { root: call.jsonb(0), variables, is_silent: is_silent(call), context: call.context };
+    let input = Input {
+        root: call.jsonb(0),
+        variables,
+        is_silent: is_silent(call),
+        context: call.context,
+    };
     match run(call.text(1).parse()?, input) {
         Err(error) if is_silent(call) && Path::can_suppress(&error) => Ok(None),
         outcome => outcome.map(Some),
@@ -54,6 +66,9 @@ fn matches(call: &Call) -> Result<Value> {
         [Json::Bool(truth)] => Ok((*truth).into()),
         [Json::Null] => Ok(Value::Null),
         _ if is_silent(call) => Ok(Value::Null),
-        _ => bail!(SINGLETON_SQL_JSON_ITEM_REQUIRED, "single boolean result is expected"),
+        _ => bail!(
+            SINGLETON_SQL_JSON_ITEM_REQUIRED,
+            "single boolean result is expected"
+        ),
     }
 }

@@ -3,15 +3,33 @@
 use crate::{Call, Library, Result, Value, bail, error};
 
 pub(super) fn declare(library: &mut Library) {
-    library.scalar("like(text, text) -> bool", |call| like::<false>(call).map(Value::from));
-    library.scalar("~~(T, text) -> bool for text name bpchar", |call| like::<false>(call).map(Value::from));
-    library.scalar("!~~(T, text) -> bool for text name bpchar", |call| Ok((!like::<false>(call)?).into()));
-    library.scalar("~~*(T, text) -> bool for text name bpchar", |call| like::<true>(call).map(Value::from));
-    library.scalar("!~~*(T, text) -> bool for text name bpchar", |call| Ok((!like::<true>(call)?).into()));
-    library.scalar("~~ ~~*(citext, T) -> bool for citext text", |call| like::<true>(call).map(Value::from));
-    library.scalar("!~~ !~~*(citext, T) -> bool for citext text", |call| Ok((!like::<true>(call)?).into()));
-    library.scalar("~~(bytea, bytea) -> bool", |call| like_bytes(call).map(Value::from));
-    library.scalar("!~~(bytea, bytea) -> bool", |call| Ok((!like_bytes(call)?).into()));
+    library.scalar("like(text, text) -> bool", |call| {
+        like::<false>(call).map(Value::from)
+    });
+    library.scalar("~~(T, text) -> bool for text name bpchar", |call| {
+        like::<false>(call).map(Value::from)
+    });
+    library.scalar("!~~(T, text) -> bool for text name bpchar", |call| {
+        Ok((!like::<false>(call)?).into())
+    });
+    library.scalar("~~*(T, text) -> bool for text name bpchar", |call| {
+        like::<true>(call).map(Value::from)
+    });
+    library.scalar("!~~*(T, text) -> bool for text name bpchar", |call| {
+        Ok((!like::<true>(call)?).into())
+    });
+    library.scalar("~~ ~~*(citext, T) -> bool for citext text", |call| {
+        like::<true>(call).map(Value::from)
+    });
+    library.scalar("!~~ !~~*(citext, T) -> bool for citext text", |call| {
+        Ok((!like::<true>(call)?).into())
+    });
+    library.scalar("~~(bytea, bytea) -> bool", |call| {
+        like_bytes(call).map(Value::from)
+    });
+    library.scalar("!~~(bytea, bytea) -> bool", |call| {
+        Ok((!like_bytes(call)?).into())
+    });
     library.scalar("like_escape(text, text) -> text", |call| {
         with_backslashes(call.text(0), call.text(1)).map(Value::from)
     });
@@ -21,12 +39,25 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 fn like<const IGNORE_CASE: bool>(call: &Call) -> Result<bool> {
-    let inner = call.text(1).strip_prefix('%').and_then(|rest| rest.strip_suffix('%')).filter(|_| !IGNORE_CASE);
-    if let Some(inner) = inner.filter(|inner| !inner.bytes().any(|byte| matches!(byte, b'%' | b'_' | b'\\'))) {
+    let inner = call
+        .text(1)
+        .strip_prefix('%')
+        .and_then(|rest| rest.strip_suffix('%'))
+        .filter(|_| !IGNORE_CASE);
+    if let Some(inner) = inner.filter(|inner| {
+        !inner
+            .bytes()
+            .any(|byte| matches!(byte, b'%' | b'_' | b'\\'))
+    }) {
         return Ok(call.text(0).contains(inner));
     }
     let character_length = |first: u8| (first.leading_ones() as usize).max(1);
-    matches::<IGNORE_CASE>(call.text(0).as_bytes(), call.text(1).as_bytes(), character_length, call)
+    matches::<IGNORE_CASE>(
+        call.text(0).as_bytes(),
+        call.text(1).as_bytes(),
+        character_length,
+        call,
+    )
 }
 
 fn like_bytes(call: &Call) -> Result<bool> {
@@ -40,20 +71,23 @@ fn matches<const IGNORE_CASE: bool>(
     length: impl Fn(u8) -> usize,
     call: &Call,
 ) -> Result<bool> {
-    let same = |left: u8, right: u8| left == right || (IGNORE_CASE && left.eq_ignore_ascii_case(&right));
+    let same =
+        |left: u8, right: u8| left == right || (IGNORE_CASE && left.eq_ignore_ascii_case(&right));
     let mut retry: Option<(&[u8], &[u8])> = None;
     loop {
         (text, pattern) = match (text, pattern) {
             ([], []) | (_, [b'%']) => return Ok(true),
             (_, [b'%', rest @ ..]) => *retry.insert((text, rest)),
             ([], _) => return Ok(false),
-            (_, [b'\\']) => bail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character"),
+            (_, [b'\\']) => bail!(
+                INVALID_ESCAPE_SEQUENCE,
+                "LIKE pattern must not end with escape character"
+            ),
             ([first, ..], [b'_', rest @ ..]) => (&text[length(*first)..], rest),
-            ([first, after @ ..], [b'\\', wanted, rest @ ..] | [wanted @ (..b'\\' | b']'..), rest @ ..])
-                if same(*first, *wanted) =>
-            {
-                (after, rest)
-            }
+            (
+                [first, after @ ..],
+                [b'\\', wanted, rest @ ..] | [wanted @ (..b'\\' | b']'..), rest @ ..],
+            ) if same(*first, *wanted) => (after, rest),
             _ => match retry {
                 Some((text @ [first, ..], rest)) => {
                     // Only a long pattern can make this slow.

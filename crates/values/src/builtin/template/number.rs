@@ -6,8 +6,11 @@ use super::{Item, in_case_of, ordinal_suffix, parse, roman};
 use crate::numeric::Rounding;
 use crate::{Call, Numeric, Result, Value, bail};
 
-static KEYWORDS: LazyLock<Vec<&str>> =
-    LazyLock::new(|| ", . 0 9 B C D EEEE FM G L MI PL PR RN SG S TH V".split(' ').collect());
+static KEYWORDS: LazyLock<Vec<&str>> = LazyLock::new(|| {
+    ", . 0 9 B C D EEEE FM G L MI PL PR RN SG S TH V"
+        .split(' ')
+        .collect()
+});
 
 /// What a template asks for as a whole.
 struct Layout<'a> {
@@ -35,7 +38,9 @@ impl<'a> Layout<'a> {
         };
         let (mut point, mut shifting, mut signed) = (false, false, false);
         for item in &layout.items {
-            let Item::Keyword(keyword, _) = *item else { continue };
+            let Item::Keyword(keyword, _) = *item else {
+                continue;
+            };
             match keyword {
                 "0" | "9" => {
                     let place = layout.whole + layout.fraction;
@@ -46,7 +51,11 @@ impl<'a> Layout<'a> {
                     };
                     layout.shift += usize::from(shifting);
                     layout.sign_leads = signed;
-                    *if point { &mut layout.fraction } else { &mut layout.whole } += 1;
+                    *if point {
+                        &mut layout.fraction
+                    } else {
+                        &mut layout.whole
+                    } += 1;
                 }
                 "." | "D" if point => bail!(SYNTAX_ERROR, "multiple decimal points"),
                 "." | "D" | "V" if point || shifting => {
@@ -59,14 +68,23 @@ impl<'a> Layout<'a> {
                 _ => {}
             }
         }
-        if signed && ["PL", "MI", "SG", "PR"].iter().any(|keyword| layout.has(keyword)) {
-            bail!(SYNTAX_ERROR, "cannot use \"S\" and \"PL\"/\"MI\"/\"SG\"/\"PR\" together");
+        if signed
+            && ["PL", "MI", "SG", "PR"]
+                .iter()
+                .any(|keyword| layout.has(keyword))
+        {
+            bail!(
+                SYNTAX_ERROR,
+                "cannot use \"S\" and \"PL\"/\"MI\"/\"SG\"/\"PR\" together"
+            );
         }
         Ok(layout)
     }
 
     fn has(&self, wanted: &str) -> bool {
-        self.items.iter().any(|item| matches!(item, Item::Keyword(keyword, _) if *keyword == wanted))
+        self.items
+            .iter()
+            .any(|item| matches!(item, Item::Keyword(keyword, _) if *keyword == wanted))
     }
 
     fn has_point(&self) -> bool {
@@ -83,21 +101,35 @@ impl<'a> Layout<'a> {
         let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
         let significant = fraction.trim_end_matches('0').len();
         let keeps_zero = !self.has_point() || (!fill && significant == 0 && self.zeros.is_none());
-        let whole = if whole == "0" && !keeps_zero && self.whole > 0 { "" } else { whole };
+        let whole = if whole == "0" && !keeps_zero && self.whole > 0 {
+            ""
+        } else {
+            whole
+        };
         if whole.len() > self.whole {
             return vec![Some('#'); self.whole + self.fraction];
         }
         let (first_zero, last_zero) = self.zeros.unwrap_or((usize::MAX, 0));
-        let leading = (0..self.whole - whole.len()).map(|place| (place >= first_zero).then_some('0'));
+        let leading =
+            (0..self.whole - whole.len()).map(|place| (place >= first_zero).then_some('0'));
         let kept = |(index, digit)| {
-            (fill || index < significant || (self.zeros.is_some() && self.whole + index <= last_zero)).then_some(digit)
+            (fill
+                || index < significant
+                || (self.zeros.is_some() && self.whole + index <= last_zero))
+                .then_some(digit)
         };
-        leading.chain(whole.chars().map(Some)).chain(fraction.chars().enumerate().map(kept)).collect()
+        leading
+            .chain(whole.chars().map(Some))
+            .chain(fraction.chars().enumerate().map(kept))
+            .collect()
     }
 
     /// What goes just before the first digit, and just after the last.
     fn signs(&self, negative: bool) -> (&'static str, &'static str) {
-        let (blank, sign) = (if self.has("FM") { "" } else { " " }, if negative { "-" } else { "+" });
+        let (blank, sign) = (
+            if self.has("FM") { "" } else { " " },
+            if negative { "-" } else { "+" },
+        );
         match () {
             () if self.has("MI") || self.has("SG") => ("", ""),
             () if self.has("S") => {
@@ -122,10 +154,18 @@ impl<'a> Layout<'a> {
         let blank = if self.has("FM") { "" } else { " " };
         let (places, (before, after)) = (self.places(number), self.signs(negative));
         let (mut out, mut place, mut started) = (String::new(), 0, false);
-        let last = self.items.iter().rposition(|item| matches!(item, Item::Keyword("0" | "9" | "." | "D", _)));
+        let last = self
+            .items
+            .iter()
+            .rposition(|item| matches!(item, Item::Keyword("0" | "9" | "." | "D", _)));
         for (index, item) in self.items.iter().enumerate() {
-            let mut start =
-                |out: &mut String| out.push_str(if std::mem::replace(&mut started, true) { "" } else { before });
+            let mut start = |out: &mut String| {
+                out.push_str(if std::mem::replace(&mut started, true) {
+                    ""
+                } else {
+                    before
+                })
+            };
             match *item {
                 Item::Literal(character) => out.push(character),
                 Item::Keyword("0" | "9", _) => {
@@ -141,7 +181,8 @@ impl<'a> Layout<'a> {
                 }
                 Item::Keyword("." | "D", _)
                     if number.is_nan()
-                        || ((self.fraction == 0 || !number.is_finite()) && places.first() != Some(&Some('#'))) => {}
+                        || ((self.fraction == 0 || !number.is_finite())
+                            && places.first() != Some(&Some('#'))) => {}
                 Item::Keyword("." | "D", _) => {
                     start(&mut out);
                     out.push('.');
@@ -165,12 +206,22 @@ impl<'a> Layout<'a> {
 
     fn write_scientific(&self, number: &Numeric) -> Result<String> {
         if !number.is_finite() {
-            return Ok(format!(" {}.{}", "#".repeat(self.whole), "#".repeat(self.fraction + 4)));
+            return Ok(format!(
+                " {}.{}",
+                "#".repeat(self.whole),
+                "#".repeat(self.fraction + 4)
+            ));
         }
         let digits = self.fraction.min(1000) as u32;
-        let exponent = number.round(digits as i32 - number.exponent(), Rounding::Nearest)?.exponent();
-        let mantissa = number.divide_to(&format!("1e{exponent}").parse()?, digits, Rounding::Nearest)?;
-        Ok(format!("{}{mantissa}e{exponent:+03}", if number.is_negative() { "" } else { " " }))
+        let exponent = number
+            .round(digits as i32 - number.exponent(), Rounding::Nearest)?
+            .exponent();
+        let mantissa =
+            number.divide_to(&format!("1e{exponent}").parse()?, digits, Rounding::Nearest)?;
+        Ok(format!(
+            "{}{mantissa}e{exponent:+03}",
+            if number.is_negative() { "" } else { " " }
+        ))
     }
 }
 
@@ -181,35 +232,62 @@ pub(super) fn to_char(call: &Call) -> Result<Value> {
         Value::Numeric(number) => number.clone(),
         float => {
             // A float shows no more digits than it can be trusted with.
-            let (number, trusted) =
-                (call.float(0), if matches!(float, Value::Float4(_)) { f32::DIGITS } else { f64::DIGITS });
+            let (number, trusted) = (
+                call.float(0),
+                if matches!(float, Value::Float4(_)) {
+                    f32::DIGITS
+                } else {
+                    f64::DIGITS
+                },
+            );
             if !layout.has("EEEE") && number.is_finite() {
-                layout.fraction =
-                    layout.fraction.min((trusted as usize).saturating_sub(format!("{:.0}", number.abs()).len()));
+                layout.fraction = layout
+                    .fraction
+                    .min((trusted as usize).saturating_sub(format!("{:.0}", number.abs()).len()));
             }
-            format!("{number:.*}", if layout.has("EEEE") { 340 } else { (layout.fraction + layout.shift).min(1000) })
-                .parse()?
+            format!(
+                "{number:.*}",
+                if layout.has("EEEE") {
+                    340
+                } else {
+                    (layout.fraction + layout.shift).min(1000)
+                }
+            )
+            .parse()?
         }
     };
-    if let Some(Item::Keyword(_, written)) = layout.items.iter().find(|item| matches!(item, Item::Keyword("RN", _))) {
+    if let Some(Item::Keyword(_, written)) = layout
+        .items
+        .iter()
+        .find(|item| matches!(item, Item::Keyword("RN", _)))
+    {
         let numerals = in_case_of(written, &roman(&number).unwrap_or_else(|| "#".repeat(15)));
         return Ok(format!("{numerals:>0$}", if layout.has("FM") { 0 } else { 15 }).into());
     }
     if layout.has("EEEE") {
         return layout.write_scientific(&number).map(Value::from);
     }
-    let number = layout.shifted(&number, "")?.round(layout.fraction as i32, Rounding::Nearest)?;
+    let number = layout
+        .shifted(&number, "")?
+        .round(layout.fraction as i32, Rounding::Nearest)?;
     // A float that rounds to zero keeps its sign.
-    let negative = call.value(0).as_float().map_or(number.is_negative(), f64::is_sign_negative);
+    let negative = call
+        .value(0)
+        .as_float()
+        .map_or(number.is_negative(), f64::is_sign_negative);
     Ok(layout.write(&number, negative).into())
 }
 
 pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
     let layout = Layout::new(template)?;
     if layout.has("RN") || layout.has("EEEE") {
-        bail!(FEATURE_NOT_SUPPORTED, "\"RN\" and \"EEEE\" are not supported for input");
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "\"RN\" and \"EEEE\" are not supported for input"
+        );
     }
-    let (mut characters, mut digits, mut negative, mut fraction) = (text.chars().peekable(), String::new(), false, 0);
+    let (mut characters, mut digits, mut negative, mut fraction) =
+        (text.chars().peekable(), String::new(), false, 0);
     for item in &layout.items {
         match item {
             Item::Keyword("0" | "9" | "." | "D", _) => {
@@ -221,13 +299,16 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
                 }
                 match characters.next() {
                     Some('.') if layout.has_point() && !digits.contains('.') => digits.push('.'),
-                    Some(digit @ '0'..='9') if !digits.contains('.') || fraction < layout.fraction => {
+                    Some(digit @ '0'..='9')
+                        if !digits.contains('.') || fraction < layout.fraction =>
+                    {
                         fraction += usize::from(digits.contains('.'));
                         digits.push(digit);
                         negative |= layout.has("S") && characters.next_if_eq(&'-').is_some();
                     }
                     other => {
-                        negative |= other == Some('-') && (layout.has("S") || layout.has("MI") || layout.has("SG"))
+                        negative |= other == Some('-')
+                            && (layout.has("S") || layout.has("MI") || layout.has("SG"))
                     }
                 }
             }
@@ -235,9 +316,9 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
             Item::Keyword("S" | "MI" | "PL" | "SG", _) => {
                 negative |= characters.next_if(|&sign| "+-".contains(sign)) == Some('-')
             }
-            Item::Keyword("L" | "TH", written) => {
-                written.chars().for_each(|_| _ = characters.next_if(|&next| !"0123456789.,+-".contains(next)))
-            }
+            Item::Keyword("L" | "TH", written) => written
+                .chars()
+                .for_each(|_| _ = characters.next_if(|&next| !"0123456789.,+-".contains(next))),
             Item::Keyword(..) => {}
             Item::Literal(_) => _ = characters.next(),
         }
@@ -246,5 +327,10 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
         return Ok(None);
     }
     let number: Numeric = format!("{}{digits}", if negative { '-' } else { ' ' }).parse()?;
-    if layout.shift > 0 { layout.shifted(&number, "-") } else { Ok(number) }.map(Some)
+    if layout.shift > 0 {
+        layout.shifted(&number, "-")
+    } else {
+        Ok(number)
+    }
+    .map(Some)
 }

@@ -8,17 +8,23 @@ use std::collections::BTreeMap;
 use super::write_time::KEYWORDS;
 use super::{Item, parse, roman};
 use crate::datetime::{
-    Civil, DAY_NAMES, FIRST_DATE, HOUR, MINUTE, MONTH_NAMES, SECOND, checked_date, checked_timestamp, monday_of,
-    round_micros, to_utc,
+    Civil, DAY_NAMES, FIRST_DATE, HOUR, MINUTE, MONTH_NAMES, SECOND, checked_date,
+    checked_timestamp, monday_of, round_micros, to_utc,
 };
 use crate::{Call, Error, Result, Value, bail, error};
 
-const WORDS: [&str; 15] =
-    ["A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "DAY", "DY", "MONTH", "MON", "P.M.", "PM", "RM", "TH", "TZH"];
+const WORDS: [&str; 15] = [
+    "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "DAY", "DY", "MONTH", "MON", "P.M.", "PM", "RM",
+    "TH", "TZH",
+];
 
 pub(super) fn to_date(call: &Call) -> Result<Value> {
     let fields = Fields::read(call.text(0), call.text(1))?;
-    fields.time().and(fields.days()).and_then(checked_date).map(Value::Date)
+    fields
+        .time()
+        .and(fields.days())
+        .and_then(checked_date)
+        .map(Value::Date)
 }
 
 pub(super) fn to_timestamp(call: &Call) -> Result<Value> {
@@ -30,7 +36,11 @@ pub(super) fn to_timestamp(call: &Call) -> Result<Value> {
             let offset = hours.unwrap_or(0) * HOUR + minutes.unwrap_or(0) * MINUTE;
             checked_timestamp(0, local - fields.get("sign").unwrap_or(1) * offset)
         }
-        _ => bail!(INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"{}\"", fields.text),
+        _ => bail!(
+            INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+            "time zone displacement out of range: \"{}\"",
+            fields.text
+        ),
     }
     .map(Value::TimestampTz)
 }
@@ -45,7 +55,12 @@ struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     fn read(text: &'a str, template: &str) -> Result<Self> {
-        let mut fields = Self { text, rest: text, values: BTreeMap::new(), iso: None };
+        let mut fields = Self {
+            text,
+            rest: text,
+            values: BTreeMap::new(),
+            iso: None,
+        };
         let items = parse(template, &KEYWORDS)?;
         let exact = matches!(items.first(), Some(Item::Keyword("FX", _)));
         // Spaces that were skipped can stand for literal characters that follow in the template.
@@ -69,9 +84,12 @@ impl<'a> Fields<'a> {
                 Item::Literal(literal) if literal.is_alphanumeric() && spare > 0 => spare -= 1,
                 Item::Literal(literal) if literal.is_alphanumeric() => fields.skip(1),
                 Item::Literal(_) => {
-                    let signs_zone = matches!(items.get(index + 1), Some(Item::Keyword("TZH", _))) && spare > 0;
-                    let separator =
-                        !signs_zone && fields.rest.starts_with(|next: char| next.is_ascii() && !next.is_alphanumeric());
+                    let signs_zone =
+                        matches!(items.get(index + 1), Some(Item::Keyword("TZH", _))) && spare > 0;
+                    let separator = !signs_zone
+                        && fields
+                            .rest
+                            .starts_with(|next: char| next.is_ascii() && !next.is_alphanumeric());
                     fields.skip(separator.into());
                     spare = spare.saturating_sub((!separator).into());
                 }
@@ -85,7 +103,11 @@ impl<'a> Fields<'a> {
     }
 
     fn skip_spaces(&mut self, exact: bool) -> usize {
-        let count = self.rest.bytes().take_while(|byte| !exact && byte.is_ascii_whitespace()).count();
+        let count = self
+            .rest
+            .bytes()
+            .take_while(|byte| !exact && byte.is_ascii_whitespace())
+            .count();
         self.skip(count);
         count
     }
@@ -95,8 +117,15 @@ impl<'a> Fields<'a> {
     }
 
     fn set(&mut self, name: &'static str, value: i64) -> Result<()> {
-        if self.values.insert(name, value).is_some_and(|earlier| earlier != value && earlier != 0) {
-            bail!(INVALID_DATETIME_FORMAT, "conflicting values for \"{name}\" field in formatting string");
+        if self
+            .values
+            .insert(name, value)
+            .is_some_and(|earlier| earlier != value && earlier != 0)
+        {
+            bail!(
+                INVALID_DATETIME_FORMAT,
+                "conflicting values for \"{name}\" field in formatting string"
+            );
         }
         Ok(())
     }
@@ -110,16 +139,29 @@ impl<'a> Fields<'a> {
     }
 
     fn out_of_range(&self) -> Error {
-        error!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{}\"", self.text)
+        error!(
+            DATETIME_FIELD_OVERFLOW,
+            "date/time field value out of range: \"{}\"", self.text
+        )
     }
 
     /// Reads the longest of the words that matches, and gives its number, counted from 1.
-    fn word<S: AsRef<str>>(&mut self, keyword: &str, words: impl IntoIterator<Item = S>) -> Result<i64> {
+    fn word<S: AsRef<str>>(
+        &mut self,
+        keyword: &str,
+        words: impl IntoIterator<Item = S>,
+    ) -> Result<i64> {
         let lengths = words.into_iter().map(|word| {
-            self.rest.get(..word.as_ref().len()).filter(|start| start.eq_ignore_ascii_case(word.as_ref())).map(str::len)
+            self.rest
+                .get(..word.as_ref().len())
+                .filter(|start| start.eq_ignore_ascii_case(word.as_ref()))
+                .map(str::len)
         });
-        let (length, number) =
-            lengths.zip(1..).max().filter(|(length, _)| length.is_some()).ok_or_else(|| self.invalid(keyword))?;
+        let (length, number) = lengths
+            .zip(1..)
+            .max()
+            .filter(|(length, _)| length.is_some())
+            .ok_or_else(|| self.invalid(keyword))?;
         self.skip(length.unwrap_or(0));
         Ok(number)
     }
@@ -128,22 +170,38 @@ impl<'a> Fields<'a> {
     fn number(&mut self, keyword: &str, width: Option<usize>) -> Result<(i64, usize)> {
         self.skip_spaces(false);
         let sign = usize::from(self.rest.starts_with(['-', '+']));
-        let length = (sign + self.rest.bytes().skip(sign).take_while(u8::is_ascii_digit).count())
-            .min(width.unwrap_or(usize::MAX));
+        let length = (sign
+            + self
+                .rest
+                .bytes()
+                .skip(sign)
+                .take_while(u8::is_ascii_digit)
+                .count())
+        .min(width.unwrap_or(usize::MAX));
         if length == sign || width.is_some_and(|width| length < width) {
             return Err(self.invalid(keyword));
         }
-        let too_large = |_| error!(DATETIME_FIELD_OVERFLOW, "value for \"{keyword}\" in source string is out of range");
+        let too_large = |_| {
+            error!(
+                DATETIME_FIELD_OVERFLOW,
+                "value for \"{keyword}\" in source string is out of range"
+            )
+        };
         let number = self.rest[..length].parse::<i32>().map_err(too_large)?;
         self.skip(length);
         Ok((number.into(), length))
     }
 
     fn field(&mut self, keyword: &'static str, packed: bool) -> Result<()> {
-        let gregorian =
-            keyword.starts_with(['Y', 'W']) || matches!(keyword, "DD" | "DDD" | "D" | "MM" | "MON" | "MONTH" | "RM");
-        if (gregorian || keyword.starts_with('I')) && *self.iso.get_or_insert(!gregorian) == gregorian {
-            bail!(INVALID_DATETIME_FORMAT, "invalid combination of date conventions");
+        let gregorian = keyword.starts_with(['Y', 'W'])
+            || matches!(keyword, "DD" | "DDD" | "D" | "MM" | "MON" | "MONTH" | "RM");
+        if (gregorian || keyword.starts_with('I'))
+            && *self.iso.get_or_insert(!gregorian) == gregorian
+        {
+            bail!(
+                INVALID_DATETIME_FORMAT,
+                "invalid combination of date conventions"
+            );
         }
         let (name, value) = match keyword {
             "AM" | "PM" => ("PM", self.word(keyword, ["AM", "PM"])?),
@@ -151,11 +209,23 @@ impl<'a> Fields<'a> {
             "AD" | "BC" => ("BC", self.word(keyword, ["AD", "BC"])?),
             "A.D." | "B.C." => ("BC", self.word(keyword, ["A.D.", "B.C."])?),
             "MONTH" => ("MM", self.word(keyword, MONTH_NAMES)?),
-            "MON" => ("MM", self.word(keyword, MONTH_NAMES.map(|name| &name[..3]))?),
-            "RM" => ("MM", self.word(keyword, (1..=12).filter_map(|month| roman(&month.into())))?),
+            "MON" => (
+                "MM",
+                self.word(keyword, MONTH_NAMES.map(|name| &name[..3]))?,
+            ),
+            "RM" => (
+                "MM",
+                self.word(keyword, (1..=12).filter_map(|month| roman(&month.into())))?,
+            ),
             "DAY" => ("ID", (self.word(keyword, DAY_NAMES)? + 5) % 7 + 1),
-            "DY" => ("ID", (self.word(keyword, DAY_NAMES.map(|name| &name[..3]))? + 5) % 7 + 1),
-            "TZ" | "OF" => bail!(FEATURE_NOT_SUPPORTED, "formatting field \"{keyword}\" is only supported in to_char"),
+            "DY" => (
+                "ID",
+                (self.word(keyword, DAY_NAMES.map(|name| &name[..3]))? + 5) % 7 + 1,
+            ),
+            "TZ" | "OF" => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "formatting field \"{keyword}\" is only supported in to_char"
+            ),
             "Y,YYY" => {
                 let thousands = self.number(keyword, None)?.0;
                 self.word(keyword, [","])?;
@@ -171,7 +241,11 @@ impl<'a> Fields<'a> {
         self.set(name, value)
     }
 
-    fn numeric_field(&mut self, keyword: &'static str, packed: bool) -> Result<(&'static str, i64)> {
+    fn numeric_field(
+        &mut self,
+        keyword: &'static str,
+        packed: bool,
+    ) -> Result<(&'static str, i64)> {
         let width = match keyword {
             "HH12" | "HH24" | "TZM" => 2,
             "MS" | "IDDD" => 3,
@@ -208,15 +282,19 @@ impl<'a> Fields<'a> {
             ["HH", "MI", "SS", "MS", "US", "SSSS"].map(|name| self.get(name).unwrap_or(0));
         if self.get("clock").or(self.get("PM")).is_some() && self.get("HH").is_some() {
             if !(1..=12).contains(&hour) {
-                bail!(INVALID_DATETIME_FORMAT, "hour \"{hour}\" is invalid for the 12-hour clock");
+                bail!(
+                    INVALID_DATETIME_FORMAT,
+                    "hour \"{hour}\" is invalid for the 12-hour clock"
+                );
             }
             hour = hour % 12 + if self.get("PM") == Some(2) { 12 } else { 0 };
         }
         match (hour, minute, second, seconds, millis * 1000 + micros) {
-            (0..24, 0..60, 0..60, 0..86_400, fraction @ 0..SECOND) => {
-                Ok((hour * HOUR + minute * MINUTE + second * SECOND).max(seconds * SECOND)
-                    + round_micros(fraction, self.get("precision").unwrap_or(6) as u32))
-            }
+            (0..24, 0..60, 0..60, 0..86_400, fraction @ 0..SECOND) => Ok((hour * HOUR
+                + minute * MINUTE
+                + second * SECOND)
+                .max(seconds * SECOND)
+                + round_micros(fraction, self.get("precision").unwrap_or(6) as u32)),
             _ => Err(self.out_of_range()),
         }
     }
@@ -228,29 +306,49 @@ impl<'a> Fields<'a> {
             (None, Some(century)) => (century - 1) * 100 + 1,
             (year, _) => year.unwrap_or(0),
         };
-        let year = if self.get("BC") == Some(2) { -year } else { year };
+        let year = if self.get("BC") == Some(2) {
+            -year
+        } else {
+            year
+        };
         year + i64::from(year < 0)
     }
 
     fn days(&self) -> Result<i64> {
-        let (year, given) = (self.year(), |name| self.get(name).filter(|&value| value != 0));
+        let (year, given) = (self.year(), |name| {
+            self.get(name).filter(|&value| value != 0)
+        });
         let first_monday = monday_of(Civil::new_year(year) + 3);
         let within = |day: i64, length: i64| {
-            Some(day - 1).filter(|day| (0..length).contains(day)).ok_or_else(|| self.out_of_range())
+            Some(day - 1)
+                .filter(|day| (0..length).contains(day))
+                .ok_or_else(|| self.out_of_range())
         };
         if let Some(day) = given("J") {
             return Ok(day + i64::from(FIRST_DATE));
         }
-        if let Some(day) = given("IDDD").or(given("IW").map(|week| (week - 1) * 7 + given("ID").unwrap_or(1).min(7))) {
+        if let Some(day) = given("IDDD")
+            .or(given("IW").map(|week| (week - 1) * 7 + given("ID").unwrap_or(1).min(7)))
+        {
             return Ok(first_monday + within(day, 53 * 7)?);
         }
-        if let Some(day) = given("DDD").or(given("WW").map(|week| week * 7 - 6)).filter(|_| given("DD").is_none()) {
-            return Ok(Civil::new_year(year) + within(day, Civil::new_year(year + 1) - Civil::new_year(year))?);
+        if let Some(day) = given("DDD")
+            .or(given("WW").map(|week| week * 7 - 6))
+            .filter(|_| given("DD").is_none())
+        {
+            return Ok(Civil::new_year(year)
+                + within(day, Civil::new_year(year + 1) - Civil::new_year(year))?);
         }
-        let day = given("DD").or(given("W").map(|week| week * 7 - 6)).unwrap_or(1);
-        Some(Civil { year, month: given("MM").unwrap_or(1), day })
-            .filter(|date| date.is_valid())
-            .map(Civil::days)
-            .ok_or_else(|| self.out_of_range())
+        let day = given("DD")
+            .or(given("W").map(|week| week * 7 - 6))
+            .unwrap_or(1);
+        Some(Civil {
+            year,
+            month: given("MM").unwrap_or(1),
+            day,
+        })
+        .filter(|date| date.is_valid())
+        .map(Civil::days)
+        .ok_or_else(|| self.out_of_range())
     }
 }

@@ -1,19 +1,30 @@
 //! Taking dates and times apart, and cutting them down: `extract`, `date_trunc` and `date_bin`.
 
 use crate::datetime::{
-    Civil, DAY, FIRST_DATE, HOUR, MINUTE, SECOND, UNIX_EPOCH_DATE, Unit, checked_timestamp, find_zone, historical_year,
-    is_finite, is_finite_date, iso_week, monday_of, offset_at, split, to_local, to_utc, weekday,
+    Civil, DAY, FIRST_DATE, HOUR, MINUTE, SECOND, UNIX_EPOCH_DATE, Unit, checked_timestamp,
+    find_zone, historical_year, is_finite, is_finite_date, iso_week, monday_of, offset_at, split,
+    to_local, to_utc, weekday,
 };
 use crate::{Call, Error, Interval, Library, Numeric, Result, TimeZone, Value, bail, error};
 
 pub(super) fn declare(library: &mut Library) {
     let date_part = |call: &Call| Ok(extract(call)?.map(|field| field.to_f64()).into());
-    library.scalar("extract(text, T) -> numeric for date time timetz timestamp interval", |call| {
-        extract(call).map(Value::from)
-    });
-    library.scalar("extract(text, timestamptz) -> numeric", |call| extract(call).map(Value::from)).stable();
-    library.scalar("date_part(text, T) -> float8 for date time timetz timestamp interval", date_part);
-    library.scalar("date_part(text, timestamptz) -> float8", date_part).stable();
+    library.scalar(
+        "extract(text, T) -> numeric for date time timetz timestamp interval",
+        |call| extract(call).map(Value::from),
+    );
+    library
+        .scalar("extract(text, timestamptz) -> numeric", |call| {
+            extract(call).map(Value::from)
+        })
+        .stable();
+    library.scalar(
+        "date_part(text, T) -> float8 for date time timetz timestamp interval",
+        date_part,
+    );
+    library
+        .scalar("date_part(text, timestamptz) -> float8", date_part)
+        .stable();
     library.scalar("date_trunc(text, timestamp) -> timestamp", |call| {
         truncate(call, &TimeZone::UTC).map(Value::Timestamp)
     });
@@ -22,19 +33,30 @@ pub(super) fn declare(library: &mut Library) {
             truncate(call, call.time_zone()).map(Value::TimestampTz)
         })
         .stable();
-    library.scalar("date_trunc(text, timestamptz, text) -> timestamptz", |call| {
-        truncate(call, &find_zone(call.text(2))?).map(Value::TimestampTz)
-    });
+    library.scalar(
+        "date_trunc(text, timestamptz, text) -> timestamptz",
+        |call| truncate(call, &find_zone(call.text(2))?).map(Value::TimestampTz),
+    );
     library.scalar("date_trunc(text, interval) -> interval", truncate_interval);
-    library.scalar("date_bin(interval, timestamp, timestamp) -> timestamp", |call| bin(call).map(Value::Timestamp));
-    library.scalar("date_bin(interval, timestamptz, timestamptz) -> timestamptz", |call| {
-        bin(call).map(Value::TimestampTz)
-    });
+    library.scalar(
+        "date_bin(interval, timestamp, timestamp) -> timestamp",
+        |call| bin(call).map(Value::Timestamp),
+    );
+    library.scalar(
+        "date_bin(interval, timestamptz, timestamptz) -> timestamptz",
+        |call| bin(call).map(Value::TimestampTz),
+    );
 }
 
 fn unit(call: &Call) -> Result<Unit> {
-    let unknown =
-        || error!(INVALID_PARAMETER_VALUE, "unit \"{}\" not recognized for type {}", call.text(0), call.ty(1));
+    let unknown = || {
+        error!(
+            INVALID_PARAMETER_VALUE,
+            "unit \"{}\" not recognized for type {}",
+            call.text(0),
+            call.ty(1)
+        )
+    };
     let only_extracted = |unit: &Unit| (Unit::DayOfWeek..=Unit::Epoch).contains(unit);
     Unit::find(call.text(0))
         .filter(|unit| call.function.name != "date_trunc" || !only_extracted(unit))
@@ -42,7 +64,12 @@ fn unit(call: &Call) -> Result<Unit> {
 }
 
 fn unsupported(call: &Call) -> Error {
-    error!(FEATURE_NOT_SUPPORTED, "unit \"{}\" not supported for type {}", call.text(0), call.ty(1))
+    error!(
+        FEATURE_NOT_SUPPORTED,
+        "unit \"{}\" not supported for type {}",
+        call.text(0),
+        call.ty(1)
+    )
 }
 
 fn extract(call: &Call) -> Result<Option<Numeric>> {
@@ -56,7 +83,9 @@ fn extract(call: &Call) -> Result<Option<Numeric>> {
         Value::Date(date) if unit == Unit::Epoch => {
             Some(((i64::from(date) - i64::from(UNIX_EPOCH_DATE)) * (DAY / SECOND)).into())
         }
-        Value::Date(date) => of_day(unit, date.into()).map(Numeric::from).or(of_clock(unit, 0)),
+        Value::Date(date) => of_day(unit, date.into())
+            .map(Numeric::from)
+            .or(of_clock(unit, 0)),
         Value::Timestamp(local) => of_timestamp(unit, local, local)?,
         Value::TimestampTz(utc) => of_timestamp(unit, to_local(utc, call.time_zone()), utc)?
             .or_else(|| of_zone(unit, offset_at(utc, call.time_zone()))),
@@ -72,7 +101,11 @@ fn extract(call: &Call) -> Result<Option<Numeric>> {
 /// Fields that only ever grow are infinite, and those that go round are NULL.
 fn of_infinity(unit: Unit, negative: bool) -> Option<Numeric> {
     use Unit::*;
-    matches!(unit, Year | Decade | Century | Millennium | IsoYear | Julian | Epoch).then(|| Numeric::infinity(negative))
+    matches!(
+        unit,
+        Year | Decade | Century | Millennium | IsoYear | Julian | Epoch
+    )
+    .then(|| Numeric::infinity(negative))
 }
 
 fn of_clock(unit: Unit, micros: i64) -> Option<Numeric> {
@@ -121,8 +154,15 @@ fn of_day(unit: Unit, days: i64) -> Option<i64> {
 fn of_timestamp(unit: Unit, local: i64, utc: i64) -> Result<Option<Numeric>> {
     let (days, time) = split(local);
     Ok(match unit {
-        Unit::Epoch => Some(Numeric::from_wide(i128::from(utc) - i128::from(i64::from(UNIX_EPOCH_DATE) * DAY), 6)),
-        Unit::Julian => Some(Numeric::from(time).divide(&DAY.into())?.add(&(days - i64::from(FIRST_DATE)).into())?),
+        Unit::Epoch => Some(Numeric::from_wide(
+            i128::from(utc) - i128::from(i64::from(UNIX_EPOCH_DATE) * DAY),
+            6,
+        )),
+        Unit::Julian => Some(
+            Numeric::from(time)
+                .divide(&DAY.into())?
+                .add(&(days - i64::from(FIRST_DATE)).into())?,
+        ),
         _ => of_clock(unit, time).or_else(|| of_day(unit, days).map(Numeric::from)),
     })
 }
@@ -156,9 +196,9 @@ fn truncate(call: &Call, zone: &TimeZone) -> Result<i64> {
         (Unit::Century | Unit::Millennium, _, Some(months)) => {
             Civil::new_year(date.year - (date.year - 1).rem_euclid(months / 12))
         }
-        (_, _, Some(months)) => {
-            Civil { day: 1, ..date }.add_months(-(date.year * 12 + date.month - 1).rem_euclid(months)).days()
-        }
+        (_, _, Some(months)) => Civil { day: 1, ..date }
+            .add_months(-(date.year * 12 + date.month - 1).rem_euclid(months))
+            .days(),
         _ => return Err(unsupported(call)),
     };
     to_utc(checked_timestamp(days, 0)?, zone)
@@ -168,11 +208,19 @@ fn truncate_interval(call: &Call) -> Result<Value> {
     let (unit, interval) = (unit(call)?, call.interval(1));
     Ok(match (unit, unit.micros(), unit.months()) {
         (Unit::Week, ..) | (_, None, None) => return Err(unsupported(call)),
-        (Unit::Day, ..) => Interval { micros: 0, ..interval },
-        (_, Some(length), _) => Interval { micros: interval.micros / length * length, ..interval },
-        (_, _, Some(length)) => {
-            Interval { months: interval.months / length as i32 * length as i32, days: 0, micros: 0 }
-        }
+        (Unit::Day, ..) => Interval {
+            micros: 0,
+            ..interval
+        },
+        (_, Some(length), _) => Interval {
+            micros: interval.micros / length * length,
+            ..interval
+        },
+        (_, _, Some(length)) => Interval {
+            months: interval.months / length as i32 * length as i32,
+            days: 0,
+            micros: 0,
+        },
     }
     .into())
 }
@@ -183,11 +231,15 @@ fn bin(call: &Call) -> Result<i64> {
         _ if !is_finite(timestamp) => Ok(timestamp),
         _ if !is_finite(origin) => bail!(DATETIME_FIELD_OVERFLOW, "origin out of range"),
         _ if stride.months != 0 => {
-            bail!(FEATURE_NOT_SUPPORTED, "timestamps cannot be binned into intervals containing months or years")
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "timestamps cannot be binned into intervals containing months or years"
+            )
         }
         ..=0 => bail!(DATETIME_FIELD_OVERFLOW, "stride must be greater than zero"),
         stride => {
-            let start = i128::from(timestamp) - (i128::from(timestamp) - i128::from(origin)).rem_euclid(stride);
+            let start = i128::from(timestamp)
+                - (i128::from(timestamp) - i128::from(origin)).rem_euclid(stride);
             checked_timestamp(0, start.try_into().unwrap_or(i64::MIN))
         }
     }

@@ -30,13 +30,19 @@ impl Shortcut {
             (oid::TIMESTAMP, _) if ty.typmod() < 0 => Self::Timestamp,
             (oid::TIMESTAMPTZ, _) if ty.typmod() < 0 => Self::TimestampTz,
             (oid::NUMERIC, None) => Self::Decimal(None, u64::MAX),
-            (oid::NUMERIC, Some((digits, scale @ 0..20))) => {
-                Self::Decimal(Some(tag::DECIMAL + scale as u8), 10u64.saturating_pow(digits as u32))
-            }
+            (oid::NUMERIC, Some((digits, scale @ 0..20))) => Self::Decimal(
+                Some(tag::DECIMAL + scale as u8),
+                10u64.saturating_pow(digits as u32),
+            ),
             (oid::TEXT | oid::VARCHAR, _) => Self::Text(ty.max_length().unwrap_or(usize::MAX)),
             (oid::BOOL, _) => Self::Bool,
             _ => match ty.as_enum().filter(|ty| ty.labels.len() <= 32) {
-                Some(ty) => Self::Enum(ty.labels.iter().map(|label| Arc::new(EnumLabel::clone(label))).collect()),
+                Some(ty) => Self::Enum(
+                    ty.labels
+                        .iter()
+                        .map(|label| Arc::new(EnumLabel::clone(label)))
+                        .collect(),
+                ),
                 None => Self::None,
             },
         }
@@ -51,19 +57,28 @@ impl Shortcut {
             return false;
         }
         match (self, View::of(bytes)) {
-            (Self::Integer(most), View::Integer(tag::INT, number)) if number.unsigned_abs() <= *most => {
+            (Self::Integer(most), View::Integer(tag::INT, number))
+                if number.unsigned_abs() <= *most =>
+            {
                 value.set(Value::Int(number))
             }
-            (Self::Timestamp, View::Integer(tag::TIMESTAMP, micros)) if micros.unsigned_abs() < MICROS_MAX => {
+            (Self::Timestamp, View::Integer(tag::TIMESTAMP, micros))
+                if micros.unsigned_abs() < MICROS_MAX =>
+            {
                 value.set(Value::Timestamp(micros))
             }
-            (Self::TimestampTz, View::Integer(tag::TIMESTAMPTZ, micros)) if micros.unsigned_abs() < MICROS_MAX => {
+            (Self::TimestampTz, View::Integer(tag::TIMESTAMPTZ, micros))
+                if micros.unsigned_abs() < MICROS_MAX =>
+            {
                 value.set(Value::TimestampTz(micros))
             }
             (Self::Decimal(wanted, limit), View::Integer(tag @ tag::DECIMAL..tag::END, number))
                 if wanted.is_none_or(|wanted| wanted == tag) && number.unsigned_abs() < *limit =>
             {
-                value.set(Value::Numeric(Numeric::new(number, (tag - tag::DECIMAL).into())))
+                value.set(Value::Numeric(Numeric::new(
+                    number,
+                    (tag - tag::DECIMAL).into(),
+                )))
             }
             (Self::Text(most), View::Bytes(tag::TEXT, text))
                 if text.len() <= *most
@@ -71,7 +86,9 @@ impl Shortcut {
             {
                 *value = Value::text(text)
             }
-            (Self::Bool, View::Tag(tag @ (tag::FALSE | tag::TRUE))) => value.set(Value::Bool(tag == tag::TRUE)),
+            (Self::Bool, View::Tag(tag @ (tag::FALSE | tag::TRUE))) => {
+                value.set(Value::Bool(tag == tag::TRUE))
+            }
             (Self::Enum(labels), View::Integer(tag::ENUM, oid))
                 if let Some(label) = labels.iter().find(|it| i64::from(it.oid) == oid) =>
             {

@@ -68,11 +68,18 @@ impl<'a> Run<'a> {
 
     /// The `id` that `.keyvalue()` gives to an object.
     fn identify(&self, object: &Json, base: Base) -> i64 {
-        let (mut offsets, key) = (self.offsets.borrow_mut(), (base.number, std::ptr::from_ref(object)));
+        let (mut offsets, key) = (
+            self.offsets.borrow_mut(),
+            (base.number, std::ptr::from_ref(object)),
+        );
         if !offsets.contains_key(&key) {
-            lay_out(base.json, 0, &mut |object, offset| _ = offsets.insert((base.number, object), offset));
+            lay_out(base.json, 0, &mut |object, offset| {
+                _ = offsets.insert((base.number, object), offset)
+            });
         }
-        base.number.saturating_mul(10_000_000_000).saturating_add(offsets.get(&key).map_or(0, |it| *it as i64))
+        base.number
+            .saturating_mul(10_000_000_000)
+            .saturating_add(offsets.get(&key).map_or(0, |it| *it as i64))
     }
 }
 
@@ -89,7 +96,8 @@ fn lay_out(json: &Json, offset: usize, note: &mut impl FnMut(*const Json, usize)
             start + 4 + members.iter().map(|(key, _)| 8 + key.len()).sum::<usize>()
         }
     };
-    json.children().fold(contents, |offset, child| lay_out(child, offset, note))
+    json.children()
+        .fold(contents, |offset, child| lay_out(child, offset, note))
 }
 
 #[derive(Clone, Copy)]
@@ -105,16 +113,34 @@ struct Scope<'a> {
 }
 
 /// Visits items until one is enough.
-fn until<T>(items: impl IntoIterator<Item = T>, mut visit: impl FnMut(T) -> Result<bool>) -> Result<bool> {
-    items.into_iter().map(&mut visit).find(|outcome| !matches!(outcome, Ok(false))).unwrap_or(Ok(false))
+fn until<T>(
+    items: impl IntoIterator<Item = T>,
+    mut visit: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    items
+        .into_iter()
+        .map(&mut visit)
+        .find(|outcome| !matches!(outcome, Ok(false)))
+        .unwrap_or(Ok(false))
 }
 
 /// `None` in place of an error about the data.
 fn attempt<T>(result: Result<T>) -> Result<Option<T>> {
-    result.map(Some).or_else(|error| if Path::can_suppress(&error) { Ok(None) } else { Err(error) })
+    result.map(Some).or_else(|error| {
+        if Path::can_suppress(&error) {
+            Ok(None)
+        } else {
+            Err(error)
+        }
+    })
 }
 
-pub(super) fn matches_regex(text: &str, pattern: &str, flags: &str, context: &dyn Context) -> Result<bool> {
+pub(super) fn matches_regex(
+    text: &str,
+    pattern: &str,
+    flags: &str,
+    context: &dyn Context,
+) -> Result<bool> {
     if flags.contains('x') && !flags.contains('q') {
         return Err(Error::unsupported("the \"x\" flag of like_regex"));
     }
@@ -124,7 +150,8 @@ pub(super) fn matches_regex(text: &str, pattern: &str, flags: &str, context: &dy
         (true, false) => "s",
         (true, true) => "w",
     };
-    Regex::cached(pattern, &(flags.replace(['s', 'm', 'x'], "") + newlines))?.is_match(text, context)
+    Regex::cached(pattern, &(flags.replace(['s', 'm', 'x'], "") + newlines))?
+        .is_match(text, context)
 }
 
 impl<'a> Scope<'a> {
@@ -134,28 +161,50 @@ impl<'a> Scope<'a> {
             forgiving: run.lax,
             is_silent: run.input.is_silent,
             current: run.input.root,
-            base: Base { number: 0, json: run.input.root },
+            base: Base {
+                number: 0,
+                json: run.input.root,
+            },
             last: 0,
         }
     }
 
     fn each(self, term: &Term, sink: Sink) -> Result<bool> {
         let made = match term {
-            Term::Root => return sink(self.run.input.root, Base { number: 0, json: self.run.input.root }),
+            Term::Root => {
+                return sink(
+                    self.run.input.root,
+                    Base {
+                        number: 0,
+                        json: self.run.input.root,
+                    },
+                );
+            }
             Term::Current => return sink(self.current, self.base),
             Term::Literal(json) => return sink(json, self.base),
-            Term::Variable(name) => match self.run.input.variables.and_then(|all| Some((all.get(name)?, all))) {
+            Term::Variable(name) => match self
+                .run
+                .input
+                .variables
+                .and_then(|all| Some((all.get(name)?, all)))
+            {
                 Some((value, json)) => return sink(value, Base { number: 1, json }),
-                None => bail!(UNDEFINED_OBJECT, "could not find jsonpath variable \"{name}\""),
+                None => bail!(
+                    UNDEFINED_OBJECT,
+                    "could not find jsonpath variable \"{name}\""
+                ),
             },
             Term::Chain(head, steps) => {
-                return self.each(head, &mut |item, base| Scope { base, ..self }.follow(item, steps, sink));
+                return self.each(head, &mut |item, base| {
+                    Scope { base, ..self }.follow(item, steps, sink)
+                });
             }
             Term::Sign(sign, operand) => {
                 return until(self.items(operand, true)?, |item| match item {
-                    Json::Number(value) => {
-                        sink(&Json::Number(if *sign == '-' { value.negated() } else { value }), self.base)
-                    }
+                    Json::Number(value) => sink(
+                        &Json::Number(if *sign == '-' { value.negated() } else { value }),
+                        self.base,
+                    ),
                     _ => bail!(
                         SQL_JSON_NUMBER_NOT_FOUND,
                         "operand of unary jsonpath operator {sign} is not a numeric value"
@@ -166,7 +215,12 @@ impl<'a> Scope<'a> {
             Term::Binary(symbol, left, right) if !term.is_predicate() => {
                 Json::Number(self.calculate(symbol, left, right)?)
             }
-            _ => Self { is_silent: true, ..self }.test(term)?.map_or(Json::Null, Json::Bool),
+            _ => Self {
+                is_silent: true,
+                ..self
+            }
+            .test(term)?
+            .map_or(Json::Null, Json::Bool),
         };
         sink(&made, self.base)
     }
@@ -178,7 +232,9 @@ impl<'a> Scope<'a> {
             size += item.memory_size();
             check_length(size)?;
             match item {
-                Json::Array(elements) if unwraps && self.run.lax => found.extend_from_slice(elements),
+                Json::Array(elements) if unwraps && self.run.lax => {
+                    found.extend_from_slice(elements)
+                }
                 _ => found.push(item.clone()),
             }
             Ok(false)
@@ -194,7 +250,10 @@ impl<'a> Scope<'a> {
     /// Lax mode stops at the first item. Strict mode goes on, in case there is an error.
     fn exists(self, term: &Term) -> Result<bool> {
         if let (Term::Sign(_, operand), true) = (term, self.run.lax) {
-            return Ok(self.items(operand, true)?.iter().any(|item| matches!(item, Json::Number(_))));
+            return Ok(self
+                .items(operand, true)?
+                .iter()
+                .any(|item| matches!(item, Json::Number(_))));
         }
         let mut found = false;
         self.each(term, &mut |_, _| {
@@ -225,9 +284,13 @@ impl<'a> Scope<'a> {
 
     fn follow(self, item: &Json, steps: &[Step], sink: Sink) -> Result<bool> {
         self.run.input.context.check_interrupt()?;
-        let Some((step, rest)) = steps.split_first() else { return sink(item, self.base) };
-        let keeps_arrays =
-            matches!(step, Step::AnyIndex | Step::Indexes(_) | Step::Descend(..) | Step::Method("type" | "size"));
+        let Some((step, rest)) = steps.split_first() else {
+            return sink(item, self.base);
+        };
+        let keeps_arrays = matches!(
+            step,
+            Step::AnyIndex | Step::Indexes(_) | Step::Descend(..) | Step::Method("type" | "size")
+        );
         match item {
             Json::Array(items) if self.run.lax && !keeps_arrays => {
                 until(items, |item| self.step(item, step, rest, sink))
@@ -237,32 +300,47 @@ impl<'a> Scope<'a> {
     }
 
     fn misfit(self, error: Error) -> Result<bool> {
-        if self.forgiving { Ok(false) } else { Err(error) }
+        if self.forgiving {
+            Ok(false)
+        } else {
+            Err(error)
+        }
     }
 
     fn step(self, item: &Json, step: &Step, rest: &[Step], sink: Sink) -> Result<bool> {
         let mut next = |item: &Json| self.follow(item, rest, sink);
         match (step, item) {
             (Step::Key(key), _) if let Some(value) = item.get(key) => next(value),
-            (Step::Key(key), _) => {
-                self.misfit(error!(SQL_JSON_MEMBER_NOT_FOUND, "JSON item does not contain key \"{key}\""))
+            (Step::Key(key), _) => self.misfit(error!(
+                SQL_JSON_MEMBER_NOT_FOUND,
+                "JSON item does not contain key \"{key}\""
+            )),
+            (Step::AnyKey, Json::Object(_)) | (Step::AnyIndex, Json::Array(_)) => {
+                until(item.children(), next)
             }
-            (Step::AnyKey, Json::Object(_)) | (Step::AnyIndex, Json::Array(_)) => until(item.children(), next),
             (Step::AnyKey, _) => self.misfit(error!(
                 SQL_JSON_OBJECT_NOT_FOUND,
                 "jsonpath wildcard member accessor can only be applied to an object"
             )),
-            (Step::Indexes(indexes), Json::Array(elements)) => self.subscript(elements, indexes, &mut next),
+            (Step::Indexes(indexes), Json::Array(elements)) => {
+                self.subscript(elements, indexes, &mut next)
+            }
             (Step::Indexes(indexes), _) if self.run.lax => {
                 self.subscript(std::slice::from_ref(item), indexes, &mut next)
             }
             (Step::AnyIndex, _) if self.run.lax => next(item),
-            (Step::AnyIndex | Step::Indexes(_), _) => {
-                self.misfit(error!(SQL_JSON_ARRAY_NOT_FOUND, "jsonpath array accessor can only be applied to an array"))
-            }
+            (Step::AnyIndex | Step::Indexes(_), _) => self.misfit(error!(
+                SQL_JSON_ARRAY_NOT_FOUND,
+                "jsonpath array accessor can only be applied to an array"
+            )),
             (Step::Descend(first, last), _) => {
                 descend(item, 0, (*first, *last), &mut |found| {
-                    match (Self { forgiving: true, ..self }).follow(found, rest, sink) {
+                    match (Self {
+                        forgiving: true,
+                        ..self
+                    })
+                    .follow(found, rest, sink)
+                    {
                         // PostgreSQL forgets a hidden error at the top, and goes on below.
                         Err(error)
                             if self.is_silent
@@ -276,14 +354,20 @@ impl<'a> Scope<'a> {
                     }
                 })
             }
-            (Step::Filter(condition), current) => {
-                Ok(Scope { current, is_silent: true, ..self }.test(condition)? == Some(true) && next(item)?)
+            (Step::Filter(condition), current) => Ok(Scope {
+                current,
+                is_silent: true,
+                ..self
             }
+            .test(condition)?
+                == Some(true)
+                && next(item)?),
             (Step::Method("keyvalue"), _) => self.pairs(item, rest, sink),
-            (Step::Method("size"), _) if !self.run.lax && !matches!(item, Json::Array(_)) => self.misfit(error!(
-                SQL_JSON_ARRAY_NOT_FOUND,
-                "jsonpath item method .size() can only be applied to an array"
-            )),
+            (Step::Method("size"), _) if !self.run.lax && !matches!(item, Json::Array(_)) => self
+                .misfit(error!(
+                    SQL_JSON_ARRAY_NOT_FOUND,
+                    "jsonpath item method .size() can only be applied to an array"
+                )),
             (Step::Method(name), _) => next(&method(name, item)?),
         }
     }
@@ -301,27 +385,51 @@ impl<'a> Scope<'a> {
                 _ => None,
             };
             let index = index.filter(|&index| i32::try_from(index).is_ok());
-            index.ok_or_else(|| error!(INVALID_SQL_JSON_SUBSCRIPT, "jsonpath array subscript is not a single integer"))
+            index.ok_or_else(|| {
+                error!(
+                    INVALID_SQL_JSON_SUBSCRIPT,
+                    "jsonpath array subscript is not a single integer"
+                )
+            })
         };
         until(indexes, |(from, to)| {
             let from = index(from)?;
             let to = to.as_ref().map_or(Ok(from), index)?;
             if !self.forgiving && (from < 0 || from > to || to > last) {
-                bail!(INVALID_SQL_JSON_SUBSCRIPT, "jsonpath array subscript is out of bounds");
+                bail!(
+                    INVALID_SQL_JSON_SUBSCRIPT,
+                    "jsonpath array subscript is out of bounds"
+                );
             }
-            until(from.max(0)..=to.min(last), |index| next(&elements[index as usize]))
+            until(from.max(0)..=to.min(last), |index| {
+                next(&elements[index as usize])
+            })
         })
     }
 
     fn pairs(self, item: &Json, rest: &[Step], sink: Sink) -> Result<bool> {
         let Json::Object(members) = item else {
-            bail!(SQL_JSON_OBJECT_NOT_FOUND, "jsonpath item method .keyvalue() can only be applied to an object")
+            bail!(
+                SQL_JSON_OBJECT_NOT_FOUND,
+                "jsonpath item method .keyvalue() can only be applied to an object"
+            )
         };
         let id = Json::Number(self.run.identify(item, self.base).into());
         until(members, |(key, value)| {
-            let pair = Json::object([("key", Json::String(key.clone())), ("value", value.clone()), ("id", id.clone())]);
+            let pair = Json::object([
+                ("key", Json::String(key.clone())),
+                ("value", value.clone()),
+                ("id", id.clone()),
+            ]);
             self.run.bases.set(self.run.bases.get() + 1);
-            Scope { base: Base { number: self.run.bases.get(), json: &pair }, ..self }.follow(&pair, rest, sink)
+            Scope {
+                base: Base {
+                    number: self.run.bases.get(),
+                    json: &pair,
+                },
+                ..self
+            }
+            .follow(&pair, rest, sink)
         })
     }
 
@@ -331,47 +439,87 @@ impl<'a> Scope<'a> {
             Term::Binary(symbol @ ("&&" | "||"), left, right) => {
                 let decisive = Some(*symbol == "||");
                 let left = self.test(left)?;
-                let right = if left == decisive { left } else { self.test(right)? };
-                Ok(if right == decisive { right } else { left.and(right) })
+                let right = if left == decisive {
+                    left
+                } else {
+                    self.test(right)?
+                };
+                Ok(if right == decisive {
+                    right
+                } else {
+                    left.and(right)
+                })
             }
             Term::Not(operand) => Ok(self.test(operand)?.map(|truth| !truth)),
             Term::IsUnknown(operand) => Ok(Some(self.test(operand)?.is_none())),
             Term::Exists(operand) => attempt(self.exists(operand)),
-            Term::LikeRegex { text, pattern, flags } => {
-                let Some(items) = attempt(self.items(text, true))? else { return Ok(None) };
+            Term::LikeRegex {
+                text,
+                pattern,
+                flags,
+            } => {
+                let Some(items) = attempt(self.items(text, true))? else {
+                    return Ok(None);
+                };
                 self.any(&items, |item| match item {
-                    Json::String(text) => matches_regex(text, pattern, flags, self.run.input.context).map(Some),
+                    Json::String(text) => {
+                        matches_regex(text, pattern, flags, self.run.input.context).map(Some)
+                    }
                     _ => Ok(None),
                 })
             }
             Term::Binary(symbol, left, right) => {
-                let Some(lefts) = attempt(self.items(left, true))? else { return Ok(None) };
-                let Some(rights) = attempt(self.items(right, *symbol != "starts with"))? else { return Ok(None) };
-                self.any(&lefts, |left| Ok(self.combine(rights.iter().map(|right| compare(symbol, left, right)))))
+                let Some(lefts) = attempt(self.items(left, true))? else {
+                    return Ok(None);
+                };
+                let Some(rights) = attempt(self.items(right, *symbol != "starts with"))? else {
+                    return Ok(None);
+                };
+                self.any(&lefts, |left| {
+                    Ok(self.combine(rights.iter().map(|right| compare(symbol, left, right))))
+                })
             }
             _ => Ok(None),
         }
     }
 
     /// Whether the test is true of any item.
-    fn any(self, items: &[Json], test: impl Fn(&Json) -> Result<Option<bool>>) -> Result<Option<bool>> {
-        let truths = items.iter().map(|item| self.run.input.context.check_interrupt().and_then(|()| test(item)));
+    fn any(
+        self,
+        items: &[Json],
+        test: impl Fn(&Json) -> Result<Option<bool>>,
+    ) -> Result<Option<bool>> {
+        let truths = items.iter().map(|item| {
+            self.run
+                .input
+                .context
+                .check_interrupt()
+                .and_then(|()| test(item))
+        });
         Ok(self.combine(truths.collect::<Result<Vec<_>>>()?.into_iter()))
     }
 
     /// In lax mode true beats unknown, and in strict mode unknown beats true.
     fn combine(self, truths: impl Iterator<Item = Option<bool>>) -> Option<bool> {
-        let (found, unknown) = truths
-            .fold((false, false), |(found, unknown), truth| (found || truth == Some(true), unknown || truth.is_none()));
+        let (found, unknown) = truths.fold((false, false), |(found, unknown), truth| {
+            (found || truth == Some(true), unknown || truth.is_none())
+        });
         (!unknown || (found && self.run.lax)).then_some(found)
     }
 }
 
 fn method(name: &str, json: &Json) -> Result<Json> {
-    let not_numeric =
-        || error!(NON_NUMERIC_SQL_JSON_ITEM, "jsonpath item method .{name}() can only be applied to a numeric value");
+    let not_numeric = || {
+        error!(
+            NON_NUMERIC_SQL_JSON_ITEM,
+            "jsonpath item method .{name}() can only be applied to a numeric value"
+        )
+    };
     let double = |text: &str| {
-        parse_float::<f64>(text, &Type::FLOAT8).ok().filter(|value| value.is_finite()).ok_or_else(not_numeric)
+        parse_float::<f64>(text, &Type::FLOAT8)
+            .ok()
+            .filter(|value| value.is_finite())
+            .ok_or_else(not_numeric)
     };
     Ok(Json::Number(match (name, json) {
         ("type", _) => return Ok(Json::String(Node::Tree(json).kind().into())),
@@ -387,10 +535,19 @@ fn method(name: &str, json: &Json) -> Result<Json> {
 }
 
 /// Visits an item and all below it that lie between two levels. `{last}` means the leaves.
-fn descend(item: &Json, level: u32, levels: (u32, u32), visit: &mut dyn FnMut(&Json) -> Result<bool>) -> Result<bool> {
-    let wanted = level >= levels.0 || (levels == (LAST_LEVEL, LAST_LEVEL) && level > 0 && item.is_scalar());
+fn descend(
+    item: &Json,
+    level: u32,
+    levels: (u32, u32),
+    visit: &mut dyn FnMut(&Json) -> Result<bool>,
+) -> Result<bool> {
+    let wanted =
+        level >= levels.0 || (levels == (LAST_LEVEL, LAST_LEVEL) && level > 0 && item.is_scalar());
     Ok((wanted && visit(item)?)
-        || (level < levels.1 && until(item.children(), |child| descend(child, level + 1, levels, visit))?))
+        || (level < levels.1
+            && until(item.children(), |child| {
+                descend(child, level + 1, levels, visit)
+            })?))
 }
 
 fn compare(symbol: &str, left: &Json, right: &Json) -> Option<bool> {
