@@ -43,7 +43,7 @@ impl Footprint {
             .or_insert_with(|| Some(BTreeSet::new()));
         match (known.as_mut(), entry) {
             (Some(entries), Some(entry)) if entries.len() < DETAIL_MAX => {
-                drop(entries.insert(entry.to_vec()))
+                entries.insert(entry.to_vec());
             }
             _ => *known = None,
         }

@@ -104,7 +104,7 @@ impl Objects {
         };
         match object.definition.as_ref().map(Definition::heading) {
             Some(heading) if heading.is_part() => {
-                drop(self.parts.entry(heading.parent).or_default().insert(oid))
+                self.parts.entry(heading.parent).or_default().insert(oid);
             }
             Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
             _ => drop(self.roots.remove(&oid)),
