@@ -99,6 +99,13 @@ impl Postgres {
         format!("postgresql://postgres@{}/postgres", self.address())
     }
 
+    /// The minor release: 18 for PostgreSQL 15.18. Minor releases fix bugs, so answers can differ.
+    pub fn minor_release(&self) -> Result<u32> {
+        let query = "SELECT current_setting('server_version_num')";
+        let version: String = self.connect()?.query_one(query, &[])?.get(0);
+        Ok(version.parse::<u32>()? % 10000)
+    }
+
     /// Opens a connection to the database `postgres`.
     pub fn connect(&self) -> Result<Client, postgres::Error> {
         Client::connect(&self.url(), NoTls)

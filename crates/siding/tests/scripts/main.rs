@@ -4,6 +4,10 @@
 //! the statements and run `RECORD=1 cargo test -p siding --test scripts <name>`, which fills in PostgreSQL's answers.
 //! A script that is about Siding alone goes in the folder `siding`, and is recorded from the node: read what it says.
 //! See `script.rs` for the format.
+//!
+//! A script that trips over a bug in PostgreSQL's earlier minor releases has a line such as
+//! `-- Needs PostgreSQL 15.8: why`. An older server cannot prove its answers, and is not asked. The
+//! node must give them whichever release is installed.
 
 mod connection;
 mod script;
@@ -12,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use connection::Server;
 use libtest_mimic::{Arguments, Trial};
 use siding_fleet::{Fleet, Postgres};
@@ -49,9 +53,28 @@ fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn run(name: &str, path: &Path, oracle: Option<&Postgres>) -> Result<()> {
+/// The earliest minor release of PostgreSQL 15 that is known to give the script's answers.
+fn needed_release(text: &str) -> Result<u32> {
+    let Some((_, rest)) = text.split_once("-- Needs PostgreSQL 15.") else {
+        return Ok(0);
+    };
+    let (minor, _reason) = rest.split_once(':').context("say why it is needed")?;
+    Ok(minor.parse()?)
+}
+
+fn run(name: &str, path: &Path, mut oracle: Option<&Postgres>) -> Result<()> {
     let mut text = std::fs::read_to_string(path)?;
     let mut recording = std::env::var_os("RECORD").is_some();
+    let needed = needed_release(&text)?;
+    if let Some(server) = oracle
+        && server.minor_release()? < needed
+    {
+        ensure!(
+            !recording,
+            "recording this script needs PostgreSQL 15.{needed}; POSTGRES_BIN can name its programs"
+        );
+        oracle = None;
+    }
     let mut check = |who: &str, server: Server| {
         let (transcript, differences) = script::run(&text, &server)?;
         if std::mem::take(&mut recording) {

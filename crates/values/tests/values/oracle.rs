@@ -68,12 +68,21 @@ const KNOWN_DIFFERENCES: &[&str] = &[
     "sind|cotd|atan2d & -0|1e15|1e23|1e308",
 ];
 
+/// Cases that earlier minor releases of PostgreSQL 15 get wrong. Each line has an expression, a tab,
+/// and its outcome in [`CORRECTED_RELEASE`]. An older server's answer is replaced by the one here, so
+/// no case is lost. A server that is new enough must give the one here, which proves it.
+const CORRECTIONS: &str = include_str!("corrections.tsv");
+const CORRECTED_RELEASE: u32 = 20;
+
 /// The type and the text of each row, or the SQLSTATE.
 type Outcome = std::result::Result<Vec<(String, Option<String>)>, String>;
 
 struct Oracle {
     client: Client,
     settings: Settings,
+    minor_release: u32,
+    /// [`CORRECTIONS`], by expression.
+    corrections: BTreeMap<&'static str, &'static str>,
     /// By subject.
     differences: BTreeMap<String, Vec<String>>,
     _server: Postgres,
@@ -97,9 +106,14 @@ impl Oracle {
                 .batch_execute(&format!("CREATE EXTENSION \"{extension}\""))
                 .unwrap();
         }
+        let corrections = CORRECTIONS
+            .lines()
+            .map(|line| line.split_once('\t').expect("each line has a tab"));
         Self {
             client,
             settings,
+            minor_release: server.minor_release().unwrap(),
+            corrections: corrections.collect(),
             differences: BTreeMap::new(),
             _server: server,
         }
@@ -175,14 +189,17 @@ impl Oracle {
                     .map(|text| format!("{:.13e}", text.parse::<f64>().unwrap()));
             }
         }
+        let (ours, mut theirs) = (format!("{ours:?}"), format!("{theirs:?}"));
+        if let Some(correct) = self.corrections.get(sql) {
+            if self.minor_release >= CORRECTED_RELEASE {
+                assert_eq!(theirs, *correct, "the correction of {sql} is wrong");
+            }
+            theirs = (*correct).to_owned();
+        }
         if ours != theirs {
             self.differ(
                 subject,
-                format!(
-                    "{sql}\n      ours {:.200}\n    theirs {:.200}",
-                    format!("{ours:?}"),
-                    format!("{theirs:?}")
-                ),
+                format!("{sql}\n      ours {ours:.200}\n    theirs {theirs:.200}"),
             );
         }
     }

@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 15.8: 15.3 takes a generated column's `id || '-x'` for mutable.
 CREATE TABLE t (a int, b text DEFAULT '5', c int CHECK (c > 0));
 > CREATE TABLE
 CREATE INDEX ON t ((c + 1));

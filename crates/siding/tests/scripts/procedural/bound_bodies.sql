@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 15.8: 15.3 has an internal error at retyping a column that a body uses.
 -- A RETURN or BEGIN ATOMIC body is bound when it is created.
 CREATE SCHEMA other;
 > CREATE SCHEMA

@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 15.3: 15.0 has an internal error when a query reads its own CYCLE column.
 CREATE TABLE edges (f int, t int, label varchar(9));
 > CREATE TABLE
 INSERT INTO edges VALUES (1, 2, 'a'), (1, 3, 'b'), (2, 3, 'c'), (3, 1, 'd');

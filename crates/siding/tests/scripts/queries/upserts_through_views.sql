@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 15.20: 15.18 lets these upserts through.
 -- An upsert through a view may not update a row that the view hides.
 CREATE TABLE b(a int PRIMARY KEY, b text, c int DEFAULT 5);
 > CREATE TABLE

@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 15.3: 15.0 overlooks an unreachable WHEN clause in MERGE.
 CREATE TABLE t (
     id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a int DEFAULT 7, b varchar(3), r int[], j jsonb,
     twice int GENERATED ALWAYS AS (a * 2) STORED);
