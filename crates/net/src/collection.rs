@@ -68,9 +68,11 @@ impl Node {
             since,
         } in collections
         {
-            let name = scope_names
-                .get(&scope)
-                .map_or_else(|| format!("#{:016x}", scope.0), |name| (*name).clone());
+            let name = match scope_names.get(&scope) {
+                Some(name) => (*name).clone(),
+                None if scope == ScopeId::DEPOTS => "#depots".to_owned(),
+                None => format!("#{:016x}", scope.0),
+            };
             let (scope, since) = (
                 (scope != ScopeId::GLOBAL).then_some(name),
                 SystemTime::UNIX_EPOCH + Duration::from_micros(since),

@@ -66,6 +66,11 @@ pub struct Uses {
     pub dependencies: BTreeSet<Oid>,
     /// Whether it writes or locks rows of a table that is not temporary.
     pub writes: bool,
+    /// Whether it may read tables that `locks` does not name: in a user's function, or through a
+    /// system relation such as `siding.conflicts`.
+    pub reads_indirectly: bool,
+    /// Whether the node held every scope, if the plan depends on that.
+    pub held_everything: Option<bool>,
 }
 
 /// A bound query whose select list is not yet in slots: its user decides what types it needs, and where.

@@ -6,7 +6,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use siding_syntax::ast;
-use siding_tables::{Oid, Snapshot, Wait};
+use siding_tables::catalog::ScopeRule;
+use siding_tables::{Oid, Snapshot, Table, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -141,11 +142,28 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
-    /// Takes the statement's table locks. False if the catalog has changed: then it must be prepared again.
+    /// Whether the result may be made from rows that not every node holds.
+    pub fn may_read_scoped_rows(&self) -> bool {
+        let Bound { catalog, uses, .. } = &self.bound;
+        let is_scoped = |table: &Arc<Table>| table.scope != ScopeRule::Global;
+        if uses.reads_indirectly {
+            return catalog.tables().any(is_scoped);
+        }
+        let mut tables = uses.locks.iter().filter_map(|(oid, _)| catalog.table(*oid));
+        tables.any(is_scoped)
+    }
+
+    /// Takes the statement's table locks. False if the catalog, or what the node holds, has
+    /// changed: then it must be prepared again.
     pub fn lock(&self, host: &dyn Host) -> Result<bool> {
         let transaction = host.transaction();
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
+        }
+        if let Some(held_everything) = self.bound.uses.held_everything
+            && held_everything != transaction.holds_everything()
+        {
+            return Ok(false);
         }
         Ok(transaction.catalog().version() == self.bound.catalog.version())
     }

@@ -234,11 +234,16 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         .transaction
         .lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
-    void(
-        runner
-            .transaction
-            .set_scope(oid, choose(&table, column_position(&table, call.text(1))?)?),
-    )
+    if table.materialized.is_some() {
+        let error = error!(
+            WRONG_OBJECT_TYPE,
+            "\"{}\" is a materialized view, so it cannot have a scope", table.name
+        );
+        return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
+    }
+    let rule = choose(&table, column_position(&table, call.text(1))?)?;
+    runner.transaction.set_scope(oid, rule)?;
+    void(runner.keep_scoped_views_on_depots())
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {

@@ -146,9 +146,12 @@ impl ScopeId {
     /// Unscoped tables, the schema and the membership. Every node holds it.
     pub const GLOBAL: Self = Self(0);
 
+    /// The scope that has no name, so that no invite can grant it: only nodes that hold everything have it.
+    pub const DEPOTS: Self = Self(2);
+
     /// The scope of the rows whose scope column reads `name`.
     pub fn named(name: &str) -> Self {
-        Self(u64::from_be_bytes(digest("scope", &[name.as_bytes()])).max(1))
+        Self(u64::from_be_bytes(digest("scope", &[name.as_bytes()])).max(Self::DEPOTS.0 + 1))
     }
 }
 

@@ -20,11 +20,12 @@ use siding_values::Value;
 
 use crate::catalog::identity::stable_hash;
 use crate::catalog::stored::{self, DEFINITIONS};
-use crate::catalog::{Catalog, Column, Oid, Table};
+use crate::catalog::{Catalog, Column, Oid, ScopeRule, Table};
 use crate::conflicts::note::{Note, digest};
 use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
 use crate::layout::{LazyRow, RowBuffers, signature};
+use crate::refreshes;
 use crate::sample;
 use crate::scopes;
 use crate::sequences::loans;
@@ -174,13 +175,19 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
         let columns = scopes::deciding_columns(table)
             .iter()
             .map(|position| table.columns[*position].oid);
-        (Vec::from_iter(columns), scopes::parent_table(table))
+        let is_depots_only = table.scope == ScopeRule::Depots;
+        (
+            Vec::from_iter(columns),
+            scopes::parent_table(table),
+            is_depots_only,
+        )
     };
     indexes(old) != indexes(new)
         || !old.columns.iter().all(is_kept)
         || !new.columns.iter().zip(&new.layout.missing).all(is_harmless)
         || rules(now, new) != rules(earlier, old)
         || scope_rule(old) != scope_rule(new)
+        || old.materialized.is_some() != new.materialized.is_some()
 }
 
 /// Stands for each of the table's checks and foreign keys.
@@ -250,6 +257,11 @@ impl<'a> Side<'a> {
         })
     }
 
+    fn row_of_materialized_view(&self) -> Option<&'a Document> {
+        let is_view = self.table.materialized.is_some();
+        is_view.then_some(self.row.document)
+    }
+
     fn key(&mut self, place: usize, out: &mut Vec<u8>) -> Membership {
         self.table.indexes[place].key(self.row.with(&self.table.layout.indexes[place].inputs), out)
     }
@@ -299,6 +311,9 @@ impl StoredSchema {
                 let [before, after] = [&change.old, &change.new]
                     .map(|side| side.as_ref().map(|side| side.row.document));
                 sample::derive(key, before, after, change.out);
+                let [before, after] = [&change.old, &change.new]
+                    .map(|side| side.as_ref().and_then(Side::row_of_materialized_view));
+                refreshes::derive(key, before, after, change.out);
                 if change.out.wants_notes() {
                     change.note_foreign_keys();
                     change.note_unjudged();
@@ -406,7 +421,12 @@ impl Change<'_, '_> {
             self.out.delete(old_key);
         }
         if is != Membership::Absent {
-            if is == Membership::Exclusive && self.out.wants_notes() {
+            // A materialized view shows one refresh at a time, and each has checked its own keys.
+            let is_view = self
+                .new
+                .as_ref()
+                .is_some_and(|new| new.table.materialized.is_some());
+            if is == Membership::Exclusive && !is_view && self.out.wants_notes() {
                 self.out.note(Note::Unique { key: new_key }.encode(note));
             }
             keys::push_row_id(new_key, self.key.row);

@@ -1,4 +1,5 @@
-//! The keys of the entries that are derived from rows, which have no values. `sample.rs` has one more kind.
+//! The keys of the entries that are derived from rows, which have no values. `sample.rs` and
+//! `refreshes.rs` have two more kinds.
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |

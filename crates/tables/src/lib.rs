@@ -12,6 +12,7 @@ mod conflicts;
 mod derive;
 mod keys;
 mod layout;
+mod refreshes;
 mod scopes;
 
 // Reading and writing.

@@ -13,6 +13,7 @@ use crate::catalog::{Oid, Table};
 use crate::errors::{from_store, vanished};
 use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
 use crate::layout::Decoder;
+use crate::refreshes::Refresh;
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, TableWrites, Tick, Write};
 
@@ -25,12 +26,22 @@ pub struct Scan {
     /// The transaction's side.
     log: Option<Arc<Mutex<TableWrites>>>,
     has_stored_rows: bool,
+    shown: Shown,
     /// Made when the first row is needed, which it may never be.
     rows: Option<Reader>,
     /// The last index that was used.
     index: Option<Box<IndexScan>>,
     source: Source,
     keys_read: u64,
+}
+
+/// Which of a table's rows a scan gives.
+#[derive(Clone, Copy)]
+enum Shown {
+    All,
+    /// Those of a materialized view's latest refresh, which has yet to be looked up.
+    LatestRefresh,
+    Only(Refresh),
 }
 
 enum Source {
@@ -42,12 +53,19 @@ enum Source {
 impl Scan {
     /// It has no rows until it is started. `columns` are the positions to decode.
     pub fn new(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
+        let has_stored_rows = snapshot.has_stored_rows(table);
+        let shown = if has_stored_rows && table.materialized.is_some() {
+            Shown::LatestRefresh
+        } else {
+            Shown::All
+        };
         Self {
             snapshot: snapshot.clone(),
             table: Arc::clone(table),
             decoder: Decoder::new(table, columns),
             log: snapshot.log(table).cloned(),
-            has_stored_rows: snapshot.has_stored_rows(table),
+            has_stored_rows,
+            shown,
             rows: None,
             index: None,
             source: Source::One(None),
@@ -187,6 +205,29 @@ impl Scan {
     /// Moves to the next row and writes each wanted column to `row[position]`, leaving the other slots alone.
     #[inline]
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        match self.shown {
+            Shown::All => self.next_of_all(row),
+            _ => self.next_of_latest_refresh(row),
+        }
+    }
+
+    #[inline(never)]
+    fn next_of_latest_refresh(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
+        if matches!(self.shown, Shown::LatestRefresh) {
+            let latest = Refresh::latest(&self.snapshot.stored, self.table.oid)?;
+            self.shown = latest.map_or(Shown::All, Shown::Only);
+        }
+        while let Some(id) = self.next_of_all(row)? {
+            match self.shown {
+                Shown::Only(refresh) if !refresh.inserted(id) => {}
+                _ => return Ok(Some(id)),
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    fn next_of_all(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
         self.snapshot.reader.interrupt.check()?;
         self.keys_read += 1;
         match &mut self.source {

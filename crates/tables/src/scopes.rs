@@ -17,7 +17,7 @@ use crate::writes::RowVersion;
 /// The columns whose values decide a row's scope.
 pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
     match &table.scope {
-        ScopeRule::Global => &[],
+        ScopeRule::Global | ScopeRule::Depots => &[],
         ScopeRule::Column(position) => std::slice::from_ref(position),
         ScopeRule::Parent(_) => table
             .scope_key
@@ -82,6 +82,18 @@ pub(crate) fn held_location(
     Ok(Location::of(scope))
 }
 
+/// The location of a row under [`ScopeRule::Depots`], or an error if this node may not write there.
+pub(crate) fn depots_location(stored: &siding_store::Snapshot, table: &Table) -> Result<Location> {
+    if !stored.holdings().contains(ScopeId::DEPOTS) {
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied for {}: only nodes that hold everything store its rows", table.name
+        );
+        return Err(error.with_hint("Run the statement on a depot."));
+    }
+    Ok(Location::of(ScopeId::DEPOTS))
+}
+
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
 pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     let (table, Some(location)) = (row.table, row.document.location()) else {
@@ -90,6 +102,7 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     match table.scope {
         // The rule has gone with its column. The rows stay where they are, rather than go to every node.
         ScopeRule::Global => false,
+        ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Column(position) => {
             let value = &row.with(&[position])[position];
             !value.is_null()
@@ -241,6 +254,9 @@ impl<'a> Locator<'a> {
         row: &impl CellSource,
         stored: Location,
     ) -> Result<Location> {
+        if table.scope == ScopeRule::Depots {
+            return depots_location(&self.snapshot.stored, table);
+        }
         if let ScopeRule::Column(position) = table.scope {
             let value = &Decoder::new(table, &[position]).row(row)?[position];
             return if value.is_null() {

@@ -92,9 +92,11 @@ impl Snapshot {
     /// How many rows a table has, if that is known without reading them.
     pub fn count(&self, table: &Table) -> Option<u64> {
         self.remember(table, None);
-        self.log(table)
-            .is_none()
-            .then(|| self.stored.row_count(TableId(table.oid)))
+        // A materialized view may store rows that it does not show.
+        if self.log(table).is_some() || table.materialized.is_some() {
+            return None;
+        }
+        Some(self.stored.row_count(TableId(table.oid)))
     }
 
     /// The rows in a range of an index, in its order (then by row id) or the reverse.

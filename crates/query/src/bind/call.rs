@@ -181,6 +181,7 @@ impl Binder<'_> {
             && self.catalog.function(function.oid).is_some()
         {
             self.depend_on(function.oid);
+            self.uses.reads_indirectly = true;
         }
         Ok(bound)
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_syntax::ast;
-use siding_tables::catalog::{self, View, array_type_oid, row_type_oid};
+use siding_tables::catalog::{self, ScopeRule, View, array_type_oid, row_type_oid};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Coercion, Error, Expr, Field, Result, Text, Type, TypeName, bail, error};
 
@@ -66,13 +66,13 @@ impl Binder<'_> {
         let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
         self.need_lock(oid, TableLock::AccessShare);
         let (node, item) = match relation {
-            Relation::Table(table) => self.scan(table, name),
-            Relation::View(view) => {
-                let output = self.view(view)?;
-                let Output { node, columns } = self.put_in_slots(output, name)?;
-                (node, Item::new(name, columns))
-            }
+            Relation::Table(table) => match self.plain_view_of(table) {
+                Some(view) => self.read_view(&view, name)?,
+                None => self.scan(table, name),
+            },
+            Relation::View(view) => self.read_view(view, name)?,
             Relation::Virtual(relation) => {
+                self.uses.reads_indirectly = true;
                 let scan = VirtualScan {
                     relation: relation.clone(),
                     alias: name.into(),
@@ -97,6 +97,37 @@ impl Binder<'_> {
                 ..item
             },
         ))
+    }
+
+    /// A materialized view whose rows only depots store is an ordinary view on any other node.
+    fn plain_view_of(&mut self, table: &Table) -> Option<Arc<View>> {
+        let materialized = table.materialized.as_ref()?;
+        if table.scope != ScopeRule::Depots {
+            return None;
+        }
+        let holds_everything = self.host.transaction().holds_everything();
+        self.uses.held_everything = Some(holds_everything);
+        if holds_everything {
+            return None;
+        }
+        let mut query = materialized.query.clone();
+        // The table's columns may have been renamed since.
+        for ((name, _), column) in query.columns.iter_mut().zip(&table.columns) {
+            name.clone_from(&column.name);
+        }
+        Some(Arc::new(View {
+            oid: table.oid,
+            schema: table.schema,
+            name: table.name.clone(),
+            query,
+            options: Vec::new(),
+        }))
+    }
+
+    fn read_view(&mut self, view: &Arc<View>, alias: &str) -> Result<(Node, Item)> {
+        let output = self.view(view)?;
+        let Output { node, columns } = self.put_in_slots(output, alias)?;
+        Ok((node, Item::new(alias, columns)))
     }
 
     fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {

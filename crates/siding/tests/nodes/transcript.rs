@@ -36,6 +36,7 @@ transcripts!(
     migrations,
     no_worse,
     many_conflicts,
+    materialized_views,
     queries_over_conflicts,
     schema_changes,
     scope_rules,

@@ -245,7 +245,7 @@ fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {
     let catalog = runner.catalog();
     let rows = catalog.tables().filter_map(|table| {
         let (column, constraint) = match table.scope {
-            ScopeRule::Global => return None,
+            ScopeRule::Global | ScopeRule::Depots => return None,
             ScopeRule::Column(position) => (position, None),
             ScopeRule::Parent(_) => {
                 let constraint = table.scope_key.as_ref()?;

@@ -1,11 +1,16 @@
 //! Materialized views: tables that only REFRESH writes.
 //!
-//! Their rows replicate like any others. So if two nodes refresh one without hearing from each other, both sets of rows
-//! are kept until the next refresh.
+//! A view of unscoped tables replicates as they do, and any node may refresh it.
+//!
+//! A row of a view of scoped tables may be made from the rows of any scopes, so no tablet may have
+//! it. Such a view gets [`ScopeRule::Depots`], for good. A tablet runs its query at each read, over
+//! the rows that the tablet holds, and so has nothing to refresh.
 
-use siding_query::Loader;
+use siding_query::{Loader, Parameters, Prepared};
 use siding_syntax::ast::{self, Object, RelationKind};
-use siding_tables::catalog::{Definition, Index, Materialized, TEMPORARY_SCHEMA, TableDefinition};
+use siding_tables::catalog::{
+    Definition, Index, Materialized, ScopeRule, TEMPORARY_SCHEMA, TableDefinition,
+};
 use siding_tables::{Oid, TableLock};
 use siding_values::{Error, Result, bail, error};
 
@@ -37,7 +42,49 @@ impl Runner {
         self.store(Definition::Table(TableDefinition {
             materialized,
             ..self.table(table)?.definition.clone()
-        }))
+        }))?;
+        self.keep_on_depots_if_scoped(table)?;
+        Ok(())
+    }
+
+    /// Takes off the tablets each materialized view that reads a scoped table. This follows the
+    /// setting of a scope rule.
+    pub(crate) fn keep_scoped_views_on_depots(&self) -> Result<()> {
+        let catalog = self.catalog();
+        // One view may read another, so this goes on until a pass changes nothing.
+        loop {
+            let mut has_changed = false;
+            for view in catalog
+                .tables()
+                .filter(|table| table.materialized.is_some())
+            {
+                has_changed |= self.keep_on_depots_if_scoped(view.oid)?;
+            }
+            if !has_changed {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Tells whether it changed the view's rule.
+    fn keep_on_depots_if_scoped(&self, view: Oid) -> Result<bool> {
+        let table = self.table(view)?;
+        if table.scope == ScopeRule::Depots {
+            return Ok(false);
+        }
+        // A query that no longer binds may have read anything.
+        let is_scoped = Prepared::new(self, &self.statement_of(view)?, &Parameters::default())
+            .map_or(true, |query| query.may_read_scoped_rows());
+        if is_scoped {
+            self.transaction.set_scope(view, ScopeRule::Depots)?;
+        }
+        Ok(is_scoped)
+    }
+
+    fn statement_of(&self, view: Oid) -> Result<ast::DataStatement> {
+        let query = crate::system::view_query(self, view)
+            .ok_or_else(|| Error::corrupt("a view has no query"))?;
+        Ok(ast::DataStatement::Query(query))
     }
 
     pub(super) fn refresh(
@@ -62,6 +109,11 @@ impl Runner {
             mode,
         )?;
         let mut definition = self.table(oid)?.definition.clone();
+        let is_stored_here =
+            definition.scope != ScopeRule::Depots || self.transaction.holds_everything();
+        if with_data && !is_stored_here {
+            return Ok(());
+        }
         if concurrently
             && definition
                 .materialized
@@ -96,19 +148,19 @@ impl Runner {
             self.store(Definition::Table(definition))?;
         }
         self.transaction.truncate(oid)?;
-        if with_data {
-            self.populate(oid)
-        } else {
-            Ok(())
+        if !with_data {
+            return Ok(());
         }
+        // A view that it reads may have been replaced, or another depot may have set a scope rule
+        // before it heard of this view.
+        self.keep_on_depots_if_scoped(oid)?;
+        self.populate(oid)
     }
 
     fn populate(&self, view: Oid) -> Result<()> {
         let table = self.table(view)?;
-        let query = crate::system::view_query(self, view)
-            .ok_or_else(|| Error::corrupt("a view has no query"))?;
         let mut results = self.start(
-            &ast::DataStatement::Query(query),
+            &self.statement_of(view)?,
             Inputs::new(&PlanCache::default(), &[], &[]),
         )?;
         let types = results

@@ -83,7 +83,7 @@ impl Catalog {
                 .resolve_scope_key(key, &own)
                 .map(Arc::new)
                 .or_else(|| self.successor(key, &constraints)),
-            ScopeRule::Global | ScopeRule::Column(_) => None,
+            ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
         };
         let checks = self.row_checks(&columns, &constraints);
         let layout = Layout::new(&columns, &indexes, checks, self.cells_ever(stored.oid));

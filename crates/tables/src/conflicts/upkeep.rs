@@ -5,7 +5,7 @@
 //! its key. Only nodes that hold everything do this, so that a crew's tablets do not all write the same. Several depots
 //! may, and their writes merge.
 
-use siding_store::{Cell, Document, Draft, Location, Place, RowKey, Store, Time, Version};
+use siding_store::{Cell, Document, Draft, Location, Place, RowKey, ScopeId, Store, Time, Version};
 use siding_values::{Result, SqlState, cell};
 
 use crate::catalog::{ScopeRule, Table};
@@ -118,6 +118,9 @@ impl Upkeep<'_> {
     fn rightful_location(&self, table: &Table, document: &Document) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, document, &mut buffers);
+        if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
+            return Ok(Some(Location::of(ScopeId::DEPOTS)));
+        }
         if let ScopeRule::Column(position) = table.scope
             && scopes::is_misplaced(&mut row)
         {

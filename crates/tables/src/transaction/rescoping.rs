@@ -45,6 +45,11 @@ impl Transaction {
         self.require_movable_rows(&catalog, &table)
     }
 
+    /// Whether this node holds every scope, as a depot does.
+    pub fn holds_everything(&self) -> bool {
+        *self.database().store().snapshot().holdings() == Holdings::Everything
+    }
+
     fn require_movable_rows(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
         let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());

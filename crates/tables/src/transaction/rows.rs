@@ -282,6 +282,10 @@ impl Transaction {
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
+            ScopeRule::Depots => Some(scopes::depots_location(
+                &self.database().store().snapshot(),
+                table,
+            )?),
             ScopeRule::Column(position) => Some(scopes::held_location(
                 &self.database().store().snapshot(),
                 table,

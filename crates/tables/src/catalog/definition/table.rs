@@ -44,6 +44,9 @@ pub enum ScopeRule {
     Column(usize),
     /// The scope is that of the row which this foreign key points to.
     Parent(Oid),
+    /// Only nodes that hold everything have them. This is for a materialized view, whose rows may
+    /// be made from those of any scope.
+    Depots,
 }
 
 /// A column of a table.

@@ -1,0 +1,90 @@
+//! Which rows of a materialized view count, after nodes have refreshed it without hearing of each other.
+//!
+//! A refresh deletes the rows that it saw and inserts new ones. Two concurrent refreshes therefore
+//! leave two whole results in the table, and every sum over it would double. So scans show only the
+//! rows of the latest refresh, and the next one deletes them all.
+//!
+//! All rows of one refresh were inserted with one version. Each has an entry that sorts by it:
+//!
+//! ```text
+//! | 1: 4 | view's OID: 4 | time: 8 | writer: 8 | row id: 16 |
+//! ```
+
+use siding_store::{ColumnId, Derived, Direction, Document, RowId, RowKey, Snapshot};
+use siding_values::Result;
+
+use crate::catalog::Oid;
+use crate::errors::from_store;
+use crate::keys;
+
+/// What these entries start with. No index has this OID.
+const PREFIX: [u8; 4] = 1_u32.to_be_bytes();
+
+/// Says how a row's entry changes. Each side is given if it is a visible row of a materialized view.
+pub(crate) fn derive(
+    key: RowKey,
+    old: Option<&Document>,
+    new: Option<&Document>,
+    out: &mut Derived,
+) {
+    let old_entry = old.and_then(|document| entry(key, document));
+    let new_entry = new.and_then(|document| entry(key, document));
+    if old_entry == new_entry {
+        return;
+    }
+    if let Some(entry) = old_entry {
+        out.delete(&entry);
+    }
+    if let Some(entry) = new_entry {
+        out.put(&entry, &[]);
+    }
+}
+
+fn entry(key: RowKey, document: &Document) -> Option<Vec<u8>> {
+    // Only the insert writes this cell.
+    let inserted = document.cell(ColumnId::LOCATION)?.version;
+    let mut entry = PREFIX.to_vec();
+    entry.extend(key.table.0.to_be_bytes());
+    entry.extend(inserted.time.micros.to_be_bytes());
+    entry.extend(inserted.author.0.to_be_bytes());
+    keys::push_row_id(&mut entry, key.row);
+    Some(entry)
+}
+
+/// The rows that one refresh inserted, known by the first and the last of their ids.
+#[derive(Clone, Copy)]
+pub(crate) struct Refresh {
+    first: RowId,
+    last: RowId,
+}
+
+impl Refresh {
+    /// The latest refresh of `view` that has rows. Finding it takes two look-ups.
+    pub fn latest(stored: &Snapshot, view: Oid) -> Result<Option<Self>> {
+        let mut entries = stored.entry_reader(PREFIX);
+        let next_view = view.checked_add(1).map(Oid::to_be_bytes);
+        let end = next_view.as_ref().map(|oid| &oid[..]);
+
+        entries.seek(&view.to_be_bytes(), end, Direction::Backward);
+        let Some((entry, _)) = entries.advance().map_err(from_store)? else {
+            return Ok(None);
+        };
+        let (view_and_version, last) = keys::split(entry)?;
+        let start = view_and_version.to_vec();
+
+        entries.seek(&start, end, Direction::Forward);
+        let Some((entry, _)) = entries.advance().map_err(from_store)? else {
+            return Ok(None);
+        };
+        let (_, first) = keys::split(entry)?;
+        Ok(Some(Self { first, last }))
+    }
+
+    /// Whether this refresh inserted `row`, which is a row of its view.
+    ///
+    /// A concurrent refresh ran on another node, so its ids are of another series. One refresh
+    /// spans two series only if the counter of the first ran out.
+    pub fn inserted(self, row: RowId) -> bool {
+        row.series() == self.first.series() || row.series() == self.last.series()
+    }
+}

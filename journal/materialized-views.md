@@ -1,0 +1,27 @@
+# Materialized views in a fleet
+
+**Problem.** A materialized view was a table without a scope. So a view of a scoped table gave every region's rows to every tablet, and a
+tablet's `REFRESH` replaced the fleet's copy with the result for its own region. Two nodes that refreshed while apart also doubled its rows.
+`transcripts/materialized_views.sql` shows all three. The options were only reasoned about, and the last of each list was built.
+
+## Who holds a view of scoped tables
+
+| option | what goes wrong |
+| --- | --- |
+| Refuse such views | An existing application cannot move in. |
+| Give the view a scope column | A row such as "this region's share of all defects" is still made from other scopes, and many views have no such column. |
+| Each node has its own copy | Two depots, or two tablets of one region, give different answers for good. |
+| A copy for each set of scopes | It needs a scope for each set that some tablet holds, which every depot must carry. |
+| **Depots share one copy, and a tablet runs the query at each read** | A read on a tablet costs what the query costs, and is fresher than PostgreSQL's would be. |
+
+The depots' copy is in a scope that has no name, so that no invite can grant it. Whether a view reads a scoped table is decided by binding its
+query: when it is made, at each refresh, and whenever a table gets a scope. A user's function may read anything, so it counts as scoped.
+The decision is stored and never taken back, because a tablet that took a view for stored too early would show it empty.
+
+## Concurrent refreshes
+
+| option | what goes wrong |
+| --- | --- |
+| Depots delete the older rows after the merge | Queries see both results for a moment, and tablets that sync with each other see them until they meet a depot. |
+| The view's definition names the current refresh | A tablet may not write definitions, and each refresh on a depot would become a transaction across two scopes. |
+| **Scans skip all rows but those of the latest refresh** | One more key for each row, and `count(*)` must scan. A refresh with no rows leaves no trace, so it loses to a concurrent one that has some. |
