@@ -24,7 +24,8 @@ pub(crate) struct Changes {
     sorter: Sorter,
     buffer: Vec<u8>,
     pub(crate) count: usize,
-    bytes: usize,
+    /// Of their values.
+    pub(crate) bytes: usize,
     pub(crate) touches_schema: bool,
 }
 
@@ -49,10 +50,10 @@ impl Changes {
 
     pub(crate) fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
         self.count += 1;
+        self.bytes += value_bytes(&change);
         self.touches_schema |= key.table.is_schema();
         match &mut self.listed {
             Some(listed) => {
-                self.bytes += value_bytes(&change);
                 listed.push((key, change));
                 if self.count > self.listed_max || self.bytes > LISTED_BYTES_MAX {
                     self.stop_listing();

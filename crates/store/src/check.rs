@@ -15,7 +15,7 @@ use crate::rewrite::{Rewriter, Totals};
 use crate::run::Merge;
 use crate::snapshot::row_key;
 use crate::staged::{Plan, Spool, Staged, Stale};
-use crate::store::{Shared, Terms};
+use crate::store::{Shared, Size, Terms};
 use crate::{Document, Result, RowKey, Snapshot, Store, Summary};
 
 /// A key that is not as the documents say that it should be.
@@ -74,7 +74,7 @@ impl Store {
         if count == 0 {
             return Ok(0);
         }
-        let mut publisher = Publisher::begin(&self.shared);
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
         let (mut spool, mut totals, mut failure) =
             (Spool::new(&self.shared), Totals::default(), Ok(()));
         compare(

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
-use crate::snapshot::row_key;
-use crate::store::Shared;
+use crate::placer::NARROW_SCOPES_MAX;
+use crate::round::stored_children;
+use crate::store::{Shared, Size};
 use crate::{
     Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot,
     Time, Version,
@@ -18,6 +19,9 @@ use crate::{
 
 /// The most that one write may put into a row, so that every item fits in a frame.
 pub const ROW_BYTES_MAX: usize = 64 << 20;
+
+/// A commit with more than this in its values is large, however few rows it has.
+const MEDIUM_BYTES_MAX: usize = 64 << 20;
 
 /// Writes that are not replicated: local keys, and the clearing of notes.
 #[derive(Default)]
@@ -52,8 +56,8 @@ pub struct Draft {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// The newest value that the transaction replaces.
     pub(crate) replaces: Time,
-    /// The children that will follow the rows that move, counted until there are too many for a group commit.
-    pub(crate) followers: usize,
+    /// The rows that move to another scope, until there are too many for a medium commit.
+    moved: Vec<RowKey>,
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
@@ -76,7 +80,7 @@ impl Draft {
             unsigned,
             scopes,
             replaces,
-            followers: 0,
+            moved: Vec::new(),
             checked_at,
             is_gated: true,
             waited,
@@ -135,7 +139,9 @@ impl Draft {
                 ColumnId::RELOCATION,
                 location.encode(),
             ));
-            self.count_followers(&self.shared.snapshot(), key)?;
+            if self.moved.len() <= self.shared.options.medium_rows() {
+                self.moved.push(key);
+            }
         }
         self.add(key, Document::from_cells(cells))
     }
@@ -241,23 +247,40 @@ impl Draft {
         self.changes.add(key, change)
     }
 
-    fn count_followers(&mut self, snapshot: &Snapshot, moved: RowKey) -> Result<()> {
-        let (mut parents, enough) = (
-            vec![moved],
-            self.shared
-                .options
-                .small_rows
-                .saturating_sub(self.changes.count),
-        );
-        while let Some(parent) = parents.pop().filter(|_| self.followers < enough) {
-            let children = snapshot
-                .scan_prefix(&keys::row(keys::CHILD, parent), 0)
-                .decoded(|key, _| row_key(key));
-            for child in children.take(enough - self.followers) {
-                self.followers += 1;
-                parents.push(child?);
+    /// Which way the commit is to be written.
+    pub(crate) fn size(&self) -> Result<Size> {
+        let options = &self.shared.options;
+        let changes_schema = self.unsigned.iter().any(|(key, _)| key.table.is_schema());
+        if changes_schema || self.changes.bytes > MEDIUM_BYTES_MAX {
+            return Ok(Size::Large);
+        }
+        let written = self.changes.count + self.unsigned.len();
+        let enough = (options.medium_rows() + 1).saturating_sub(written);
+        let rows = written + self.count_followers(enough)?;
+        // A wide transaction's needs would travel with all later commits of its writer in the global scope.
+        let is_wide = self.scopes.len() > NARROW_SCOPES_MAX;
+        Ok(if rows > options.medium_rows() {
+            Size::Large
+        } else if rows > options.small_rows || is_wide || !self.changes.are_small() {
+            Size::Medium
+        } else {
+            Size::Small
+        })
+    }
+
+    /// Counts the descendants of the rows that move, which will follow them, and stops at `enough`.
+    fn count_followers(&self, enough: usize) -> Result<usize> {
+        let (mut generation, mut count) = (self.moved.clone(), 0);
+        while !generation.is_empty() && count < enough {
+            let snapshot = self.shared.snapshot();
+            let mut parents = std::mem::take(&mut generation);
+            parents.sort_unstable();
+            for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
+                let children = stored_children(&snapshot, of_one_table, enough - count)?;
+                count += children.len();
+                generation.extend(children);
             }
         }
-        Ok(())
+        Ok(count)
     }
 }

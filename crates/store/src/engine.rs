@@ -16,12 +16,15 @@ use crate::keys::{self, Sink};
 use crate::pages::{ChangedKeys, ChangedRanges, Pages};
 use crate::runway::Runway;
 use crate::salvage::LIMPING;
+use crate::store::Size;
 use crate::tuning::{Pace, caches, engine_options};
 use crate::watermark::{Level, Watermark};
 use crate::{Error, Options, Result};
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
 const LEVEL_0_FILES_MAX: u64 = 40;
+/// A medium commit allows this many more, so that the files of a merge do not make it wait.
+const MEDIUM_EXTRA_FILES: u64 = 32;
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
 
 /// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
@@ -174,12 +177,13 @@ impl Engine {
         );
     }
 
-    /// Holds a large publish back while compaction is behind. RocksDB's own stalls are off, since they stop commits too.
-    pub(crate) fn throttle(&self) -> Result<()> {
-        let (start, files_max) = (
-            Instant::now(),
-            LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed),
-        );
+    /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
+    pub(crate) fn throttle(&self, size: Size) -> Result<()> {
+        let start = Instant::now();
+        let mut files_max = LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed);
+        if size == Size::Medium {
+            files_max += MEDIUM_EXTRA_FILES;
+        }
         while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(files_max) {
             if start.elapsed() > THROTTLE_MAX || self.health.is_damaged() {
                 break;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use crate::changes::Changes;
 use crate::publish::Publisher;
 use crate::snapshot::row_key;
-use crate::store::Terms;
+use crate::store::{Size, Terms};
 use crate::{
     Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, TableId, Version, WriterId,
     keys,
@@ -18,7 +18,7 @@ impl Store {
     /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &Holdings, delivered: &Snapshot) -> Result<()> {
-        let mut publisher = Publisher::begin(&self.shared);
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
         for scope in basis
@@ -62,8 +62,10 @@ impl Store {
         tables: &[TableId],
         is_alone: impl Fn(&Snapshot) -> bool,
     ) -> Result<()> {
-        let (mut publisher, mut changes) =
-            (Publisher::begin(&self.shared), Changes::new(&self.shared));
+        let (mut publisher, mut changes) = (
+            Publisher::begin(&self.shared, Size::Large),
+            Changes::new(&self.shared),
+        );
         for table in tables {
             let wanderers = publisher
                 .staged
@@ -90,7 +92,7 @@ impl Store {
         let mut changes = Changes::new(&self.shared);
         rows.iter()
             .try_for_each(|key| changes.add(*key, Document::default()))?;
-        let mut publisher = Publisher::begin(&self.shared);
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
         publisher.staged.plan.lost = rows;
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::changes::{ChangeList, Chunk, stamp};
 use crate::run::{Merge, Run};
-use crate::store::Terms;
+use crate::store::{Size, Terms};
 use crate::{Document, Need, Result, RowKey, ScopeId, Version};
 
 pub trait Gate: Send + Sync {
@@ -39,6 +39,7 @@ pub struct Proposal {
     pub version: Version,
     /// How long it has waited for other transactions, which may themselves have been at the gate.
     pub waited: Duration,
+    pub(crate) size: Size,
     pub(crate) terms: Terms,
     pub(crate) listed: ChangeList,
     pub(crate) runs: Vec<Run>,

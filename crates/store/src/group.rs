@@ -14,7 +14,7 @@ use crate::engine::Writes;
 use crate::placer::Placer;
 use crate::rewrite::Rewriter;
 use crate::round::Round;
-use crate::store::{Shared, Terms};
+use crate::store::{Shared, Size, Terms};
 use crate::{Error, Receipt, Result};
 
 /// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
@@ -108,16 +108,13 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
     facts.sequence += 1;
 
     let (mut placer, mut round) = (
-        Placer::new(shared.writers.read().group, now.clone()),
+        Placer::new(shared.writers.read().origin(Size::Small), now.clone()),
         Round::new(&now, None),
     );
     let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
-    for Request {
-        changes, mut terms, ..
-    } in group
-    {
+    for Request { changes, terms, .. } in group {
         if let Err(refusal) = terms.check(&lock, now.holdings()) {
             outcomes.push(Err(refusal));
             continue;
@@ -164,9 +161,7 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
         );
     }
     shared.engine.write(writes)?;
-    if let Some(written) = &mut lock.written {
-        written.extend(rows);
-    }
+    lock.written.add(Size::Small, &rows);
     shared.install(&lock, facts, heads);
     Ok(outcomes)
 }

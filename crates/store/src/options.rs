@@ -37,6 +37,12 @@ impl Default for Options {
 }
 
 impl Options {
+    /// A local commit of up to this many rows, the children that it moves included, does not wait for a large change.
+    /// That is 51,200 by default. Commits of 20,000 rows must fit, and a row whose columns are converted counts twice.
+    pub(crate) fn medium_rows(&self) -> usize {
+        self.small_rows * 100
+    }
+
     /// What one thread may hold in memory while it sorts.
     pub(crate) fn sort_bytes(&self) -> usize {
         (self.cache_bytes / 4 / self.threads).clamp(64 << 10, 128 << 20)

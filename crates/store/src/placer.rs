@@ -146,13 +146,13 @@ impl Placer {
     }
 
     /// Takes in heads from a peer.
-    pub(crate) fn merge(&mut self, heads: Heads) {
+    pub(crate) fn merge(&mut self, heads: &Heads) {
         self.open.is_merge = true;
         for (key, head) in heads {
             self.heads
-                .entry(key)
+                .entry(*key)
                 .or_insert_with(|| head.clone())
-                .join(&head);
+                .join(head);
         }
     }
 

@@ -10,10 +10,20 @@
 //! ```
 //!
 //! The second and third steps are what keeps this from losing data: the files overwrite whatever they land on, so every
-//! row that was written since its file was prepared must be in a later file. Large changes take turns, which means that
-//! only group commits can interfere, and those never change the schema or the scopes.
+//! row that was written since its file was prepared must be in a later file.
+//!
+//! Two changes can be on this path at once, a medium commit and a large change such as a merge. Only the smaller passes
+//! the larger, and the large change takes the medium commits' turn for its last steps:
+//!
+//! ```text
+//! large     | merge the rows ............ | catch up | catch up | take the medium turn, catch up, ingest |
+//! medium      | commit |   | commit |   | commit |      | commit |                     wait               | commit |
+//! small      | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | |    wait  | | | |
+//! ```
+//!
+//! So whatever interferes with a change is smaller than it, and never changes the schema or the scopes.
 
-use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -26,11 +36,11 @@ use crate::location::{Sources, forward};
 use crate::parallel::share_out;
 use crate::placer::Placer;
 use crate::rewrite::{Rewriter, Totals};
-use crate::round::{Follow, Round};
+use crate::round::{Follow, Round, Waves};
 use crate::run::{Merge, Run};
 use crate::smuggling::confiscate;
 use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
-use crate::store::{CommitLock, Shared, Terms};
+use crate::store::{CommitLock, Shared, Size, Terms};
 use crate::{Document, Place, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
 
 /// The last round, under the commit lock, waits until no more rows than this were written during the one before.
@@ -44,34 +54,62 @@ const UNPLACED_BYTES_MAX: usize = 1 << 20;
 /// What a row of a small change comes to in keys and values. Up to that size, a write batch is quicker than files.
 const BYTES_FOR_EACH_ROW: usize = 1024;
 
-/// The turn to publish. While it lasts, group commits list the rows that they write.
+/// For each change that is being prepared, the rows that were written since it last looked. Rows can be listed twice.
+#[derive(Default)]
+pub(crate) struct Written([Option<Vec<RowKey>>; 3]);
+
+impl Written {
+    /// Lists the `rows` of a change of this `size` for the larger ones that it passes.
+    pub(crate) fn add(&mut self, size: Size, rows: &[RowKey]) {
+        for list in self.0[size as usize + 1..].iter_mut().flatten() {
+            list.extend_from_slice(rows);
+        }
+    }
+
+    fn of(&mut self, size: Size) -> &mut Option<Vec<RowKey>> {
+        &mut self.0[size as usize]
+    }
+}
+
+/// The turn to publish a change of one size. While it lasts, smaller changes list the rows that they write.
 pub(crate) struct Publisher<'a> {
     shared: &'a Shared,
+    size: Size,
     _turn: MutexGuard<'a, ()>,
+    /// The medium turn, once a large change has taken it for its last steps.
+    medium_turn: Option<MutexGuard<'a, ()>>,
     pub(crate) staged: Staged,
     placer: Option<Placer>,
     to_follow: Follow,
+    /// The rows that a medium commit writes. A large change passes nothing, and lists none.
+    rows: Option<Vec<RowKey>>,
     started: Instant,
 }
 
 impl Drop for Publisher<'_> {
     fn drop(&mut self) {
-        self.shared.commit_lock.lock().written = None;
+        *self.shared.commit_lock.lock().written.of(self.size) = None;
     }
 }
 
 impl<'a> Publisher<'a> {
-    pub(crate) fn begin(shared: &'a Shared) -> Self {
-        let turn = shared.publish_turn.lock();
-        let (basis, _) = take_written(shared, &mut shared.commit_lock.lock());
-        let placer = Some(Placer::new(shared.writers.read().publisher, basis.clone()));
-        let staged = Staged::new(Plan::keeping(&basis), basis);
+    pub(crate) fn begin(shared: &'a Shared, size: Size) -> Self {
+        let turn = match size {
+            Size::Small => unreachable!("small changes join a group commit"),
+            Size::Medium => shared.medium_turn.lock(),
+            Size::Large => shared.large_turn.lock(),
+        };
+        let (basis, _) = take_written(shared, size, &mut shared.commit_lock.lock());
+        let placer = Placer::new(shared.writers.read().origin(size), basis.clone());
         Self {
             shared,
+            size,
             _turn: turn,
-            staged,
-            placer,
+            medium_turn: None,
+            staged: Staged::new(Plan::keeping(&basis), basis),
+            placer: Some(placer),
             to_follow: Follow::default(),
+            rows: (size == Size::Medium).then(Vec::new),
             started: Instant::now(),
         }
     }
@@ -84,6 +122,7 @@ impl<'a> Publisher<'a> {
             &self.staged,
             Mutex::new(self.placer.as_mut().expect(UNFINISHED)),
         );
+        let rows = self.rows.as_mut().map(Mutex::new);
         let threads = shared
             .options
             .threads_for(runs.iter().map(|run| run.bytes).sum());
@@ -97,6 +136,9 @@ impl<'a> Publisher<'a> {
                     changes
                         .iter_mut()
                         .for_each(|(_, change)| stamp(change, version));
+                    if let Some(rows) = &rows {
+                        rows.lock().extend(changes.iter().map(|(key, _)| *key));
+                    }
                     merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
                 }
                 Ok((spooled(out)?, to_follow))
@@ -166,11 +208,11 @@ impl<'a> Publisher<'a> {
     /// and may add writes or call the whole thing off.
     pub(crate) fn finish(
         mut self,
-        mut terms: Terms,
+        terms: Terms,
         last_word: impl FnOnce(&Snapshot, &mut Rewriter<'_, Spool>) -> Result<()>,
     ) -> Result<Receipt> {
         let shared = self.shared;
-        self.catch_up(self.staged.basis.clone(), BTreeSet::new())?;
+        self.move_children()?;
         let (merged_in, bytes) = (self.started.elapsed(), self.staged.bytes());
         let mut output = Output::for_size(shared, bytes);
         output.prepare(&mut self, &terms)?;
@@ -179,7 +221,7 @@ impl<'a> Publisher<'a> {
         let mut lock = shared.commit_lock.lock();
         let locked_at = Instant::now();
         terms.check(&lock, &self.staged.plan.holdings)?;
-        let (now, written) = take_written(shared, &mut lock);
+        let (now, written) = take_written(shared, self.size, &mut lock);
         self.catch_up(now.clone(), written)?;
 
         let (mut placer, mut out) = (
@@ -227,33 +269,74 @@ impl<'a> Publisher<'a> {
             reach,
             sequence: facts.sequence,
         };
+        if let Some(rows) = &self.rows {
+            lock.written.add(self.size, rows);
+            shared
+                .medium_rows_written
+                .fetch_add(rows.len(), Ordering::Relaxed);
+        }
         shared.install(&lock, facts, heads);
         drop(lock);
-        tracing::debug!(bytes, ?merged_in, ?prepared_in, locked_for = ?locked_at.elapsed(), "published");
+        self.medium_turn = None;
+        tracing::debug!(size = ?self.size, bytes, ?merged_in, ?prepared_in, locked_for = ?locked_at.elapsed(), "published");
         shared.announce();
         Ok(receipt)
     }
 
     /// Makes `now` the basis, given the rows that were `written` since the last one, and moves children as need be.
-    fn catch_up(&mut self, now: Snapshot, mut written: BTreeSet<RowKey>) -> Result<()> {
-        while !written.is_empty() || !self.to_follow.is_empty() {
-            let (mut round, placer) = (
-                Round::new(&now, Some(&self.staged)),
-                self.placer.as_mut().expect(UNFINISHED),
-            );
-            round.to_follow = std::mem::take(&mut self.to_follow);
-            std::mem::take(&mut written)
-                .into_iter()
-                .try_for_each(|key| round.catch_up(key, placer))?;
-            round.follow(placer, FOLLOW_BYTES_MAX)?;
-            self.to_follow = std::mem::take(&mut round.to_follow);
-            let mut out = rewriter(self.shared, &now);
-            round.write(&mut out);
-            let (runs, totals) = spooled(out)?;
-            self.staged.add(runs, totals);
-            self.staged.basis = now.clone();
+    fn catch_up(&mut self, now: Snapshot, mut written: Vec<RowKey>) -> Result<()> {
+        written.sort_unstable();
+        written.dedup();
+        if !written.is_empty() {
+            self.merge_again(&now, &written)?;
         }
         self.staged.basis = now;
+        self.move_children()
+    }
+
+    /// Stages the ascending `written` rows anew, a wave at a time, so that any number of them takes bounded memory.
+    fn merge_again(&mut self, now: &Snapshot, written: &[RowKey]) -> Result<()> {
+        let may_be_outrun = self.size == Size::Large && self.medium_turn.is_none();
+        let mut brake = may_be_outrun.then(|| Brake::new(self.shared));
+        let placer = self.placer.as_mut().expect(UNFINISHED);
+        let (mut out, mut waves) = (rewriter(self.shared, now), Waves::default());
+        for mut rest in written.chunk_by(|one, next| one.table == next.table) {
+            while let Some(first) = rest.first() {
+                let wave;
+                (wave, rest) = rest.split_at(waves.next_len(first.table).min(rest.len()));
+                let mut round = Round::new(now, Some(&self.staged));
+                waves.note_read(round.catch_up(wave, placer)?);
+                self.to_follow.absorb(std::mem::take(&mut round.to_follow));
+                let rewritten = round.write(&mut out);
+                if let Some(rows) = &mut self.rows {
+                    rows.extend(rewritten);
+                }
+                if let Some(brake) = &mut brake {
+                    brake.note_caught_up(wave.len());
+                }
+            }
+        }
+        let (runs, totals) = spooled(out)?;
+        self.staged.add(runs, totals);
+        Ok(())
+    }
+
+    /// Moves the children that are not with their parents in what has been staged.
+    fn move_children(&mut self) -> Result<()> {
+        let placer = self.placer.as_mut().expect(UNFINISHED);
+        while !self.to_follow.is_empty() {
+            let mut round = Round::new(&self.staged.basis, Some(&self.staged));
+            round.to_follow = std::mem::take(&mut self.to_follow);
+            round.follow(placer, FOLLOW_BYTES_MAX)?;
+            self.to_follow = std::mem::take(&mut round.to_follow);
+            let mut out = rewriter(self.shared, &self.staged.basis);
+            let moved = round.write(&mut out);
+            if let Some(rows) = &mut self.rows {
+                rows.extend(moved);
+            }
+            let (runs, totals) = spooled(out)?;
+            self.staged.add(runs, totals);
+        }
         Ok(())
     }
 
@@ -263,6 +346,36 @@ impl<'a> Publisher<'a> {
 }
 
 const UNFINISHED: &str = "the placer is there until the publish finishes";
+
+/// Makes sure that a large change gains on a stream of medium commits.
+///
+/// They may write one row for each two that it catches up with, and wait while they are ahead of that. Each round thus
+/// leaves about half as much for the next, and no commit waits for more than twice the rows of those just before it.
+struct Brake<'a> {
+    shared: &'a Shared,
+    /// How many rows medium commits may have written by now, counted from the start of the run.
+    allowed: usize,
+    turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl<'a> Brake<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        Self {
+            shared,
+            allowed: shared.medium_rows_written.load(Ordering::Relaxed),
+            turn: None,
+        }
+    }
+
+    fn note_caught_up(&mut self, rows: usize) {
+        self.allowed += rows / 2;
+        if self.shared.medium_rows_written.load(Ordering::Relaxed) <= self.allowed {
+            self.turn = None;
+        } else if self.turn.is_none() {
+            self.turn = Some(self.shared.medium_turn.lock());
+        }
+    }
+}
 
 /// How the staged runs reach RocksDB.
 enum Output {
@@ -284,18 +397,37 @@ impl Output {
     fn prepare(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
         let shared = publisher.shared;
         self.add(publisher, terms)?;
-        if let Self::Files(_) = self {
-            shared.engine.throttle()?;
+        let has_files = matches!(self, Self::Files(_));
+        if has_files {
+            shared.engine.throttle(publisher.size)?;
+        }
+        if publisher.size == Size::Large {
+            self.catch_up(publisher, terms, shared.options.small_rows)?;
+        }
+        if has_files {
             shared.engine.flush()?;
         }
+        if publisher.size == Size::Large {
+            publisher.medium_turn = Some(shared.medium_turn.lock());
+        }
+        let last_rows = LAST_ROUND_ROWS.min(shared.options.small_rows);
+        self.catch_up(publisher, terms, last_rows)
+    }
+
+    /// Catches up in rounds, until no more than `rows_left` were written during one.
+    fn catch_up(
+        &mut self,
+        publisher: &mut Publisher<'_>,
+        terms: &Terms,
+        rows_left: usize,
+    ) -> Result<()> {
+        let (shared, size) = (publisher.shared, publisher.size);
         for _ in 0..ROUNDS_MAX {
             let mut lock = shared.commit_lock.lock();
-            if lock.written.as_ref().is_some_and(|written| {
-                written.len() <= LAST_ROUND_ROWS.min(shared.options.small_rows)
-            }) {
+            if lock.written.of(size).as_ref().map_or(0, Vec::len) <= rows_left {
                 break;
             }
-            let (now, written) = take_written(shared, &mut lock);
+            let (now, written) = take_written(shared, size, &mut lock);
             drop(lock);
             publisher.catch_up(now, written)?;
             self.add(publisher, terms)?;
@@ -324,12 +456,10 @@ impl Output {
     }
 }
 
-/// The current snapshot, and the rows that were written between the last call and it.
-fn take_written(shared: &Shared, lock: &mut CommitLock) -> (Snapshot, BTreeSet<RowKey>) {
-    (
-        shared.snapshot(),
-        lock.written.replace(BTreeSet::new()).unwrap_or_default(),
-    )
+/// The current snapshot, and the rows that were written between the last call for this `size` and it.
+fn take_written(shared: &Shared, size: Size, lock: &mut CommitLock) -> (Snapshot, Vec<RowKey>) {
+    let written = lock.written.of(size).replace(Vec::new());
+    (shared.snapshot(), written.unwrap_or_default())
 }
 
 fn rewriter<'a>(shared: &'a Shared, snapshot: &Snapshot) -> Rewriter<'a, Spool> {

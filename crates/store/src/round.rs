@@ -16,7 +16,7 @@ use crate::rewrite::Rewriter;
 use crate::smuggling::confiscate;
 use crate::snapshot::row_key;
 use crate::staged::{Prepared, Staged};
-use crate::{Document, Holdings, Result, RowId, RowKey, ScopeId, Snapshot};
+use crate::{Document, Holdings, Result, RowId, RowKey, ScopeId, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -24,6 +24,33 @@ const WAVE_BYTES: usize = 2 << 20;
 const PARENTS_AT_ONCE: usize = 4096;
 /// What a row takes in memory apart from its values.
 const ROW_OVERHEAD: usize = 512;
+
+/// Chooses how many rows are read together.
+#[derive(Default)]
+pub(crate) struct Waves {
+    table: Option<TableId>,
+    len: usize,
+}
+
+impl Waves {
+    /// How many rows the next wave may have, all of them of `table`.
+    pub(crate) fn next_len(&mut self, table: TableId) -> usize {
+        if self.table.replace(table) != Some(table) {
+            self.len = *WAVE_ROWS.start();
+        }
+        self.len
+    }
+
+    /// Takes in how many bytes the last wave came to.
+    pub(crate) fn note_read(&mut self, bytes: usize) {
+        let len = if bytes < WAVE_BYTES {
+            2 * self.len
+        } else {
+            self.len / 2
+        };
+        self.len = len.clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
+    }
+}
 
 /// The rows whose parent or children may be in another scope.
 #[derive(Default)]
@@ -120,12 +147,15 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Takes in that the row was written after the publish read it. It may also have become the child of a row that the
-    /// publish moves, or the parent of one that it brings.
-    pub(crate) fn catch_up(&mut self, key: RowKey, placer: &mut Placer) -> Result<()> {
-        self.merge(key, Document::default(), placer)?;
-        self.look_into(key);
-        Ok(())
+    /// Takes in that the rows of `wave` were written after the publish read them. Each may also have become the child of
+    /// a row that the publish moves, or the parent of one that it brings. Says how many bytes it read.
+    pub(crate) fn catch_up(&mut self, wave: &[RowKey], placer: &mut Placer) -> Result<usize> {
+        let bytes = self.read(wave.iter().copied())?;
+        for &key in wave {
+            self.merge(key, Document::default(), placer)?;
+            self.look_into(key);
+        }
+        Ok(bytes)
     }
 
     /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
@@ -133,7 +163,7 @@ impl<'a> Round<'a> {
         if !self.has_wanderers {
             self.to_follow = Follow::default();
         }
-        let (mut len, mut last_table) = (*WAVE_ROWS.start(), None);
+        let mut waves = Waves::default();
         while self.bytes < bytes_max && !self.to_follow.is_empty() {
             while !self.to_follow.parents.is_empty() {
                 self.list_children()?;
@@ -141,18 +171,13 @@ impl<'a> Round<'a> {
             let Some(table) = self.to_follow.children.first().map(|first| first.table) else {
                 break;
             };
-            if last_table.replace(table) != Some(table) {
-                len = *WAVE_ROWS.start();
-            }
             let wave = self
                 .to_follow
                 .children
                 .extract_if(..=RowKey::new(table, RowId(u128::MAX)), |_| true)
-                .take(len);
+                .take(waves.next_len(table));
             let wave = Vec::from_iter(wave);
-            let bytes = self.drag_wave(&wave, placer)?;
-            len = (if bytes < WAVE_BYTES { 2 * len } else { len / 2 })
-                .clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
+            waves.note_read(self.drag_wave(&wave, placer)?);
         }
         Ok(())
     }
@@ -291,7 +316,7 @@ impl<'a> Round<'a> {
         );
         let children = &mut self.to_follow.children;
         for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
-            children.extend(stored_children(self.now, of_one_table)?);
+            children.extend(stored_children(self.now, of_one_table, usize::MAX)?);
         }
         if let Some(staged) = self.staged {
             children.extend(staged.children(&parents)?);
@@ -310,8 +335,12 @@ fn parent_of(document: &Document) -> Option<RowKey> {
     document.location()?.parent
 }
 
-/// The children of the ascending `parents`, of which there is at least one.
-fn stored_children(snapshot: &Snapshot, mut parents: &[RowKey]) -> Result<Vec<RowKey>> {
+/// Up to `limit` children of the ascending `parents`, of which there is at least one.
+pub(crate) fn stored_children(
+    snapshot: &Snapshot,
+    mut parents: &[RowKey],
+    limit: usize,
+) -> Result<Vec<RowKey>> {
     let last = [
         &keys::row(keys::CHILD, parents[parents.len() - 1])[..],
         &[u8::MAX; RowKey::LEN],
@@ -321,7 +350,9 @@ fn stored_children(snapshot: &Snapshot, mut parents: &[RowKey]) -> Result<Vec<Ro
         snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last),
         Vec::new(),
     );
-    while let Some((key, _)) = cursor.advance()? {
+    while children.len() < limit
+        && let Some((key, _)) = cursor.advance()?
+    {
         let parent = row_key(&key[..key.len().saturating_sub(RowKey::LEN)])?;
         parents = &parents[parents.partition_point(|wanted| *wanted < parent)..];
         match parents.first() {

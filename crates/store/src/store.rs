@@ -1,16 +1,15 @@
 //! Opening the store, and the two ways in: [`Store::commit`] and [`Store::publish`].
 //!
-//! Both sort a change by size. A small one joins a group commit (`group.rs`); a large one, or one that changes the schema
-//! or the scopes, is prepared to the side (`publish.rs`). Each path has a writer of its own, so each can hand out positions
-//! without waiting for the other.
+//! Both sort a change by [`Size`]. A small one joins a group commit (`group.rs`), and the others are prepared to the
+//! side (`publish.rs`). Each size has a writer of its own, so each can hand out positions without waiting for another.
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -21,9 +20,8 @@ use crate::folder::Folder;
 use crate::group::Queue;
 use crate::keys::{self, Sink};
 use crate::parallel::share_out;
-use crate::placer::NARROW_SCOPES_MAX;
 use crate::placer::Placer;
-use crate::publish::Publisher;
+use crate::publish::{Publisher, Written};
 use crate::recent::Recent;
 use crate::row_ids::RowIds;
 use crate::rush::Rush;
@@ -46,10 +44,21 @@ const RUSH_ROWS: usize = 20_000;
 type Sequel = Box<dyn Fn(Instant, u64) + Send + Sync>;
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
 
+/// Decides how a change is written, and what it may have to wait for. One change of each size is written at a time,
+/// and a smaller one passes a larger one that is being prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Size {
+    /// A commit or a merge that joins a group commit.
+    Small,
+    /// A local commit that is too large for that, and still within [`Options::medium_rows`].
+    Medium,
+    /// Any other change, and every change of the schema or the scopes.
+    Large,
+}
+
 /// What only the holder of the commit lock may touch. Every change becomes visible under that lock.
 pub(crate) struct CommitLock {
-    /// While a large change is being prepared, the rows that were written since it last looked.
-    pub(crate) written: Option<BTreeSet<crate::RowKey>>,
+    pub(crate) written: Written,
     writable: Holdings,
 }
 
@@ -124,35 +133,37 @@ impl Terms {
             .map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
     }
 
-    pub(crate) fn begin(&mut self, placer: &mut Placer) {
-        match &mut self.source {
+    pub(crate) fn begin(&self, placer: &mut Placer) {
+        match &self.source {
             Source::Local { .. } => self.scopes.iter().for_each(|scope| placer.touch(*scope)),
-            Source::Peer { heads } => placer.merge(std::mem::take(heads)),
+            Source::Peer { heads } => placer.merge(heads),
         }
     }
 }
 
-/// The writers of the two paths.
+/// A writer for each [`Size`].
 #[derive(Clone, Copy)]
 pub(crate) struct Writers {
-    pub(crate) group: Origin,
-    pub(crate) publisher: Origin,
-    ids: [WriterId; 2],
+    origins: [Origin; 3],
+    ids: [WriterId; 3],
 }
 
 impl Writers {
-    fn new(node: NodeId, nonces: [u64; 2]) -> Self {
-        let [group, publisher] = nonces.map(|nonce| Origin { node, nonce });
+    fn new(node: NodeId, nonces: [u64; 3]) -> Self {
+        let origins = nonces.map(|nonce| Origin { node, nonce });
         Self {
-            group,
-            publisher,
-            ids: [group.writer(), publisher.writer()],
+            origins,
+            ids: origins.map(|origin| origin.writer()),
         }
     }
 
-    /// Replaces both writers with ones that have never written.
+    pub(crate) fn origin(&self, size: Size) -> Origin {
+        self.origins[size as usize]
+    }
+
+    /// Replaces all writers with ones that have never written.
     pub(crate) fn renew(&mut self) {
-        *self = Self::new(self.group.node, self.ids.map(|id| id.0));
+        *self = Self::new(self.origins[0].node, self.ids.map(|id| id.0));
     }
 }
 
@@ -161,8 +172,12 @@ pub(crate) struct Shared {
     pub(crate) options: Options,
     pub(crate) writers: RwLock<Writers>,
     pub(crate) commit_lock: Mutex<CommitLock>,
-    /// Taken before the commit lock.
-    pub(crate) publish_turn: Mutex<()>,
+    /// Held throughout a large change. Taken before the medium turn.
+    pub(crate) large_turn: Mutex<()>,
+    /// Held throughout a medium commit, and for the last steps of a large change. Taken before the commit lock.
+    pub(crate) medium_turn: Mutex<()>,
+    /// How many rows the medium commits of this run have written.
+    pub(crate) medium_rows_written: AtomicUsize,
     pub(crate) note_numbers: AtomicU64,
     pub(crate) tally: Mutex<Tally>,
     rush: Rush,
@@ -174,6 +189,12 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn snapshot(&self) -> Snapshot {
         self.current.read().clone()
+    }
+
+    /// Waits until no change of any size is under way, and keeps new ones from starting.
+    pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
+        let turns = [self.large_turn.lock(), self.medium_turn.lock()];
+        (turns, self.commit_lock.lock())
     }
 
     /// Shows what was just written. `heads` are those that it moved.
@@ -247,10 +268,12 @@ impl Store {
             options,
             writers: RwLock::new(writers),
             commit_lock: Mutex::new(CommitLock {
-                written: None,
+                written: Written::default(),
                 writable: Holdings::Everything,
             }),
-            publish_turn: Mutex::default(),
+            large_turn: Mutex::default(),
+            medium_turn: Mutex::default(),
+            medium_rows_written: AtomicUsize::new(0),
             note_numbers: AtomicU64::new(next_note),
             recent: Mutex::new(recent),
             listeners: RwLock::default(),
@@ -270,10 +293,7 @@ impl Store {
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
     pub fn enrol(&self, fleet: FleetId, holdings: Holdings) -> Result<()> {
-        let (_turn, lock) = (
-            self.shared.publish_turn.lock(),
-            self.shared.commit_lock.lock(),
-        );
+        let (_turns, lock) = self.shared.lock_all();
         let now = self.snapshot();
         if !now.scopes()?.is_empty() {
             return if now.fleet() == fleet {
@@ -320,16 +340,13 @@ impl Store {
     }
 
     /// The writers that are in use, which change at every start and whenever scopes are dropped. No peer can have more of them than this node does.
-    pub fn writers(&self) -> [WriterId; 2] {
+    pub fn writers(&self) -> [WriterId; 3] {
         self.shared.writers.read().ids
     }
 
     /// Goes on with new writers, as a restart would.
     pub fn renew_writers(&self) {
-        let (_turn, _lock) = (
-            self.shared.publish_turn.lock(),
-            self.shared.commit_lock.lock(),
-        );
+        let (_turns, _lock) = self.shared.lock_all();
         self.shared.writers.write().renew();
     }
 
@@ -424,31 +441,25 @@ impl Store {
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
     pub fn propose(&self, draft: Draft) -> Result<Proposal> {
+        let mut size = draft.size()?;
         let Draft {
             mut changes,
             local,
             unsigned,
             scopes,
             replaces,
-            followers,
             checked_at,
             is_gated,
             waited,
             ..
         } = draft;
-        let rows = changes.count + unsigned.len() + followers;
-        // A wide transaction's needs would travel with all later commits of its writer in the global scope.
-        let is_small = changes.are_small()
-            && scopes.len() <= NARROW_SCOPES_MAX
-            && rows <= self.shared.options.small_rows
-            && unsigned.iter().all(|(key, _)| !key.table.is_schema());
         let time = self
             .clock
             .lock()
             .after((self.shared.options.clock)(), replaces);
         let version = Version {
             time,
-            author: self.writers()[usize::from(!is_small)],
+            author: self.writers()[size as usize],
         };
         for (key, mut change) in unsigned {
             stamp(&mut change, version);
@@ -460,7 +471,12 @@ impl Store {
             changes.add(key, change)?;
         }
 
-        let (mut listed, runs) = if is_small && changes.are_small() {
+        // The catalog rows may have been just too much for a group commit.
+        if !changes.are_small() {
+            size = size.max(Size::Medium);
+        }
+
+        let (mut listed, runs) = if size == Size::Small {
             (changes.into_list(), Vec::new())
         } else {
             (Vec::new(), changes.into_runs()?)
@@ -475,6 +491,7 @@ impl Store {
         Ok(Proposal {
             version,
             waited,
+            size,
             terms: Terms {
                 source,
                 scopes,
@@ -491,6 +508,7 @@ impl Store {
         &self,
         Proposal {
             version,
+            size,
             terms,
             listed,
             runs,
@@ -500,7 +518,7 @@ impl Store {
         if runs.is_empty() {
             return self.queue.submit(&self.shared, listed, terms);
         }
-        let mut publisher = Publisher::begin(&self.shared);
+        let mut publisher = Publisher::begin(&self.shared, size);
         publisher.merge(&runs, version)?;
         drop(runs);
         publisher.finish(terms, |_, _| Ok(()))
@@ -578,7 +596,7 @@ impl Store {
                 .rush
                 .join(&self.shared.engine, self.shared.options.threads.min(8) + 2)
         });
-        let mut publisher = Publisher::begin(&self.shared);
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }

@@ -16,6 +16,7 @@ use crate::engine::Writes;
 use crate::placer::Placer;
 use crate::rewrite::Rewriter;
 use crate::snapshot::row_key;
+use crate::store::Size;
 use crate::summary::Set;
 use crate::{
     Cell, ColumnId, Document, Horizon, Place, Position, Result, RowKey, ScopeId, Snapshot, Store,
@@ -137,12 +138,12 @@ impl Store {
         }
     }
 
-    /// A large publish can only take in that a row has grown, so this waits for its turn too.
+    /// A publish can only take in that a row has grown, so this waits until none is under way.
     fn collect_rows(&self, rows: &[RowKey], cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
         let shared = &self.shared;
-        let (_turn, lock) = (shared.publish_turn.lock(), shared.commit_lock.lock());
+        let (_turns, lock) = shared.lock_all();
         let now = shared.snapshot();
-        let mut placer = Placer::new(shared.writers.read().group, now.clone());
+        let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
         let (mut out, mut count) = (Rewriter::new(Writes::default(), now.fleet(), None), 0);
         // They are read again, since a late update may have come.
         for (key, document) in rows.iter().zip(now.documents(rows)?) {

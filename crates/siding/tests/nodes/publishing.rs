@@ -1,6 +1,6 @@
 //! A peer's work appears all at once, indexes included, while local sessions go on reading and writing the same rows.
 
-use crate::support::{Session, Sql, assert_identical, enrol, fleet, found, meanwhile, session};
+use crate::support::*;
 
 const ROWS: i64 = 20_000;
 
@@ -133,6 +133,44 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
     other.wait_for_sync().unwrap();
     assert_eq!(depot.number("SELECT sum(ours) FROM t"), commits);
     assert_identical(&[&depot, &other], &["TABLE t"]);
+}
+
+#[test]
+fn commits_of_thousands_of_rows_or_of_megabytes_end_before_a_long_merge_does() {
+    let fleet = fleet();
+    let depot = found(&fleet, SCOPED_SCHEMA);
+    depot.run(
+        "CREATE TABLE t AS SELECT generate_series(100, 499) AS id;
+         INSERT INTO defects (region) VALUES (1);
+         INSERT INTO readings (defect) SELECT 1 FROM generate_series(1, 600);
+         CREATE TABLE notes (defect int REFERENCES defects ON DELETE CASCADE);
+         INSERT INTO defects (region) VALUES (1);
+         INSERT INTO notes SELECT 2 FROM generate_series(1, 600)",
+    );
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    // So few rows are merged on one thread, which takes seconds however many cores there are.
+    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 2000000))))");
+
+    let received = "SELECT sum(rows_received) FROM siding.peers";
+    let (session, before) = (session(&other), other.number(received));
+    link.heal();
+    wait_until(|| session.number(received) > before);
+    for write in [
+        "INSERT INTO parts (name) SELECT 'bolt' FROM generate_series(1, 2000)",
+        "INSERT INTO parts (name) VALUES (repeat('x', 2000000))",
+        "UPDATE defects SET region = 2 WHERE id = 1",
+        "DELETE FROM defects WHERE id = 2",
+    ] {
+        session.run(write);
+        session.expect("SELECT to_regclass('slow') IS NULL", &["t"]);
+    }
+    other.wait_for_sync().unwrap();
+    let counts = "SELECT count(*), (SELECT count(*) FROM notes) FROM parts";
+    depot.expect(counts, &["2001|0"]);
+    depot.run("DROP INDEX slow");
+    other.wait_for_sync().unwrap();
+    assert_identical(&[&depot, &other], &[counts]);
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn commits_of_any_size_survive_a_restart() {
 
 #[test]
 fn a_folder_in_use_or_of_a_newer_format_is_refused() {
-    let Node { store, folder } = Node::depot();
+    let Node { store, folder, .. } = Node::depot();
     let open = || Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).err();
     assert!(matches!(open(), Some(Error::InUse(_))));
     drop(store);
@@ -170,6 +170,7 @@ fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
 fn the_check_finds_a_missing_index_and_mending_builds_it() {
     let folder = tempfile::tempdir().unwrap();
     let unindexed = Node {
+        breakpoint: Default::default(),
         store: Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap(),
         folder,
     };

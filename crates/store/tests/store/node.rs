@@ -1,7 +1,8 @@
 //! A store with a small schema, and the simplest possible sync.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
 
 use siding_store::*;
 use tempfile::TempDir;
@@ -14,10 +15,33 @@ pub const RIGHT: ColumnId = ColumnId(21);
 const INDEXES: TableId = TableId(0);
 
 /// Indexes some columns of every user table, and notes every row that changes.
-struct Indexed(BTreeSet<ColumnId>);
+struct Indexed(BTreeSet<ColumnId>, Arc<Breakpoint>);
+
+/// Stops whoever is about to write a chosen row, so that a test can act in the middle of a change.
+#[derive(Default)]
+pub struct Breakpoint(Mutex<Option<(RowKey, Sender<Sender<()>>)>>);
+
+impl Breakpoint {
+    /// Stops the next writer of `row`. What is received then keeps it stopped until it is dropped.
+    pub fn set(&self, row: RowKey) -> Receiver<Sender<()>> {
+        let (hit, hits) = mpsc::channel();
+        *self.0.lock().unwrap() = Some((row, hit));
+        hits
+    }
+
+    fn pass(&self, row: RowKey) {
+        let set = self.0.lock().unwrap().take_if(|(chosen, _)| *chosen == row);
+        if let Some((_, hit)) = set {
+            let (hold, released) = mpsc::channel();
+            _ = hit.send(hold);
+            _ = released.recv();
+        }
+    }
+}
 
 impl Schema for Indexed {
     fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
+        self.1.pass(key);
         for &column in self.0.iter().filter(|_| key.table >= TableId::FIRST_USER) {
             let entry = |row: &Document| {
                 let value = row.value(column).filter(|_| row.is_visible())?;
@@ -41,7 +65,7 @@ impl Schema for Indexed {
                 columns.remove(&column)
             };
         }
-        Some(Arc::new(Self(columns)))
+        Some(Arc::new(Self(columns, self.1.clone())))
     }
 
     fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
@@ -52,6 +76,7 @@ impl Schema for Indexed {
 pub struct Node {
     pub store: Store,
     pub folder: TempDir,
+    pub breakpoint: Arc<Breakpoint>,
 }
 
 impl Node {
@@ -86,9 +111,12 @@ impl Node {
             small_rows,
             ..Options::default()
         };
+        let breakpoint = Arc::new(Breakpoint::default());
+        let schema = Arc::new(Indexed([LEFT].into(), breakpoint.clone()));
         Self {
-            store: Store::open(folder.path(), options, Arc::new(Indexed([LEFT].into()))).unwrap(),
+            store: Store::open(folder.path(), options, schema).unwrap(),
             folder,
+            breakpoint,
         }
     }
 

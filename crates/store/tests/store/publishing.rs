@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use rand::prelude::*;
 use siding_store::*;
@@ -9,6 +11,8 @@ use siding_store::*;
 use crate::node::*;
 
 const ROWS: usize = 6000;
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Calls `meanwhile` over and over for as long as `work` runs.
 fn while_running(work: impl FnOnce() + Send, mut meanwhile: impl FnMut()) {
@@ -22,6 +26,154 @@ fn while_running(work: impl FnOnce() + Send, mut meanwhile: impl FnMut()) {
             meanwhile();
         }
     });
+}
+
+/// Publishes `publication`, and stops it at `row` until `meanwhile` has run to its end.
+fn in_the_middle_of(
+    node: &Node,
+    publication: Publication,
+    row: RowKey,
+    meanwhile: impl FnOnce() + Send,
+) {
+    let (hits, (done, is_done)) = (node.breakpoint.set(row), mpsc::channel());
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.store.publish(publication).unwrap());
+        let _stopped = hits.recv().unwrap();
+        threads.spawn(move || {
+            meanwhile();
+            done.send(())
+        });
+        is_done
+            .recv_timeout(PATIENCE)
+            .expect("the commits end while the merge is stopped");
+    });
+}
+
+#[test]
+fn commits_of_up_to_20_000_rows_or_16_mb_pass_a_merge_of_the_same_rows() {
+    for brings_index in [false, true] {
+        let (node, peer) = (Node::depot(), Node::depot());
+        let keys = peer.insert(Location::GLOBAL, 20_001);
+        let (last, keys) = keys.split_last().unwrap();
+        node.pull(&peer);
+        peer.set(keys, LEFT, 1);
+        peer.set(&[*last], LEFT, 1);
+        if brings_index {
+            peer.create_index(RIGHT);
+        }
+        in_the_middle_of(&node, node.fetch(&peer), *last, || {
+            for count in [20_000, 5000, 513, 1] {
+                node.set(&keys[..count], RIGHT, count as u64);
+            }
+            node.commit(|draft, snapshot| {
+                let seen = snapshot.document(keys[0]).unwrap();
+                let photo = [(ColumnId(30), vec![7; 16 << 20])];
+                draft
+                    .update(keys[0], &seen, Location::GLOBAL, photo)
+                    .unwrap();
+            });
+            node.commit(|draft, snapshot| {
+                for key in &keys[19_000..] {
+                    let seen = snapshot.document(*key).unwrap();
+                    draft.delete(*key, &seen, &[]).unwrap();
+                }
+            });
+            node.insert(Location::GLOBAL, 2000);
+            // One row in each of too many scopes for a group commit.
+            node.commit(|draft, _| {
+                for scope in (1..=200).map(ScopeId) {
+                    let key = RowKey::new(TABLE, node.store.new_row_id(TABLE, scope));
+                    let zeros = [LEFT, RIGHT].map(|column| (column, 0u64.to_be_bytes()));
+                    draft.insert(key, Location::of(scope), zeros).unwrap();
+                }
+            });
+        });
+        let rows = node.rows();
+        assert_eq!(rows.len(), 19_001 + 2000 + 200);
+        for (number, right) in [(0, 1), (512, 513), (513, 5000), (18_999, 20_000)] {
+            assert_eq!(rows[&keys[number]], (ScopeId::GLOBAL, 1, right));
+        }
+        node.assert_sound();
+        peer.pull(&node);
+        assert_eq!(peer.rows(), rows);
+        assert_eq!(
+            peer.store.snapshot().fingerprint().unwrap(),
+            node.store.snapshot().fingerprint().unwrap()
+        );
+    }
+}
+
+#[test]
+fn a_commit_that_drags_20_000_children_passes_a_merge_that_brings_more() {
+    let (node, peer, [from, to]) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
+    let parent = peer.insert(Location::of(from), 1)[0];
+    let child = Location {
+        scope: from,
+        parent: Some(parent),
+    };
+    let children = peer.insert(child, 20_000);
+    node.pull(&peer);
+    peer.set(&children[..ROWS], LEFT, 1);
+    let late = peer.insert(child, ROWS);
+    in_the_middle_of(&node, node.fetch(&peer), late[0], || {
+        node.relocate(parent, Location::of(to))
+    });
+    let rows = node.rows();
+    assert_eq!(rows.len(), 1 + 20_000 + ROWS);
+    assert!(rows.values().all(|(scope, ..)| *scope == to));
+    assert_eq!(
+        rows.values().filter(|(_, left, _)| *left == 1).count(),
+        ROWS
+    );
+    node.assert_sound();
+}
+
+#[test]
+fn small_commits_pass_a_medium_one() {
+    let node = Node::depot();
+    let keys = node.insert(Location::GLOBAL, ROWS);
+    let hits = node.breakpoint.set(keys[ROWS - 1]);
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.set(&keys, LEFT, 1));
+        let _stopped = hits.recv().unwrap();
+        node.set(&keys[..100], RIGHT, 2);
+    });
+    assert_eq!(node.rows()[&keys[0]], (ScopeId::GLOBAL, 1, 2));
+    node.assert_sound();
+}
+
+#[test]
+fn a_merge_ends_under_endless_medium_and_small_commits_to_its_rows() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = peer.insert(Location::GLOBAL, ROWS);
+    node.pull(&peer);
+    peer.set(&keys, LEFT, 1);
+    peer.create_index(RIGHT);
+    let (publication, is_merged) = (node.fetch(&peer), AtomicBool::new(false));
+    std::thread::scope(|threads| {
+        let parts = [&keys[..10], &keys[10..1000], &keys[1000..]];
+        let write_on = |part| {
+            let (node, is_merged) = (&node, &is_merged);
+            threads.spawn(move || {
+                let mut commits = 0;
+                while commits == 0 || !is_merged.load(Ordering::Acquire) {
+                    commits += 1;
+                    node.set(part, RIGHT, commits);
+                }
+                (part, commits)
+            })
+        };
+        let writers = parts.map(write_on);
+        node.store.publish(publication).unwrap();
+        is_merged.store(true, Ordering::Release);
+        let written = writers.map(|writer| writer.join().unwrap());
+        let rows = node.rows();
+        for (part, commits) in written {
+            let expected = (ScopeId::GLOBAL, 1, commits);
+            assert!(part.iter().all(|key| rows[key] == expected));
+        }
+    });
+    node.assert_sound();
 }
 
 #[test]
