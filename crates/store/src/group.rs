@@ -2,6 +2,9 @@
 //!
 //! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
 //! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
+//!
+//! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
+//! group has been written then, so its requests are tried again one by one.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -76,32 +79,41 @@ impl Queue {
             rows += request.changes.len();
             group.push(request);
         }
-        let tickets: Vec<u64> = group.iter().map(|request| request.ticket).collect();
         waiting.has_leader = true;
-        // A bug that panics must cost this group, and not leave every later commit waiting for a leader that is gone.
-        let written = MutexGuard::unlocked(waiting, || {
-            catch_unwind(AssertUnwindSafe(|| write_group(shared, group)))
-        });
+        let outcomes = MutexGuard::unlocked(waiting, || write_group(shared, &group));
         waiting.has_leader = false;
-        match written.unwrap_or_else(|_| {
-            Err(Error::Io(
-                "the commit failed on an internal error; see the log".into(),
-            ))
-        }) {
-            Ok(outcomes) => waiting.outcomes.extend(tickets.into_iter().zip(outcomes)),
-            Err(error) => waiting.outcomes.extend(
-                tickets
-                    .into_iter()
-                    .map(|ticket| (ticket, Err(error.clone()))),
-            ),
-        }
+        let tickets = group.iter().map(|request| request.ticket);
+        waiting.outcomes.extend(tickets.zip(outcomes));
         self.group_done.notify_all();
         MutexGuard::unlocked(waiting, || shared.announce());
     }
 }
 
 /// One outcome for each request.
-fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receipt>>> {
+fn write_group(shared: &Shared, group: &[Request]) -> Vec<Result<Receipt>> {
+    let mut may_be_written = false;
+    // A bug that panics must not leave every later commit waiting for a leader that is gone.
+    let attempt = AssertUnwindSafe(|| write_together(shared, group, &mut may_be_written));
+    let error = match catch_unwind(attempt) {
+        Ok(Ok(outcomes)) => return outcomes,
+        Ok(Err(error)) => error,
+        Err(_) => Error::Io("the commit failed on an internal error; see the log".into()),
+    };
+    if may_be_written || group.len() == 1 {
+        return vec![Err(error); group.len()];
+    }
+    group
+        .chunks(1)
+        .flat_map(|alone| write_group(shared, alone))
+        .collect()
+}
+
+/// Writes all of `group` in one step. After an error or a panic, `may_be_written` tells whether that may be on disk.
+fn write_together(
+    shared: &Shared,
+    group: &[Request],
+    may_be_written: &mut bool,
+) -> Result<Vec<Result<Receipt>>> {
     let mut lock = shared.commit_lock.lock();
     let now = shared.snapshot();
     let mut facts = now.facts().clone();
@@ -111,7 +123,7 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
         Placer::new(shared.writers.read().origin(Size::Small), now.clone()),
         Round::new(&now, None),
     );
-    let (mut writes, mut outcomes, mut wants_notes) = (Writes::default(), Vec::new(), false);
+    let (mut accepted, mut outcomes, mut wants_notes) = (Vec::new(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
     for Request { changes, terms, .. } in group {
@@ -132,16 +144,24 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
         terms.begin(&mut placer);
         let mut sieve = Sieve::new(&now, terms.mends);
         for (key, change) in changes {
-            round.admit(key, change, &terms.doubted, &mut sieve, &mut placer)?;
+            round.admit(
+                *key,
+                change.clone(),
+                &terms.doubted,
+                &mut sieve,
+                &mut placer,
+            )?;
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Receipt {
             reach: placer.end_transaction(&now, now.holdings())?,
             sequence: facts.sequence,
         }));
-        terms.write_local(shared, &now, &mut writes);
+        accepted.push(terms);
     }
 
+    let mut writes = Writes::default();
+    let uncounted = shared.write_local(&accepted, &now, &mut writes);
     let mut rewriter = Rewriter::new(
         writes,
         now.fleet(),
@@ -160,7 +180,11 @@ fn write_group(shared: &Shared, group: Vec<Request>) -> Result<Vec<Result<Receip
                 .filter(|table| by_others.contains(table) || !by_clients.contains(table)),
         );
     }
-    shared.engine.write(writes)?;
+    *may_be_written = true;
+    let written = shared.engine.write(writes);
+    *may_be_written = !matches!(written, Err(Error::DiskFull));
+    shared.tally.lock().count(uncounted, &written);
+    written?;
     lock.written.add(Size::Small, &rows);
     shared.install(&lock, facts, heads);
     Ok(outcomes)

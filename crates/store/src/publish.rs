@@ -236,7 +236,7 @@ impl<'a> Publisher<'a> {
             });
         }
         let heads = placer.write(&now, &mut out)?;
-        terms.write_local(shared, &now, &mut out.sink);
+        let uncounted = shared.write_local(&[&terms], &now, &mut out.sink);
         last_word(&now, &mut out)?;
         if self.staged.plan.holdings != *now.holdings() {
             out.sink.put(
@@ -247,7 +247,9 @@ impl<'a> Publisher<'a> {
         let (runs, totals) = spooled(out)?;
         self.staged.add(runs, totals);
         output.add(&mut self, &terms)?;
-        output.apply(shared)?;
+        let applied = output.apply(shared);
+        shared.tally.lock().count(uncounted, &applied);
+        applied?;
 
         let mut facts = now.facts().clone();
         facts.sequence += 1;

@@ -29,7 +29,7 @@ use crate::salvage;
 use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
-use crate::tally::Tally;
+use crate::tally::{Tally, Uncounted};
 use crate::{
     Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin,
     Proposal,
@@ -108,17 +108,6 @@ impl Terms {
         )
     }
 
-    /// Writes what stays on this node. `now` is the snapshot before the change.
-    pub(crate) fn write_local(&self, shared: &Shared, now: &Snapshot, sink: &mut impl Sink) {
-        self.local.write(sink);
-        if self.is_clients() && !self.scopes.is_empty() {
-            shared
-                .tally
-                .lock()
-                .count(&self.scopes, now, (shared.options.clock)(), sink);
-        }
-    }
-
     /// A local commit has checked its constraints itself, so it needs notes only if a merge has landed since.
     pub(crate) fn wants_notes(&self, last_merge: u64) -> bool {
         !matches!(self.source, Source::Local { checked_at: Some(sequence), .. } if sequence >= last_merge)
@@ -195,6 +184,25 @@ impl Shared {
     pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
         let turns = [self.large_turn.lock(), self.medium_turn.lock()];
         (turns, self.commit_lock.lock())
+    }
+
+    /// Writes what stays on this node of the `changes` that are to follow the snapshot `now`. The caller passes the
+    /// result to [`Tally::count`] once it has tried to write `sink`.
+    pub(crate) fn write_local(
+        &self,
+        changes: &[&Terms],
+        now: &Snapshot,
+        sink: &mut impl Sink,
+    ) -> Uncounted {
+        let mut commits = Vec::new();
+        for terms in changes {
+            terms.local.write(sink);
+            if terms.is_clients() && !terms.scopes.is_empty() {
+                commits.push(&terms.scopes);
+            }
+        }
+        let time = (self.options.clock)();
+        self.tally.lock().prepare(commits, now, time, sink)
     }
 
     /// Shows what was just written. `heads` are those that it moved.

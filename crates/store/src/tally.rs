@@ -13,6 +13,7 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeToInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -155,32 +156,81 @@ impl Tally {
         }
     }
 
-    /// Counts a commit that will follow the snapshot `now`. The commit lock keeps these writes in order.
-    pub(crate) fn count(
-        &mut self,
-        scopes: &BTreeSet<ScopeId>,
+    /// Writes to `sink` the counts as they will be after these `commits`, which follow the snapshot `now` and are each
+    /// given by its scopes. The commit lock keeps these writes in order.
+    pub(crate) fn prepare<'a>(
+        &self,
+        commits: impl IntoIterator<Item = &'a BTreeSet<ScopeId>>,
         now: &Snapshot,
         time: u64,
         sink: &mut impl Sink,
-    ) {
-        let mut set = Vec::from_iter(scopes.iter().copied());
-        if set.len() > SET_SCOPES_MAX
-            || (self.sets.len() >= SETS_MAX && !self.sets.contains_key(&set))
-        {
-            set = ANY_SCOPES;
-        }
-        self.last_number += 1;
-        let commit = Unsynced {
-            commits: 1,
-            oldest_number: self.last_number,
-            oldest_time: time,
+    ) -> Uncounted {
+        let mut new = Uncounted {
+            sets: BTreeMap::new(),
+            last_number: self.last_number,
+            sequence: now.sequence() + 1,
+            is_depot: *now.holdings() == Holdings::Everything,
         };
-        let (key, backlogs) = (key(&set), self.sets.entry(set).or_default());
-        backlogs[Reached::Peer as usize].push(now.sequence() + 1, commit);
-        if *now.holdings() != Holdings::Everything {
-            backlogs[Reached::Depot as usize].push(now.sequence() + 1, commit);
+        for scopes in commits {
+            let mut set = Vec::from_iter(scopes.iter().copied());
+            let is_known = self.sets.contains_key(&set) || new.sets.contains_key(&set);
+            let has_room = self.sets.len() + new.sets.len() < SETS_MAX;
+            if set.len() > SET_SCOPES_MAX || !(is_known || has_room) {
+                set = ANY_SCOPES;
+            }
+            new.last_number += 1;
+            let commit = Unsynced {
+                commits: 1,
+                oldest_number: new.last_number,
+                oldest_time: time,
+            };
+            new.sets
+                .entry(set)
+                .and_modify(|earlier| *earlier = earlier.and(commit))
+                .or_insert(commit);
         }
-        sink.put(&key, &record(self.last_number, backlogs));
+        for (set, commits) in &new.sets {
+            let mut totals = self.sets.get(set).map_or([None; 2], totals);
+            for total in &mut totals[new.backlogs()] {
+                *total = Some(total.map_or(*commits, |total| total.and(*commits)));
+            }
+            sink.put(&key(set), &record(new.last_number, totals));
+        }
+        new
+    }
+
+    /// Counts the commits that were prepared, given how their write ended. One that failed for another reason than a
+    /// full disk may be there at the next start, and counts too.
+    pub(crate) fn count(&mut self, new: Uncounted, written: &Result<()>) {
+        if matches!(written, Err(Error::DiskFull)) {
+            return;
+        }
+        self.last_number = new.last_number;
+        let which = new.backlogs();
+        for (set, commits) in new.sets {
+            for backlog in &mut self.sets.entry(set).or_default()[which] {
+                backlog.push(new.sequence, commits);
+            }
+        }
+    }
+}
+
+/// Commits that are about to be written. If they were counted and then refused, no peer could ever clear them.
+pub(crate) struct Uncounted {
+    sets: BTreeMap<Vec<ScopeId>, Unsynced>,
+    last_number: u64,
+    sequence: u64,
+    is_depot: bool,
+}
+
+impl Uncounted {
+    /// The backlogs that they join. A depot's own commits have reached a depot.
+    fn backlogs(&self) -> RangeToInclusive<usize> {
+        if self.is_depot {
+            ..=Reached::Peer as usize
+        } else {
+            ..=Reached::Depot as usize
+        }
     }
 }
 
@@ -188,9 +238,12 @@ fn key(scopes: &[ScopeId]) -> Vec<u8> {
     postcard::to_extend(scopes, keys::prefixed(keys::LOCAL, PREFIX)).expect("scopes serialise")
 }
 
-fn record(last_number: u64, backlogs: &[Backlog; 2]) -> Vec<u8> {
-    postcard::to_stdvec(&(last_number, backlogs.each_ref().map(Backlog::total)))
-        .expect("numbers serialise")
+fn totals(backlogs: &[Backlog; 2]) -> [Option<Unsynced>; 2] {
+    backlogs.each_ref().map(Backlog::total)
+}
+
+fn record(last_number: u64, totals: [Option<Unsynced>; 2]) -> Vec<u8> {
+    postcard::to_stdvec(&(last_number, totals)).expect("numbers serialise")
 }
 
 impl Store {
@@ -239,7 +292,7 @@ impl Store {
         tally.sets.retain(|set, backlogs| {
             let is_kept = *set == ANY_SCOPES || backlogs.iter().any(|backlog| backlog.commits > 0);
             if is_kept {
-                writes.put(&key(set), &record(last_number, backlogs))
+                writes.put(&key(set), &record(last_number, totals(backlogs)))
             } else {
                 writes.delete(&key(set))
             }

@@ -327,3 +327,42 @@ fn a_spoilt_last_commit_is_damage() {
         tablet.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".log")), 100));
     assert!(tablet.store.needs_salvage());
 }
+
+#[test]
+fn a_commit_that_meets_a_damaged_row_does_not_fail_the_others_of_its_group() {
+    let node = Node::depot();
+    let keys = node.insert(Location::GLOBAL, 10_000);
+    let seen = node.store.snapshot().document(keys[0]).unwrap();
+    let node = node.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), 15));
+    let snapshot = node.store.snapshot();
+    let (damaged, sound): (Vec<&RowKey>, Vec<&RowKey>) = keys
+        .iter()
+        .partition(|key| snapshot.document(**key).is_err());
+    let commits_before = node.store.last_commit();
+    let set = |key: &RowKey| {
+        let mut draft = node.store.draft(&snapshot);
+        draft.update(*key, &seen, Location::GLOBAL, [(LEFT, 1u64.to_be_bytes())])?;
+        node.store.commit(draft)
+    };
+
+    // While the first commit is stopped, the others queue up and become one group.
+    let hits = node.breakpoint.set(*sound[0]);
+    let [first, before, bad, after] = std::thread::scope(|threads| {
+        let first = threads.spawn(|| set(sound[0]));
+        let stopped = hits.recv().unwrap();
+        let [before, bad, after] = [sound[1], damaged[0], sound[2]].map(|key| {
+            let commit = threads.spawn(|| set(key));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            commit
+        });
+        drop(stopped);
+        [first, before, bad, after].map(|commit| commit.join().unwrap())
+    });
+    assert!(matches!(bad, Err(Error::Damaged(_))), "{bad:?}");
+    for (outcome, key) in [first, before, after].into_iter().zip(sound) {
+        outcome.unwrap();
+        let row = node.store.snapshot().document(*key).unwrap();
+        assert_eq!(number(&row, LEFT), 1);
+    }
+    assert_eq!(node.store.last_commit(), commits_before + 3);
+}
