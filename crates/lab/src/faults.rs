@@ -11,7 +11,7 @@
 
 mod check;
 mod clients;
-mod hardware;
+pub mod hardware;
 mod machines;
 mod reader;
 mod record;

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -13,6 +14,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -34,10 +36,41 @@ __attribute__((constructor)) static void start(void) {
     real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
 }
 
+static struct timespec shifted(struct timespec time, int64_t microseconds) {
+    const int64_t billion = 1000000000;
+    // A second is borrowed, so that the nanoseconds are never negative.
+    int64_t nanoseconds = time.tv_nsec + microseconds % 1000000 * 1000 + billion;
+    time.tv_sec += microseconds / 1000000 + nanoseconds / billion - 1;
+    time.tv_nsec = nanoseconds % billion;
+    return time;
+}
+
+// The node's allocator calls this while it sets itself up, before `start`. So it must not allocate, as dlsym may.
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = real_clock_gettime ? real_clock_gettime(clock, time) : syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += switches[CLOCK_OFFSET];
+    int is_wall_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
+    if (result == 0 && is_wall_clock) *time = shifted(*time, switches[CLOCK_OFFSET]);
     return result;
+}
+
+// RocksDB reads the wall clock through the next two, and sleeps until a time by that clock in the third.
+int gettimeofday(struct timeval *restrict time, void *restrict zone) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    TIMESPEC_TO_TIMEVAL(time, &now);
+    return 0;
+}
+
+time_t time(time_t *copy) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    if (copy) *copy = now.tv_sec;
+    return now.tv_sec;
+}
+
+int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *deadline) {
+    struct timespec real_deadline = shifted(*deadline, -switches[CLOCK_OFFSET]);
+    return pthread_cond_clockwait(condition, mutex, CLOCK_REALTIME, &real_deadline);
 }
 
 static int fail(int code) {

@@ -28,7 +28,7 @@ const PAGE_BYTES: u64 = 4096;
 /// Each is a 64-bit number, and 0 is off.
 #[derive(Clone, Copy)]
 pub enum Switch {
-    /// In seconds.
+    /// In microseconds.
     ClockOffset,
     DiskFull,
     /// The error number.
@@ -56,30 +56,37 @@ pub fn build_library(folder: &Path) -> Result<PathBuf> {
 
 /// One node's.
 pub struct Hardware {
+    library: PathBuf,
     switches: File,
+    switches_path: PathBuf,
     /// Entries of four 64-bit numbers: a file's inode, its time of birth in nanoseconds, its length, and how far it was filled.
     synced: PathBuf,
 }
 
 impl Hardware {
-    /// Keeps its files beside `data`, the node's folder.
-    pub fn install(library: &Path, data: &Path, node: NodeBuilder) -> Result<(Self, NodeBuilder)> {
-        let (switches, synced) = (
-            data.with_extension("switches"),
-            data.with_extension("synced"),
-        );
+    /// Sound hardware, which keeps its files beside `data`, the node's folder.
+    pub fn new(library: &Path, data: &Path) -> Result<Self> {
+        let switches_path = data.with_extension("switches");
         let hardware = Self {
-            switches: File::create(&switches)?,
-            synced: synced.clone(),
+            library: library.to_owned(),
+            switches: File::create(&switches_path)?,
+            switches_path,
+            synced: data.with_extension("synced"),
         };
+        // Writing the last switch gives the file its length.
         hardware.set(Switch::FatalFsync, 0)?;
-        File::create(&synced)?;
-        let node = node
-            .environment("HARDWARE_SWITCHES", switches)
-            .environment("HARDWARE_SYNCED", synced);
-        Ok((hardware, node.environment("LD_PRELOAD", library)))
+        File::create(&hardware.synced)?;
+        Ok(hardware)
     }
 
+    /// Has `node` run on this hardware.
+    pub fn install(&self, node: NodeBuilder) -> NodeBuilder {
+        node.environment("HARDWARE_SWITCHES", &self.switches_path)
+            .environment("HARDWARE_SYNCED", &self.synced)
+            .environment("LD_PRELOAD", &self.library)
+    }
+
+    /// Takes effect at once, also in a running node.
     pub fn set(&self, switch: Switch, value: i64) -> Result<()> {
         Ok(self
             .switches

@@ -124,8 +124,8 @@ impl Machines {
             if index == STRICT && style.has_quorum {
                 node = node.arguments(["--strict-quorum", "2"]);
             }
-            let (hardware, mut node) =
-                Hardware::install(&library, &folder.join(&member.name), node)?;
+            let hardware = Hardware::new(&library, &folder.join(&member.name))?;
+            node = hardware.install(node);
             for to in peers {
                 let address = all.machines[to].lock().node.sync_address();
                 let link = Link::start(address, Profile::PERFECT, seed ^ all.routes.len() as u64)?;

@@ -311,11 +311,12 @@ impl Victim<'_> {
         let admits_none = self.fleet.routes.iter().all(|route| route.to != self.node);
         let steps = [-DAY, -60, -3, 3, 60, DAY, -50 * 365 * DAY, 10 * 365 * DAY];
         let seconds = steps[self.random.random_range(0..if admits_none { 8 } else { 6 })];
+        let offset = seconds * 1_000_000;
         self.record(Event::ClockStep {
             at: self.now(),
-            offset: seconds * 1_000_000,
+            offset,
         });
-        self.machine.hardware.set(Switch::ClockOffset, seconds)?;
+        self.machine.hardware.set(Switch::ClockOffset, offset)?;
         self.wait(1.0, 4.0);
         if self.random.random() {
             self.crash(false)?;

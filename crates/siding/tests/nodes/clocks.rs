@@ -1,42 +1,43 @@
-//! Nodes whose clocks are wrong by years, or step back. libfaketime changes what their processes take the time to be.
-
-use std::path::PathBuf;
+//! Nodes whose clocks are wrong by years, or step back. The fault run's preloaded library changes
+//! what their processes take the time to be.
 
 use siding_fleet::{Fleet, Link, Node, NodeBuilder};
+use siding_lab::faults::hardware::{Hardware, Switch, build_library};
 
 use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE t (id bigserial PRIMARY KEY, a text, b text); INSERT INTO t (a, b) VALUES ('old', 'old')";
 
-/// One node's wall clock, as an offset from the real time such as `+10y`.
-struct Clock(PathBuf);
+/// One node's wall clock, as an offset from the real time such as `-1.5` (seconds), `-1h` or `+10y`.
+struct Clock(Hardware);
 
 impl Clock {
     fn new(fleet: &Fleet, offset: &str) -> Self {
-        let clock = Self(fleet.folder().join("clock"));
+        let folder = tempfile::tempdir_in(fleet.folder()).unwrap().keep();
+        let library = build_library(&folder).unwrap();
+        let clock = Self(Hardware::new(&library, &folder.join("clock")).unwrap());
         clock.set(offset);
         clock
     }
 
     fn set(&self, offset: &str) {
-        let draft = self.0.with_extension("new");
-        std::fs::write(&draft, offset)
-            .and_then(|()| std::fs::rename(&draft, &self.0))
+        let number = offset.trim_end_matches(char::is_alphabetic);
+        let unit_seconds = match &offset[number.len()..] {
+            "" => 1.0,
+            "m" => 60.0,
+            "h" => 3600.0,
+            "d" => 86400.0,
+            "y" => 365.0 * 86400.0,
+            unit => panic!("{unit} is no unit of time"),
+        };
+        let microseconds = number.parse::<f64>().unwrap() * unit_seconds * 1e6;
+        self.0
+            .set(Switch::ClockOffset, microseconds as i64)
             .unwrap();
     }
 
     fn install(&self, node: NodeBuilder) -> NodeBuilder {
-        let library = format!(
-            "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1",
-            std::env::consts::ARCH
-        );
-        assert!(
-            std::fs::exists(&library).unwrap(),
-            "scripts/test installs libfaketime"
-        );
-        node.environment("LD_PRELOAD", library)
-            .environment("FAKETIME_TIMESTAMP_FILE", &self.0)
-            .environment("FAKETIME_NO_CACHE", "1")
+        self.0.install(node)
     }
 
     fn enrol(&self, fleet: &Fleet, depot: &Node) -> (Node, Link) {
