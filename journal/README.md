@@ -57,3 +57,4 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Moving in, watching and backing up](operating.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
+- [Running on other kernels](platforms.md)

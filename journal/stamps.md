@@ -38,17 +38,8 @@ starting design had positions first, and then needed a rule that heads never pas
 
 ## Testing with wrong clocks
 
-The first run of real nodes under libfaketime hung before `main`, and so would any operator's. jemalloc, which replaces `malloc`
-for RocksDB's sake, calls `clock_gettime` and `pthread_cond_init` while it sets itself up; libfaketime replaces both, and allocates
-when first called. An option that shifts the node's clock would have tested less than the real thing, and giving RocksDB back to the
-system's allocator costs memory. So the linker sends those two calls through `siding/src/allocator.rs`. We first wrapped only the
-clock, and the hang moved to the second call.
+The tests preload the fault run's library, which shifts what the C library reports as the time. An option that shifts the node's
+clock would have tested less than the real thing. They first used libfaketime, and [platforms.md](platforms.md) tells what that cost.
 
 Reading the code for those tests also showed that skew was measured only in the greeting, so a clock that was set during a
 connection never showed. A node now tells its peers of a step the next time that the connection has work.
-
-## A clock that said 1979
-
-The test of wrong clocks sometimes reported a skew of -47 years instead of 10. We blamed libfaketime's monotonic clock, and a change to the test
-made no difference. The node's *wall* clock really did count from 1970 in about one process in eight, and in none once jemalloc had no thread of
-its own during start-up. That thread now starts in `main`; the test is unchanged, and passed 102 runs of 102.

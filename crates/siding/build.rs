@@ -1,8 +1,6 @@
-//! Has the linker send the binary's calls of three functions through `src/allocator.rs` and `src/page_cache.rs`, which say why.
+//! Has the linker send the binary's calls of `posix_fadvise` through `src/page_cache.rs`, which says why.
 
 fn main() {
-    println!(
-        "cargo::rustc-link-arg-bins=-Wl,--wrap=clock_gettime,--wrap=pthread_cond_init,--wrap=posix_fadvise"
-    );
+    println!("cargo::rustc-link-arg-bins=-Wl,--wrap=posix_fadvise");
     println!("cargo::rerun-if-changed=build.rs");
 }

@@ -26,9 +26,11 @@ mod node;
 mod port;
 mod postgresql;
 mod process;
+mod virtual_machine;
 
 pub use link::{Direction, Link, Profile, Traffic};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
 pub use process::{Usage, raise_open_file_limit, wait_until};
+pub use virtual_machine::VirtualMachine;

@@ -65,6 +65,11 @@ impl Fleet {
         &self.folder
     }
 
+    /// The program that its nodes run.
+    pub fn binary(&self) -> &Path {
+        &self.binary
+    }
+
     /// Describes a node. With no invite and no peer it founds a fleet.
     pub fn node(&self, name: &str) -> NodeBuilder {
         NodeBuilder {

@@ -40,6 +40,18 @@ pub(crate) fn tethered(signal: &str) -> Command {
     command
 }
 
+/// Runs a program that must succeed, and returns what it printed.
+pub(crate) fn output_of(command: &mut Command) -> Result<String> {
+    let output = command
+        .output()
+        .with_context(|| format!("could not run {command:?}"))?;
+    if !output.status.success() {
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        bail!("{command:?} ended with {}: {complaint}", output.status);
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
 /// A running child. It is killed when dropped.
 pub(crate) struct Process(Child);
 

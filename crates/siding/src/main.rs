@@ -59,7 +59,6 @@ enum Command {
 }
 
 fn main() {
-    allocator::start_returning_memory();
     // Opening a store reads its schema.
     let thread = std::thread::Builder::new()
         .name("node".into())

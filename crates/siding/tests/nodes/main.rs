@@ -15,6 +15,7 @@ mod faults;
 mod full_disk;
 mod http;
 mod importing;
+mod kernels;
 mod local_fleet;
 mod logins;
 mod membership;
