@@ -1,18 +1,45 @@
 //! A peer's changes, on their way to [`Store::publish`](crate::Store::publish).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use crate::changes::Changes;
 use crate::draft::LocalWrites;
 use crate::{
-    Census, Document, Error, Heads, Holdings, Item, Location, Place, Result, RowKey, ScopeId, keys,
+    Ceiling, Cell, Census, Document, Error, Heads, Holdings, Item, Location, Place, Result, RowKey,
+    ScopeId, Store, keys,
 };
+
+impl Store {
+    /// Whether the times of these cells of the row `key` may be taken from a peer with this
+    /// ceiling.
+    pub fn is_under(&self, ceiling: Ceiling, key: RowKey, cells: &[Cell]) -> Result<bool> {
+        // How far honest writes can be taken to have raised a time since this node last saw it.
+        const RAISE_MAX: u64 = 64;
+
+        for cell in cells {
+            let peak = cell.version.time.peak();
+            if peak <= ceiling.at(0) || peak <= ceiling.at((self.options().clock)()) {
+                continue;
+            }
+            // A node with a faster clock may have taken this from a hostile peer. What we have of
+            // it already must stay writable, however slow our own clock is.
+            let stored = self.snapshot().document(key)?;
+            let known = stored.cells().iter().map(|cell| cell.version.time.peak());
+            if peak > known.max().unwrap_or(0).saturating_add(RAISE_MAX) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
 
 /// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
 pub struct Batch {
     pub(crate) changes: Changes,
     pub(crate) scopes: BTreeSet<ScopeId>,
     pub(crate) is_doubted: bool,
+    pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl Batch {
@@ -38,9 +65,7 @@ impl Batch {
         }
         for cell in &mut cells {
             (cell.scope, cell.place) = (scope, place);
-            if cell.version.time.micros == 0 {
-                return Err(Error::Malformed("a cell has no time"));
-            }
+            self.check_time(cell)?;
             if cell.column.is_location() && Location::decode(&cell.value).is_none() {
                 return Err(Error::Malformed("a row has no readable location"));
             }
@@ -58,9 +83,25 @@ impl Batch {
         {
             return Err(Error::Malformed("an item has no position"));
         }
+        for cell in document.cells() {
+            self.check_time(cell)?;
+        }
         self.scopes
             .extend(document.fragments().map(|fragment| fragment[0].scope));
         self.changes.add(key, document)
+    }
+
+    /// Refuses a time that no write could beat, whoever sent it.
+    fn check_time(&self, cell: &Cell) -> Result<()> {
+        let time = cell.version.time;
+        if time.micros == 0 {
+            return Err(Error::Malformed("a cell has no time"));
+        }
+        // The first comparison only saves reading the clock.
+        if time.peak() > Ceiling::High.at(0) && time.peak() > Ceiling::High.at((self.clock)()) {
+            return Err(Error::Malformed("a cell has a time that no clock can give"));
+        }
+        Ok(())
     }
 
     /// The number of items added.

@@ -106,11 +106,9 @@ pub(crate) fn value_bytes(document: &Document) -> usize {
 
 /// Gives the cells of a local transaction their version.
 pub(crate) fn stamp(change: &mut Document, version: Version) {
-    let pending = change
-        .cells_mut()
-        .iter_mut()
-        .filter(|cell| cell.version == Version::PENDING);
-    pending.for_each(|cell| cell.version = version);
+    for cell in change.cells_mut() {
+        cell.version.stamp(version);
+    }
 }
 
 /// Some rows' keys and encoded documents, in key order. Threads take turns to cut chunks and decode them side by side.

@@ -241,7 +241,13 @@ impl Document {
 
     /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
     pub fn was_seen_by_delete(&self, cell: &Cell) -> bool {
-        let collected = self.value(ColumnId::ROOTLESS).filter(|_| !self.has_root());
+        // A delete erases the writes that it saw, so digests are needed only for what others have
+        // made of those. A write that is still as its author announced it was not seen.
+        let has_root = self.has_root();
+        if has_root && !cell.erased && cell.version.author == cell.place.writer {
+            return false;
+        }
+        let collected = self.value(ColumnId::ROOTLESS).filter(|_| !has_root);
         let mut lists = self
             .value(ColumnId::DELETED)
             .into_iter()
@@ -335,8 +341,10 @@ pub(crate) mod tests {
 
     /// Documents drawn from few enough values that cells often collide.
     pub(crate) fn documents() -> impl Strategy<Value = Document> {
-        let version = (0..2u32, 0..3u64, 1..3u64).prop_map(|(era, micros, author)| Version {
-            time: Time { era, micros },
+        let time =
+            ([0..3u64, 0..2u64], 0..3u64).prop_map(|(floors, micros)| Time { floors, micros });
+        let version = (time, 1..3u64).prop_map(|(time, author)| Version {
+            time,
             author: WriterId(author),
         });
         let place = (1..3u64, 1..3u64)

@@ -11,10 +11,11 @@ use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
 use crate::placer::NARROW_SCOPES_MAX;
 use crate::round::stored_children;
+use crate::stamp::Clock;
 use crate::store::{Shared, Size};
 use crate::{
     Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot,
-    Time, Version,
+    Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -54,10 +55,12 @@ pub struct Draft {
     /// Changes to catalog rows wait here, because they are signed once they have a version.
     pub(crate) unsigned: Vec<(RowKey, Document)>,
     pub(crate) scopes: BTreeSet<ScopeId>,
-    /// The newest value that the transaction replaces.
-    pub(crate) replaces: Time,
     /// The rows that move to another scope, until there are too many for a medium commit.
     moved: Vec<RowKey>,
+    /// The wall clock when the draft began, which says what is in the future and needs a floor.
+    began: u64,
+    /// What the transaction's time must exceed, to beat the values that it replaces.
+    pub(crate) replaces: u64,
     /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
     pub(crate) checked_at: Option<u64>,
     pub(crate) is_gated: bool,
@@ -74,6 +77,7 @@ impl Draft {
             Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
         Self {
+            began: Clock::round((shared.options.clock)()),
             shared,
             changes,
             local,
@@ -116,10 +120,6 @@ impl Draft {
             } else {
                 ColumnId::LOCATION
             };
-            self.replaces = self.replaces.max(
-                seen.location_cell()
-                    .map_or(Time::default(), |cell| cell.version.time),
-            );
             cells.push(self.cell(seen, location.scope, column, location.encode()));
         }
         for (column, value) in values {
@@ -217,13 +217,22 @@ impl Draft {
         column: ColumnId,
         value: CellValue,
     ) -> Cell {
-        if let Some(replaced) = seen.cell(column) {
-            self.replaces = self.replaces.max(replaced.version.time);
+        // A row's first move follows its insert, which children's ranks rely on.
+        let replaced = if column.is_location() {
+            seen.location_cell()
+        } else {
+            seen.cell(column)
+        };
+        let mut version = Version::PENDING;
+        if let Some(replaced) = replaced {
+            let (floors, micros) = replaced.version.time.to_beat(self.began);
+            version.time.floors = floors;
+            self.replaces = self.replaces.max(micros);
         }
         Cell {
             scope,
             column,
-            version: Version::PENDING,
+            version,
             place: Place::PENDING,
             erased: false,
             value,

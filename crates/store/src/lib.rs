@@ -86,7 +86,7 @@ pub use salvage::Salvaged;
 pub use schema::{Derived, STACK_BYTES, Schema, Unindexed};
 pub use seal::{NodeKey, Origin, Seal, Signature};
 pub use snapshot::{Cursor, Direction, NotePage, Rows, Snapshot, count_stored_keys};
-pub use stamp::{Place, Position, Time, Version, system_clock};
+pub use stamp::{Ceiling, Place, Position, Time, Version, system_clock};
 pub use store::Store;
 pub use summary::{BUCKET_POSITIONS, Summary};
 pub use tally::{Reached, Unsynced};

@@ -25,7 +25,7 @@ use crate::{Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeI
 ///
 /// ```text
 /// no parent:  | scope: 8 |
-/// a child:    | parent's key: 20 | (1, ancestor's version: 20)* | 0 | scope: 8 |
+/// a child:    | parent's key: 20 | (1, ancestor's version: 32)* | 0 | scope: 8 |
 /// ```
 ///
 /// The versions are the rank. They are laid out so that comparing the bytes compares the ranks.
@@ -36,7 +36,7 @@ pub struct Location {
     pub parent: Option<RowKey>,
 }
 
-const RANK_STEP_LEN: usize = 21;
+const RANK_STEP_LEN: usize = 1 + Version::LEN;
 /// Ends the dragging if parents ever form a cycle.
 const RANK_STEPS_MAX: usize = 32;
 
@@ -212,8 +212,6 @@ pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
 
 fn rank_step(version: Version) -> [u8; RANK_STEP_LEN] {
     let mut step = [1; RANK_STEP_LEN];
-    step[1..5].copy_from_slice(&version.time.era.to_be_bytes());
-    step[5..13].copy_from_slice(&version.time.micros.to_be_bytes());
-    step[13..].copy_from_slice(&version.author.0.to_be_bytes());
+    step[1..].copy_from_slice(&version.to_bytes());
     step
 }

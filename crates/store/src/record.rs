@@ -3,12 +3,12 @@
 //! ```text
 //! | stamps: varint | bytes of stamps: varint | stamp ... | cell ... |
 //!
-//! stamp: | flags: 1 | scope: 8 | writer: 8 | position: varint | micros: 8 | [era: varint] | [author: 8] |
+//! stamp: | flags: 1 | scope: 8 | writer: 8 | position: varint | micros: 8 | [floors: 2 varints] | [author: 8] |
 //! cell:  | column: varint | stamp's index << 2 | sealed << 1 | erased: varint | length: varint | value | [seal: 96] |
 //! ```
 //!
 //! A stamp is a scope, place and version. A row that was inserted and never changed has one, and each later write that
-//! still owns a cell adds another. The flags say whether the era differs from 0 and the author from the writer. Cells are
+//! still owns a cell adds another. The flags say whether there are floors, and whether the author is another than the writer. Cells are
 //! in the document's order. Queries need no stamps, so a [`Record`] skips them and reads the values in place.
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::{
 };
 use crate::{Time, Version, WriterId};
 
-const HAS_ERA: u8 = 1;
+const HAS_FLOORS: u8 = 1;
 const HAS_AUTHOR: u8 = 2;
 /// On the first stamp only: the row has cells in more than one scope.
 const HAS_FRAGMENTS: u8 = 4;
@@ -255,7 +255,7 @@ fn decode_seal(bytes: &[u8]) -> Option<Arc<Seal>> {
 }
 
 fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut SmallVec<[u8; 128]>) {
-    let flags = if time.era == 0 { 0 } else { HAS_ERA }
+    let flags = if time.has_floors() { HAS_FLOORS } else { 0 }
         | if author == place.writer {
             0
         } else {
@@ -266,8 +266,9 @@ fn encode_stamp(&(scope, place, Version { time, author }): &Stamp, out: &mut Sma
     out.extend_from_slice(&place.writer.0.to_be_bytes());
     put_varint(out, place.position);
     out.extend_from_slice(&time.micros.to_be_bytes());
-    if flags & HAS_ERA != 0 {
-        put_varint(out, time.era.into());
+    if flags & HAS_FLOORS != 0 {
+        put_varint(out, time.floors[0]);
+        put_varint(out, time.floors[1]);
     }
     if flags & HAS_AUTHOR != 0 {
         out.extend_from_slice(&author.0.to_be_bytes());
@@ -279,10 +280,10 @@ fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
     let scope = ScopeId(reader.u64()?);
     let place = Place::new(WriterId(reader.u64()?), reader.varint()?);
     let micros = reader.u64()?;
-    let era = if flags & HAS_ERA == 0 {
-        0
+    let floors = if flags & HAS_FLOORS == 0 {
+        [0, 0]
     } else {
-        reader.varint()?.try_into().ok()?
+        [reader.varint()?, reader.varint()?]
     };
     let author = if flags & HAS_AUTHOR == 0 {
         place.writer
@@ -293,7 +294,7 @@ fn decode_stamp(reader: &mut Reader<'_>) -> Option<Stamp> {
         scope,
         place,
         Version {
-            time: Time { era, micros },
+            time: Time { floors, micros },
             author,
         },
     ))

@@ -24,10 +24,7 @@ enum Word {
 /// `scope` is that of the insert.
 fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
     let version = Version {
-        time: Time {
-            era: 0,
-            micros: word as u64,
-        },
+        time: Time::at(word as u64),
         author: WriterId::MIN,
     };
     let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);

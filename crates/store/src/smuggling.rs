@@ -20,7 +20,7 @@ use crate::{
 
 /// Links are all alike, so that two nodes that write the same one agree.
 const LINK_VERSION: Version = Version {
-    time: Time { era: 0, micros: 1 },
+    time: Time::at(1),
     author: WriterId::MIN,
 };
 

@@ -537,6 +537,7 @@ impl Store {
             changes: Changes::new(&self.shared),
             scopes: BTreeSet::new(),
             is_doubted: false,
+            clock: self.shared.options.clock.clone(),
         }
     }
 

@@ -49,7 +49,8 @@ impl Summary {
                 u64::from(cell.column.0) << 2 | u64::from(is_new) << 1 | u64::from(cell.erased),
             );
             if is_new {
-                put_varint(buffer, cell.version.time.era.into());
+                put_varint(buffer, cell.version.time.floors[0]);
+                put_varint(buffer, cell.version.time.floors[1]);
                 buffer.extend_from_slice(&cell.version.time.micros.to_be_bytes());
                 buffer.extend_from_slice(&cell.version.author.0.to_be_bytes());
             }

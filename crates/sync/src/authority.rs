@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{Head, Holdings, Item, Need, NodeId, ScopeId};
+use siding_store::{Ceiling, Head, Holdings, Item, Need, NodeId, ScopeId};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,3 +72,16 @@ pub(crate) fn is_believed(authority: &dyn Authority, peer: &NodeId) -> bool {
         .rights(peer)
         .is_some_and(|rights| rights.write == Holdings::Everything)
 }
+
+/// The limit on the times that a peer sends.
+pub(crate) fn ceiling_for(is_believed: bool) -> Ceiling {
+    if is_believed {
+        Ceiling::High
+    } else {
+        Ceiling::Low
+    }
+}
+
+/// Why a write that is over its sender's [`Ceiling`] is refused.
+pub(crate) const IMPOSSIBLE_TIME: &str = "a write has a time that no clock can give, so some node's \
+    software has been altered; see docs/security.md";

@@ -100,6 +100,6 @@ mod step {
     /// Whole milliseconds on, as the clock gives them.
     pub const MILLISECONDS: u64 = 1;
     pub const MICROSECONDS: u64 = 2;
-    /// Added to either: the author or the era differs too.
+    /// Added to either: the author or the floors differ too.
     pub const STRANGER: u64 = 2;
 }

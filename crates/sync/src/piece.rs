@@ -7,9 +7,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use siding_store::{Batch, Census, Head, Heads, Item, Need, NodeId, Store};
+use siding_store::{Batch, Ceiling, Census, Head, Heads, Item, Need, NodeId, Store};
 
-use crate::authority::{Authority, is_believed};
+use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_believed};
 use crate::chunk;
 use crate::error::{Error, Result};
 use crate::frame::Frame;
@@ -107,11 +107,18 @@ impl Piece {
 
     /// Checks a frame and stages it. `None` if the contents have been taken, after which no frame may be added. After
     /// an error they are gone, since they may hold part of the frame.
-    pub fn add(&self, store: &Store, frame: Frame, bytes: &[u8]) -> Result<Option<Addition>> {
+    pub fn add(
+        &self,
+        store: &Store,
+        authority: &dyn Authority,
+        frame: Frame,
+        bytes: &[u8],
+    ) -> Result<Option<Addition>> {
+        let ceiling = ceiling_for(self.is_believed(authority));
         let mut contents = self.contents.lock();
         let added = contents
             .as_mut()
-            .map(|contents| contents.receive(store, &self.manifest, frame, bytes))
+            .map(|contents| contents.receive(store, &self.manifest, ceiling, frame, bytes))
             .transpose();
         if let Some(file) = contents
             .take_if(|_| added.is_err())
@@ -125,7 +132,8 @@ impl Piece {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Trust {
-    None,
+    /// The frame is to be checked, and its times against this ceiling.
+    None(Ceiling),
     /// The frame is from a staging file, and so has been checked before.
     Staged,
 }
@@ -143,13 +151,14 @@ impl Contents {
         &mut self,
         store: &Store,
         manifest: &Manifest,
+        ceiling: Ceiling,
         frame: Frame,
         bytes: &[u8],
     ) -> Result<Addition> {
         self.file
             .iter_mut()
             .try_for_each(|file| file.append(bytes))?;
-        let mut addition = self.add(store, manifest, frame, Trust::None)?;
+        let mut addition = self.add(store, manifest, frame, Trust::None(ceiling))?;
         addition.bytes += bytes.len() as u64;
         if let Some(file) = &mut self.file {
             file.approve(bytes, !addition.catalog.is_empty())?;
@@ -176,7 +185,7 @@ impl Contents {
             manifest,
             frame,
             if finding == Finding::Unchecked {
-                Trust::None
+                Trust::None(Ceiling::Low)
             } else {
                 Trust::Staged
             },
@@ -264,7 +273,7 @@ impl Contents {
                 position: span.to,
                 ..head
             };
-            if trust == Trust::None {
+            if trust != Trust::Staged {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
@@ -310,6 +319,11 @@ impl Contents {
         trust: Trust,
         addition: &mut Addition,
     ) -> Result<()> {
+        if let Trust::None(ceiling) = trust
+            && !store.is_under(ceiling, item.key, &item.cells)?
+        {
+            return Err(Error::Forbidden(IMPOSSIBLE_TIME.into()));
+        }
         let bytes = 32
             + item
                 .cells
@@ -321,7 +335,7 @@ impl Contents {
         if item.key.table.is_catalog() {
             let is_sealed =
                 |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();
-            if trust == Trust::None && !item.cells.iter().all(is_sealed) {
+            if trust != Trust::Staged && !item.cells.iter().all(is_sealed) {
                 return Err(Error::Forbidden(
                     "a change to the schema or the membership has no good signature".into(),
                 ));

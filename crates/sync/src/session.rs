@@ -154,7 +154,7 @@ impl Session {
 
     fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
         let arrival = piece.arrival.lock();
-        let addition = piece.add(&self.replica.store, frame, bytes)?;
+        let addition = piece.add(&self.replica.store, &*self.replica.authority, frame, bytes)?;
         let is_over = addition.as_ref().is_none_or(|addition| addition.is_last);
         let items = addition.as_ref().map_or(0, |addition| addition.items);
         if let Some(addition) = addition {

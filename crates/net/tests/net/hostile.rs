@@ -313,10 +313,7 @@ fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
 /// The thief's word that row `number` went from one scope to another, in a fragment of its own scope.
 fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
     let version = Version {
-        time: Time {
-            era: 0,
-            micros: siding_store::system_clock(),
-        },
+        time: Time::at(siding_store::system_clock()),
         author: WriterId(1),
     };
     let cell = |column, value| Cell {
@@ -397,7 +394,9 @@ fn invent_moves(prepare: impl Fn(&Scene)) {
             .unwrap()
             .place;
         let mut cells = change.into_cells();
-        cells.iter_mut().for_each(|cell| cell.version.time.era = 9);
+        cells
+            .iter_mut()
+            .for_each(|cell| cell.version.time.floors[0] = 1 << 57);
         let mut batch = scene.stolen.batch();
         batch
             .add(Item {
@@ -620,10 +619,7 @@ fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
 fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
     let scene = Scene::new();
     let id = Version {
-        time: Time {
-            era: 0,
-            micros: siding_store::system_clock(),
-        },
+        time: Time::at(siding_store::system_clock()),
         author: WriterId(1),
     };
     for (key, scope) in [

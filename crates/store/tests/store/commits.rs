@@ -171,6 +171,7 @@ fn the_check_finds_a_missing_index_and_mending_builds_it() {
     let folder = tempfile::tempdir().unwrap();
     let unindexed = Node {
         breakpoint: Default::default(),
+        skew: Default::default(),
         store: Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap(),
         folder,
     };

@@ -216,7 +216,7 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         for (position, (key, column, value)) in (2..).zip(forged) {
             let (version, place) = (
                 Version {
-                    time: Time { era: 9, micros: 9 },
+                    time: Time::at(1 << 57),
                     author: writer,
                 },
                 Place::new(writer, position),
@@ -280,7 +280,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
         for (position, (key, (column, value))) in (2..).zip(forged) {
             let (version, place) = (
                 Version {
-                    time: Time { era: 9, micros: 9 },
+                    time: Time::at(1 << 57),
                     author: writer,
                 },
                 Place::new(writer, position),

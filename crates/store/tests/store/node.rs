@@ -1,6 +1,7 @@
 //! A store with a small schema, and the simplest possible sync.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 
@@ -77,6 +78,8 @@ pub struct Node {
     pub store: Store,
     pub folder: TempDir,
     pub breakpoint: Arc<Breakpoint>,
+    /// How far the node's clock is ahead, in microseconds.
+    pub skew: Arc<AtomicI64>,
 }
 
 impl Node {
@@ -104,11 +107,15 @@ impl Node {
     }
 
     fn open(folder: TempDir, small_rows: usize) -> Self {
+        let skew = Arc::new(AtomicI64::new(0));
+        let ahead = skew.clone();
+        let clock = move || system_clock().saturating_add_signed(ahead.load(Ordering::Relaxed));
         // So little memory that a few thousand rows spill.
         let options = Options {
             cache_bytes: 1 << 20,
             threads: 3,
             small_rows,
+            clock: Arc::new(clock),
             ..Options::default()
         };
         let breakpoint = Arc::new(Breakpoint::default());
@@ -117,6 +124,7 @@ impl Node {
             store: Store::open(folder.path(), options, schema).unwrap(),
             folder,
             breakpoint,
+            skew,
         }
     }
 

@@ -19,9 +19,9 @@ use crate::codec::{Reader, unzigzag};
 use crate::error::{Error, Result};
 use crate::manifest::Lane;
 
-/// A slot has a form, at most three numbers for its value and four for its version. Strings that are taken apart have
+/// A slot has a form, at most three numbers for its value and five for its version. Strings that are taken apart have
 /// one for at most every other byte.
-const MAX_NUMBERS: usize = 8 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
+const MAX_NUMBERS: usize = 9 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 
 /// Hands each item to `accept`, in the order in which they were pushed.
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
@@ -155,7 +155,7 @@ struct Versions {
     milliseconds: IntoIter<u64>,
     microseconds: IntoIter<u64>,
     authors: IntoIter<i64>,
-    eras: IntoIter<i64>,
+    floors: [IntoIter<i64>; 2],
 }
 
 impl Versions {
@@ -169,7 +169,10 @@ impl Versions {
             milliseconds: numbers.get_symbols(count(whole))?.into_iter(),
             microseconds: numbers.get_symbols(count(fine))?.into_iter(),
             authors: numbers.get_column(strangers)?.into_iter(),
-            eras: numbers.get_column(strangers)?.into_iter(),
+            floors: [
+                numbers.get_column(strangers)?.into_iter(),
+                numbers.get_column(strangers)?.into_iter(),
+            ],
             steps: steps.into_iter(),
         })
     }
@@ -182,7 +185,9 @@ impl Versions {
                 .authors
                 .get(next_narrow::<usize>(&mut self.authors)?)
                 .ok_or(NONSENSE)?;
-            version.time.era = next_narrow(&mut self.eras)?;
+            for (floor, column) in version.time.floors.iter_mut().zip(&mut self.floors) {
+                *floor = next(column)? as u64;
+            }
         }
         let micros = version.time.micros;
         version.time.micros = match step {

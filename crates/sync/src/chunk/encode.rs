@@ -225,7 +225,7 @@ struct Versions {
     milliseconds: Vec<i64>,
     microseconds: Vec<i64>,
     authors: Vec<i64>,
-    eras: Vec<i64>,
+    floors: [Vec<i64>; 2],
 }
 
 impl Versions {
@@ -242,11 +242,13 @@ impl Versions {
             self.microseconds.push(micros.wrapping_sub(earlier) as i64);
             step::MICROSECONDS
         };
-        if (version.author, version.time.era) != (before.author, before.time.era) {
+        if (version.author, version.time.floors) != (before.author, before.time.floors) {
             step += step::STRANGER;
             self.authors
                 .push(names.authors.number(version.author) as i64);
-            self.eras.push(version.time.era.into());
+            for (column, floor) in self.floors.iter_mut().zip(version.time.floors) {
+                column.push(floor as i64);
+            }
         }
         self.steps.push(step);
     }
@@ -259,7 +261,9 @@ impl Versions {
             ));
         }
         numbers.put_column(&self.authors);
-        numbers.put_column(&self.eras);
+        for column in &self.floors {
+            numbers.put_column(column);
+        }
     }
 }
 

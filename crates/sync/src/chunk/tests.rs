@@ -49,11 +49,9 @@ fn values() -> impl Strategy<Value = CellValue> {
 }
 
 fn items() -> impl Strategy<Value = Vec<Item>> {
-    let version = (numbers(), numbers(), numbers()).prop_map(|(era, micros, author)| Version {
-        time: Time {
-            era: era as u32,
-            micros,
-        },
+    let floors = prop_oneof![Just([0, 0]), [numbers(), numbers()]];
+    let version = (floors, numbers(), numbers()).prop_map(|(floors, micros, author)| Version {
+        time: Time { floors, micros },
         author: WriterId(author),
     });
     let cells = btree_map(

@@ -1,9 +1,9 @@
 //! Copies of strict writers' transactions on this node's disk, and the settling of those that are in doubt.
 //!
 //! ```text
-//! key                                                              value
-//! doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8 | part: 4   Rows
-//! doubt/ | writer: 32 | era: 4 | micros: 8 | author: 8             Header, once all parts are in
+//! key                                                     value
+//! doubt/ | writer: 32 | micros: 8 | author: 8 | part: 4   Rows
+//! doubt/ | writer: 32 | micros: 8 | author: 8             Header, once all parts are in
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,7 @@ use siding_store::{
 use siding_store::{Time, Version, WriterId};
 
 use super::{Clerk, Rows, malformed};
+use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_believed};
 use crate::error::Result;
 use crate::replica::Replica;
 
@@ -80,7 +81,6 @@ impl CopyKey {
         [
             DOUBT,
             &self.writer.0,
-            &time.era.to_be_bytes(),
             &time.micros.to_be_bytes(),
             &author.0.to_be_bytes(),
         ]
@@ -95,13 +95,9 @@ impl CopyKey {
     fn parse(key: &[u8]) -> siding_store::Result<(Self, bool)> {
         let parse = || {
             let (writer, rest) = key.strip_prefix(DOUBT)?.split_first_chunk()?;
-            let (era, rest) = rest.split_first_chunk()?;
             let (micros, rest) = rest.split_first_chunk()?;
             let (author, part) = rest.split_first_chunk()?;
-            let time = Time {
-                era: u32::from_be_bytes(*era),
-                micros: u64::from_be_bytes(*micros),
-            };
+            let time = Time::at(u64::from_be_bytes(*micros));
             let id = Version {
                 time,
                 author: WriterId(u64::from_be_bytes(*author)),
@@ -176,6 +172,7 @@ pub(super) fn check_rows(
     let rights = authority
         .rights(&writer)
         .ok_or_else(|| malformed("its writer is unknown"))?;
+    let ceiling = ceiling_for(is_believed(&**authority, &writer));
     for (key, encoded) in rows {
         let cells = Document::decode(encoded)
             .map_err(|_| malformed("a row cannot be read"))?
@@ -191,6 +188,9 @@ pub(super) fn check_rows(
                     "a cell lacks its time, its location or its signature",
                 ));
             }
+        }
+        if !replica.store.is_under(ceiling, *key, &cells)? {
+            return Err(malformed(IMPOSSIBLE_TIME));
         }
         scopes.extend(cells.iter().map(|cell| cell.scope));
         if key.table.is_catalog() {
@@ -305,7 +305,10 @@ impl Clerk {
                 let change = Document::decode(&change)?;
                 let stored = snapshot.document(key)?;
                 // It has come by sync after all, and so is here entirely.
-                if stored.columns().any(|cell| cell.version == copy.id) {
+                if stored
+                    .columns()
+                    .any(|cell| cell.version.transaction() == copy.id)
+                {
                     return Ok(Ok(()));
                 }
                 would_revive |= may_be_collected && change.has_root() && !stored.has_root();

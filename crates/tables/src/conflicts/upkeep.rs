@@ -16,10 +16,7 @@ use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
-pub(crate) const FILLED_AT: Time = Time {
-    era: 0,
-    micros: 1000,
-};
+pub(crate) const FILLED_AT: Time = Time::at(1000);
 
 /// The columns that a row has yet to be given a default in.
 pub(crate) fn unfilled<'a>(
