@@ -23,10 +23,25 @@ pub struct Write {
     key: RowKey,
     column: ColumnId,
     scope: ScopeId,
+    /// The transaction's, with this cell's floors.
+    version: Version,
 }
 
 /// The number that a transaction wrote as its value, and where.
 pub type Transaction = (u64, Vec<Write>);
+
+/// The version of each cell that a transaction is about to write.
+pub fn cell_versions(proposal: &Proposal) -> BTreeMap<(RowKey, ColumnId), Version> {
+    let mut versions = BTreeMap::new();
+    let visit = |key, change: &Document| {
+        for cell in change.cells().iter().filter(|cell| !cell.erased) {
+            versions.insert((key, cell.column), cell.version);
+        }
+        Ok(())
+    };
+    proposal.rows(visit).unwrap();
+    versions
+}
 
 #[derive(Default)]
 pub struct Ledger {
@@ -91,7 +106,10 @@ impl Ledger {
         } else {
             usize::MAX
         });
-        let (mut draft, mut writes) = (store.draft(&snapshot), Vec::<Write>::new());
+        let (mut draft, mut writes) = (
+            store.draft(&snapshot),
+            Vec::<(RowKey, ColumnId, ScopeId)>::new(),
+        );
         let values = |columns: &[ColumnId]| {
             Vec::from_iter(columns.iter().map(|column| (*column, number.to_be_bytes())))
         };
@@ -99,13 +117,9 @@ impl Ledger {
             let (dice, elsewhere) = (random.random_range(0..20), *scopes.choose(random).unwrap());
             let row = rows
                 .choose(random)
-                .filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.key != *key));
+                .filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.0 != *key));
             let mut record = |key, scope, columns: &[ColumnId]| {
-                writes.extend(columns.iter().map(|column| Write {
-                    key,
-                    column: *column,
-                    scope,
-                }));
+                writes.extend(columns.iter().map(|column| (key, *column, scope)));
             };
             let Some((key, seen)) = row else {
                 let parent = rows.choose(random).filter(|_| with_moves && dice < 2);
@@ -143,7 +157,20 @@ impl Ledger {
                 record(*key, location.scope, columns);
             }
         }
-        (store.propose(draft).unwrap(), (number, writes))
+        let proposal = store.propose(draft).unwrap();
+        let versions = cell_versions(&proposal);
+        let writes = writes.into_iter().map(|(key, column, scope)| {
+            let version = versions[&(key, column)];
+            assert_eq!(version.transaction(), proposal.version);
+            Write {
+                key,
+                column,
+                scope,
+                version,
+            }
+        });
+        let writes = writes.collect();
+        (proposal, (number, writes))
     }
 
     /// Takes in that a transaction is committed.
@@ -207,7 +234,7 @@ impl Ledger {
                 !is_collected
                     && row
                         .cell(write.column)
-                        .is_none_or(|cell| cell.version < version)
+                        .is_none_or(|cell| cell.version < write.version)
             })
     }
 
@@ -218,9 +245,7 @@ impl Ledger {
             snapshot.holdings().contains(write.scope) && !self.damaged.contains(&write.key)
         };
         let cell = |write: &Write| rows.get(&write.key)?.cell(write.column);
-        let is_behind = |write: &Write, version: &Version| {
-            cell(write).is_none_or(|cell| cell.version < *version)
-        };
+        let is_behind = |write: &Write| cell(write).is_none_or(|cell| cell.version < write.version);
         let is_gone = |key: &RowKey| {
             self.is_collecting
                 && self.was_deleted(key)
@@ -232,15 +257,14 @@ impl Ledger {
                 .1
                 .iter()
                 .filter(counts)
-                .all(|it| !is_behind(it, version) || is_gone(&it.key))
+                .all(|it| !is_behind(it) || is_gone(&it.key))
         };
         let is_collected = |key: &RowKey| is_gone(key) && self.deleters[key].iter().any(is_whole);
-        for (version, (number, writes)) in &self.transactions {
+        for (number, writes) in self.transactions.values() {
             let is_shown = |write: &&Write| {
-                cell(write).is_some_and(|cell| cell.version == *version && !cell.erased)
+                cell(write).is_some_and(|cell| cell.version == write.version && !cell.erased)
             };
-            let is_missing =
-                |write: &&Write| is_behind(write, version) && !is_collected(&write.key);
+            let is_missing = |write: &&Write| is_behind(write) && !is_collected(&write.key);
             if let Some(shown) = writes.iter().filter(counts).find(is_shown)
                 && let Some(missing) = writes.iter().filter(counts).find(is_missing)
             {
@@ -256,7 +280,7 @@ impl Ledger {
         let is_committed = |cell: &Cell| {
             let mut earlier = self
                 .transactions
-                .range(..=cell.version)
+                .range(..=cell.version.transaction())
                 .map(|(version, _)| *version);
             let sources = |last| {
                 std::iter::successors(Some(last), |version: &Version| Some(version.converted()))
@@ -264,7 +288,7 @@ impl Ledger {
             earlier.next_back().is_some_and(|last| {
                 sources(last)
                     .take(if cell.erased { 8 } else { 1 })
-                    .any(|it| it == cell.version)
+                    .any(|it| it == cell.version.transaction())
             })
         };
         if let Some(found) = columns.find(|(_, cell)| !is_committed(cell)) {
@@ -277,16 +301,25 @@ impl Ledger {
         partial.map(|(key, row)| format!("the row {key:?} lacks columns: {row:?}"))
     }
 
+    /// Every write with its transaction's number, each after those that it beats.
+    fn writes_in_order(&self) -> Vec<(u64, Write)> {
+        let mut all = Vec::new();
+        for (number, writes) in self.transactions.values() {
+            all.extend(writes.iter().map(|write| (*number, *write)));
+        }
+        // The sort is stable, so the new scope of a move stays after the old one.
+        all.sort_by_key(|(_, write)| write.version);
+        all
+    }
+
     /// A node that holds everything has the latest write of every cell, and no row that was deleted.
     pub fn assert_complete(&self, snapshot: &Snapshot) {
         let mut expected = BTreeMap::<RowKey, BTreeMap<ColumnId, (u64, ScopeId)>>::new();
-        for (number, writes) in self.transactions.values() {
-            for write in writes {
-                expected
-                    .entry(write.key)
-                    .or_default()
-                    .insert(write.column, (*number, write.scope));
-            }
+        for (number, write) in self.writes_in_order() {
+            expected
+                .entry(write.key)
+                .or_default()
+                .insert(write.column, (number, write.scope));
         }
         expected.retain(|_, cells| !cells.contains_key(&ColumnId::DELETED));
         let rows = visible_rows(snapshot);
@@ -318,21 +351,22 @@ impl Ledger {
     /// The last write of a deleted row's cell is listed with its value, unless a delete or a dismissal saw it.
     pub fn assert_lost_updates_are_listed(&self, snapshot: &Snapshot) {
         let mut last = BTreeMap::new();
-        for (version, (number, writes)) in &self.transactions {
-            let updates = writes
-                .iter()
-                .filter(|write| write.column.is_user() && self.was_deleted(&write.key));
-            last.extend(
-                updates.map(|write| ((write.key, write.column), (*version, number.to_be_bytes()))),
-            );
+        for (number, write) in self.writes_in_order() {
+            if write.column.is_user() && self.was_deleted(&write.key) {
+                last.insert(
+                    (write.key, write.column),
+                    (write.version, number.to_be_bytes()),
+                );
+            }
         }
         for ((key, column), (version, value)) in last
             .into_iter()
             .filter(|((key, _), _)| !self.damaged.contains(key))
         {
             let row = snapshot.document(key).unwrap();
-            let is_listed =
-                lost_updates(&row).any(|cell| cell.column == column && *cell.value == value);
+            let is_listed = lost_updates(&row).any(|cell| {
+                cell.column == column && *cell.value == value && !row.was_seen_by_delete(cell)
+            });
             assert!(
                 is_listed || self.erased.contains(&(key, column, version)),
                 "{key:?} has lost {column:?}: {row:?}"
