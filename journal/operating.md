@@ -75,3 +75,23 @@ which no test had noticed and the first look at the page did. So the receiver no
 
 "Last seen" was at first each depot's own, which left 2,925 of 3,000 tablets "not seen" on any one page. As replicated rows, 3,000 tablets'
 comings and goings would go to 3,000 tablets. So depots pass the times on among themselves, outside sync, over the links that do not rest.
+
+## Saying that all is well
+
+A review found several ways in which an operator's slip went unreported. Each was reproduced first, in `siding/tests/nodes/operating.rs`. The options
+that were set aside below were only reasoned about.
+
+**NULL as a default.** `scopes` defaulted to NULL, so a subquery that found nothing made a depot. A second function without `scopes` would have
+been plainer, but then `create_invite($1)` with an untyped parameter, which some drivers send, is ambiguous between the array and the interval. So the default is
+an array that no query builds by accident. Strict functions had the opposite fault: `revoke(NULL)` did nothing and said nothing.
+
+**Revocation.** The status page already warned when the roster said that this node was revoked. But a node's peers hang up before they would send it that, so
+the warning did not come. The node now keeps the refusal itself. It believes only a peer that may revoke, or a stolen tablet could take a depot out of its
+load balancer. A refusal for being of another fleet ends only a founder that is alone: if members exited too, one depot started on an empty disk would stop
+all of its tablets.
+
+**One name.** An emptied node and a second device look the same at the moment when they join. Always refusing a name with two keys would break
+`revoke('tablet-17')` for every tablet that was ever emptied. Taking the newest key would spare a stolen tablet once it had been replaced. Comparing when the earlier one was
+last seen with when the later one joined rests on two depots' clocks, and on news that can be five minutes old. So the earlier node itself states that it
+has heard of the later one, which an emptied node never can. The first version stated that for every later namesake, which
+for 3,000 tablets from one image would have been millions of cells; now one statement marks the name. Collection had made the same guess from names, and now waits for both.

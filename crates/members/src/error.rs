@@ -12,6 +12,10 @@ pub enum Error {
     Denied(&'static str),
     #[error("this node knows of no node named \"{0}\"")]
     UnknownNode(String),
+    #[error(
+        "more than one node in use is named \"{name}\"; give the key of the one that you mean: {keys} (see siding.nodes)"
+    )]
+    SharedName { name: String, keys: String },
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -26,6 +30,7 @@ impl Error {
             Self::NotEnrolled => "55000",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",
+            Self::SharedName { .. } => "42P09",
             Self::Store(error) => error.sqlstate(),
         }
     }

@@ -144,7 +144,7 @@ fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
         column if Kind::Witnessed.has(column) => {
             Some(decode::<Certificate>(&cell.value)?.offer().issuer)
         }
-        column if Kind::Relinquished.has(column) && item.key == node_row(signer) => None,
+        column if Kind::is_own_word(column) && item.key == node_row(signer) => None,
         column if Kind::Claim.has(column) || !column.is_user() => None,
         _ => Some(signer),
     }

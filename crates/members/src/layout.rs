@@ -10,6 +10,7 @@
 //!                            rescoping(hash)      Rescoping     a node with the `members` right
 //!                            distrusted(terms)    -             the same
 //!                            relinquished(terms)  -             the node itself
+//!                            outlived(node)       NodeId        the node itself
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
@@ -45,7 +46,8 @@ pub(crate) struct Booking {
     pub expires_at: u64,
 }
 
-/// A family of columns: the top four bits of their ids. The rest is a hash of what tells them apart.
+/// A family of columns: the top five bits of their ids. The rest is a hash of what tells them apart.
+/// There can be 15, since the store keeps the highest bit for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Vouched = 1,
@@ -55,16 +57,22 @@ pub(crate) enum Kind {
     Release,
     Relinquished,
     Distrusted,
+    Outlived,
 }
 
 impl Kind {
     pub fn column(self, subject: &impl Serialize) -> ColumnId {
         let [a, b, c, d, ..] = digest("column", subject);
-        ColumnId((self as u32) << 28 | u32::from_be_bytes([a, b, c, d]) >> 4)
+        ColumnId((self as u32) << 27 | u32::from_be_bytes([a, b, c, d]) >> 5)
     }
 
     pub fn has(self, column: ColumnId) -> bool {
-        column.0 >> 28 == self as u32
+        column.0 >> 27 == self as u32
+    }
+
+    /// Whether the column is one that a node writes about itself, which takes no right.
+    pub fn is_own_word(column: ColumnId) -> bool {
+        Self::Relinquished.has(column) || Self::Outlived.has(column)
     }
 
     /// The statements of this kind in a row, with their cells.

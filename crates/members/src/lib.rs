@@ -17,6 +17,7 @@ mod invite;
 mod lapse;
 mod layout;
 mod membership;
+mod namesakes;
 mod review;
 mod roster;
 mod slots;

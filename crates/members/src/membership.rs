@@ -3,9 +3,10 @@
 //! None of them waits for strict mode's peers: a peer has to be invited before it can acknowledge anything, and a stolen
 //! tablet has to be revoked even while a depot is down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -22,6 +23,11 @@ use crate::{
 /// A file in the node's folder.
 const SPARE_ENROLMENT: &str = "enrolment";
 
+/// A search for namesakes reads every node's row. So in a fleet of more nodes than this there is a
+/// pause between searches, or enrolling 3,000 tablets would cost each of them 3,000 searches.
+const SMALL_FLEET_NODES: u64 = 100;
+const NAMESAKE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
+
 /// Who made a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -34,6 +40,8 @@ pub struct Membership {
     store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
+    /// How many nodes there were when namesakes were last looked for, and when that was.
+    namesake_search: Mutex<Option<(u64, Instant)>>,
     /// How many invites there were when wishes for slots were last looked at.
     invites_seen: AtomicU64,
 }
@@ -43,6 +51,7 @@ impl Membership {
         Self {
             store,
             turn: Mutex::default(),
+            namesake_search: Mutex::default(),
             invites_seen: AtomicU64::new(0),
         }
     }
@@ -268,11 +277,41 @@ impl Membership {
         Ok(())
     }
 
-    /// Shuts out every other node that has this name, or whose key starts with these 16 hexadecimal digits.
+    /// States that this node is still in use, if a later node has taken its name and that is news.
+    /// It costs little unless there are new nodes.
+    pub fn note_namesakes(&self) -> Result<()> {
+        let mut last_search = self.namesake_search.lock();
+        let roster = self.roster();
+        let Some(own) = roster.member(self.store.node())? else {
+            return Ok(());
+        };
+        if roster.has_later_namesake(&own)? {
+            // Once that one is revoked, there may be another.
+            *last_search = None;
+            return Ok(());
+        }
+        let nodes = roster.snapshot.row_count(layout::NODES);
+        if let Some((nodes_seen, at)) = *last_search {
+            let is_too_soon = nodes > SMALL_FLEET_NODES && at.elapsed() < NAMESAKE_SEARCH_PAUSE;
+            if nodes == nodes_seen || is_too_soon {
+                return Ok(());
+            }
+        }
+        if let Some(node) = roster.find_later_namesake(&own)? {
+            let mut change = Change::default();
+            change.state(node_row(own.node), Kind::Outlived.column(&node), &node);
+            self.commit(change)?;
+        }
+        *last_search = Some((nodes, Instant::now()));
+        Ok(())
+    }
+
+    /// Shuts out the node that has this name or key, with the keys that it had before it was emptied.
+    /// Like the calls below, it fails if two nodes that are in use have the name.
     pub fn revoke(&self, name: &str) -> Result<()> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
-        let mut nodes = Self::named(&roster, name)?;
+        let mut nodes = roster.named(name)?;
         nodes.remove(&own.node);
         if nodes.is_empty() {
             return Err(Error::Invalid(
@@ -297,7 +336,7 @@ impl Membership {
         let (roster, own) = self.administrator()?;
         Self::check_within(&own, scopes, Rights::NONE)?;
         let mut change = Change::default();
-        for node in Self::named(&roster, name)? {
+        for node in roster.named(name)? {
             if node == own.node {
                 return Err(Error::Invalid(
                     "a node cannot change its own scopes; change them from another node",
@@ -325,7 +364,7 @@ impl Membership {
         let _turn = self.turn.lock();
         let (roster, _) = self.administrator()?;
         let mut change = Change::default();
-        for node in Self::named(&roster, name)? {
+        for node in roster.named(name)? {
             let history = roster.history(node)?;
             let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
                 continue;
@@ -367,7 +406,7 @@ impl Membership {
     pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Need>) -> Result<bool> {
         let (roster, _) = self.administrator()?;
         let mut change = Change::default();
-        for node in Self::named(&roster, name)? {
+        for node in roster.named(name)? {
             for need in awaited(node) {
                 change.state(
                     release_row(&need),
@@ -400,26 +439,6 @@ impl Membership {
             ));
         }
         Ok(())
-    }
-
-    fn named(roster: &Roster, name: &str) -> Result<BTreeSet<NodeId>> {
-        let mut nodes = BTreeSet::new();
-        for history in roster.histories() {
-            let claims = history?
-                .certificates
-                .into_iter()
-                .map(|certificate| certificate.claim);
-            nodes.extend(
-                claims
-                    .filter(|it| it.name == name || it.node.to_string() == name)
-                    .map(|claim| claim.node),
-            );
-        }
-        if nodes.is_empty() {
-            Err(Error::UnknownNode(name.to_owned()))
-        } else {
-            Ok(nodes)
-        }
     }
 
     /// With the open wishes, each by the row of its invite.

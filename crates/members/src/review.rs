@@ -108,7 +108,7 @@ impl Review {
         if cell.column.is_location() {
             return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
-        let is_about_itself = Kind::Relinquished.has(cell.column) && key == node_row(seal.signer);
+        let is_about_itself = Kind::is_own_word(cell.column) && key == node_row(seal.signer);
         Ok(rights.members || is_about_itself || self.proves_itself(key, cell)?)
     }
 

@@ -13,6 +13,9 @@ use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::slots::{SLOTS, Slot};
 use crate::{Refusal, Result, Rights, Scopes};
 
+/// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
+const OUTLIVED_MAX: usize = 64;
+
 /// A node of the fleet, or one that was.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -36,6 +39,8 @@ pub struct Member {
     pub rights: Rights,
     /// Why the node is no longer let in, if it is not.
     pub shut_out: Option<Refusal>,
+    /// Nodes that it has seen join under its own name.
+    pub outlived: Vec<NodeId>,
 }
 
 /// A decision to stop waiting for the rest of a transaction.
@@ -231,6 +236,7 @@ impl Roster {
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights: offer.rights.with(scopes),
             shut_out,
+            outlived: history.outlived.clone(),
         }))
     }
 }
@@ -249,6 +255,7 @@ pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
+    outlived: Vec<NodeId>,
     /// When each statement was made, in seconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -259,6 +266,11 @@ impl History {
         let changes = Kind::Rescoping
             .read(document)
             .map(|(change, _)| change)
+            .collect();
+        let outlived = Kind::Outlived
+            .read(document)
+            .take(OUTLIVED_MAX)
+            .map(|(node, _)| node)
             .collect();
         let certificates = Kind::Vouched
             .read(document)
@@ -272,6 +284,7 @@ impl History {
             Self {
                 certificates: Vec::new(),
                 changes,
+                outlived,
                 times,
             },
             |history, (next, _)| history.with(next),

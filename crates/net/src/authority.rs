@@ -142,8 +142,9 @@ impl siding_sync::Authority for Authority {
     }
 
     fn members(&self) -> Vec<(NodeId, Holdings)> {
-        let members = Roster::new(&self.store.snapshot()).members();
-        let members = members
+        let roster = Roster::new(&self.store.snapshot());
+        let members = roster
+            .members()
             .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
             .unwrap_or_default();
         // An emptied node comes back under its old name with a new key, and its old self will never answer.
@@ -157,8 +158,13 @@ impl siding_sync::Authority for Authority {
             let invited_at = newest.entry(member.name.clone()).or_default();
             *invited_at = member.invited_at.max(*invited_at);
         }
+        // But a node that is known to run beside its namesake does answer.
+        let shared = roster.shared_names(&members).unwrap_or_default();
         members.retain(|member| {
-            member.invited_at == newest[&member.name] || member.node == self.store.node()
+            let sharers = shared.get(&member.name);
+            member.invited_at == newest[&member.name]
+                || sharers.is_some_and(|nodes| nodes.contains(&member.node))
+                || member.node == self.store.node()
         });
         members
             .into_iter()

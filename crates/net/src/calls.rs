@@ -25,7 +25,7 @@ use crate::error::Trouble;
 use crate::greeting::{
     Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening,
 };
-use crate::node::Node;
+use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::transport::{Dialler, FrameWriter, Line, Link, Listener};
 use crate::{Result, local};
 
@@ -104,6 +104,10 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, inde
         node.peers.lock().dials[index].greeting = true;
         let line = link.line.clone();
         let outcome = within_limits(&node, &line, call(&node, index, link)).await;
+        if let Err(trouble) = outcome.clone() {
+            let (node, peer) = (node.clone(), NodeId(line.peer_key));
+            _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
+        }
         node.note_call(index, outcome.clone().err());
         match outcome {
             Ok(()) => {}
@@ -432,10 +436,25 @@ impl Node {
             .for_each(|dial| dial.trouble = None);
     }
 
+    /// Gives up if this node is the only one of its fleet, and all its peers are of another. Then it
+    /// founded that fleet by mistake. A node with real fellow members goes on working, since it may
+    /// just as well be the peer that is wrong.
+    fn check_founding(&self) {
+        if self.shut_out() == Some(Refusal::OtherFleet)
+            && !self.membership.roster().is_larger_than(1)
+        {
+            self.failed_join.send_replace(Some(format!(
+                "every --peer belongs to another fleet, and this folder founded one of its own when it \
+                 was started without an invite. If that was meant, leave out --peer. \
+                 {HOW_TO_CHANGE_FLEETS}"
+            )));
+        }
+    }
+
     /// Gives up joining once every configured peer has refused the invite for good.
     fn check_join(&self) {
         if !self.catch_up.is_joining() {
-            return;
+            return self.check_founding();
         }
         let peers = self.peers.lock();
         let reasons = peers

@@ -1,6 +1,8 @@
 //! How a node takes part in its fleet: the options of `siding serve` that concern peers.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// The text of an invite.
     pub join: Option<String>,
+    /// Whether an empty store with no invite and no peer founds a fleet, rather than being refused.
+    pub may_found: bool,
     /// Each is `host:port`. Names are looked up again whenever a peer does not answer.
     pub peers: Vec<String>,
     pub strict: Option<Strict>,
@@ -37,6 +41,7 @@ impl Config {
             name: name.into(),
             listen: None,
             join: None,
+            may_found: true,
             peers: Vec::new(),
             strict: None,
             staging_folder: staging_folder.into(),
@@ -47,26 +52,25 @@ impl Config {
         }
     }
 
-    pub(crate) fn check(&self) -> Result<()> {
+    /// Fails if the options cannot work, whatever the store holds.
+    pub fn check(&self) -> Result<()> {
         let has_port = |peer: &&String| {
             peer.rsplit_once(':')
-                .is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok())
         };
         if let Some(peer) = self.peers.iter().find(|peer| !has_port(peer)) {
             return Err(Error::Options(format!(
                 "--peer {peer} is not of the form HOST:PORT"
             )));
         }
+        let peers = BTreeSet::from_iter(&self.peers).len();
         match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {
             Some(_) if self.peers.is_empty() => Err(Error::Options(
                 "--strict needs at least one --peer".to_owned(),
             )),
-            Some(quorum) if !(1..=self.peers.len()).contains(&quorum) => {
-                Err(Error::Options(format!(
-                    "--strict-quorum must be from 1 to the number of peers, {}",
-                    self.peers.len()
-                )))
-            }
+            Some(quorum) if !(1..=peers).contains(&quorum) => Err(Error::Options(format!(
+                "--strict-quorum must be from 1 to the number of peers, {peers}"
+            ))),
             _ => Ok(()),
         }
     }

@@ -302,6 +302,10 @@ pub(crate) fn start(
         }
         tracing::info!(peer = connection.name, "disconnected: {trouble}");
         node.peers.lock().remove(&connection, trouble.clone());
+        if let Trouble::Rejected(Rejection::Membership(_)) = trouble {
+            let (node, trouble) = (node.clone(), trouble.clone());
+            _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
+        }
         connection.ended.send_replace(Some(trouble.clone()));
         node.note_connections_changed();
         drop(connection);

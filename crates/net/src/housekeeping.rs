@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tokio::time::{sleep, timeout, timeout_at};
 
+use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::node::{Node, briefly};
 use crate::partners::RESTING_INTERVAL;
@@ -156,7 +157,25 @@ impl Node {
         if self.catch_up.waiting().is_none() {
             self.membership.confirm_slots()?;
         }
+        self.review_dismissal()?;
+        self.review_names(&connections)?;
         Ok(connections.len())
+    }
+
+    fn review_names(&self, connections: &[Arc<Connection>]) -> Result<()> {
+        if self.catch_up.waiting().is_some() {
+            return Ok(());
+        }
+        match self.membership.note_namesakes() {
+            // It is tried again at the next review.
+            Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
+            outcome => outcome?,
+        }
+        self.log_shared_name(self.id);
+        for connection in connections {
+            self.log_shared_name(connection.peer);
+        }
+        Ok(())
     }
 
     pub fn note_connections_changed(&self) {

@@ -34,6 +34,7 @@ mod peers;
 mod report;
 mod sightings;
 mod signal;
+mod standing;
 mod strict;
 pub mod transport;
 

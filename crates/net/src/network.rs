@@ -1,5 +1,6 @@
 //! The blocking surface that the rest of the node uses.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -7,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use siding_members::Membership;
-use siding_store::{NodeId, Reached, Store, Unsynced};
+use siding_members::{Membership, Refusal};
+use siding_store::{Holdings, NodeId, Reached, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::calls::{self, Diallers};
@@ -120,7 +121,25 @@ impl Network {
         })
     }
 
-    /// Calls `give_up` with the reason if this node's invite turns out to be no good, so that it can never be ready.
+    /// Why this node's fleet does not let it in, if it is known not to. Being offline is no reason.
+    pub fn shut_out(&self) -> Option<Refusal> {
+        self.node.shut_out()
+    }
+
+    /// `text` for someone who has not logged in: each `--peer` goes by its number.
+    pub fn without_addresses(&self, text: &str) -> String {
+        let peers = self.node.peers.lock();
+        let mut dials = Vec::from_iter(peers.dials.iter().zip(1..));
+        // One address may be a part of another.
+        dials.sort_by_key(|(dial, _)| Reverse(dial.address.len()));
+        let mut text = text.to_owned();
+        for (dial, number) in dials {
+            text = text.replace(&dial.address, &format!("peer {number}"));
+        }
+        text
+    }
+
+    /// Calls `give_up` with the reason if this node turns out to have no way into its peers' fleet.
     pub fn on_failed_join(&self, give_up: impl FnOnce(String) + Send + 'static) {
         let mut failure = self.node.failed_join.subscribe();
         if let Some(runtimes) = &*self.runtimes.lock() {
@@ -188,6 +207,11 @@ impl Network {
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
+        // A depot's own disk counts, for as long as it is a depot of its fleet.
+        let holds_everything = *self.node.store.snapshot().holdings() == Holdings::Everything;
+        if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
+            return None;
+        }
         // A wait for sync can end just before its connection takes note.
         self.node
             .connections()

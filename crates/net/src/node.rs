@@ -18,8 +18,14 @@ use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::peers::Peers;
 use crate::signal::Signal;
+use crate::standing::Standing;
 use crate::transport::Line;
 use crate::{Config, Error, Result, Strict, local, sightings};
+
+/// What to do about a folder that is in the wrong fleet.
+pub(crate) const HOW_TO_CHANGE_FLEETS: &str = "Its rows are untouched. To join the other fleet, first save \
+    any rows that you need, by starting without --join and --peer and using pg_dump; then move the folder \
+    aside, and start again with --join and --peer";
 
 /// The reasons for the tasks of `housekeeping` to run.
 #[derive(Default)]
@@ -55,6 +61,7 @@ pub(crate) struct Node {
     /// Never held while waiting for `catch_up`.
     pub peers: Mutex<Peers>,
     pub catch_up: CatchUp,
+    pub standing: Standing,
     pub listens: bool,
     pub strict: Option<Strict>,
     pub clerk: Arc<Clerk>,
@@ -77,6 +84,7 @@ impl Node {
     pub fn open(store: Arc<Store>, config: Config) -> Result<Self> {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
+        let standing = Standing::load(&store)?;
         let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
         let mut peers = Peers::new(store.node(), sightings::load(&store));
         for address in &config.peers {
@@ -119,6 +127,7 @@ impl Node {
             replica,
             peers: Mutex::new(peers),
             catch_up,
+            standing,
             listens: config.listen.is_some(),
             strict: config.strict,
             wakers,
@@ -150,6 +159,7 @@ impl Node {
                 "this node was shut out of the fleet, and is joining again with its new invite"
             );
             self.authority.forget(self.id);
+            self.standing.forget_dismissal(&self.store)?;
         }
         Ok(is_new)
     }
@@ -195,14 +205,37 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
     membership.restore_enrolment()?;
     let roster = membership.roster();
     let invite = || config.join.as_deref().map(str::parse::<Invite>).transpose();
-    if roster.member(store.node())?.is_some() {
+    let refuse = |message: &str| Err(Error::Options(message.to_owned()));
+    if let Some(own) = roster.member(store.node())? {
+        if own.name != config.name {
+            tracing::info!(
+                name = own.name,
+                "this node keeps the name that it enrolled under"
+            );
+        }
         let is_shut_out = roster.local()?.is_some_and(|own| own.shut_out.is_some());
-        if is_shut_out && let Some(invite) = invite()? {
-            membership.join(&invite, &config.name)?;
+        let is_alone = !roster.is_larger_than(1);
+        match invite() {
+            Ok(Some(invite)) if invite.fleet() != store.fleet() => {
+                let cause = if is_alone {
+                    "it founded one of its own when it was started without an invite"
+                } else {
+                    "if it is to stay there, leave out --join"
+                };
+                return refuse(&format!(
+                    "this folder belongs to another fleet than the invite in --join: {cause}. {HOW_TO_CHANGE_FLEETS}"
+                ));
+            }
+            Ok(Some(invite)) if is_shut_out => {
+                membership.join(&invite, &config.name)?;
+                Standing::load(store)?.forget_dismissal(store)?;
+            }
+            // A founder that is alone has never used an invite, so this one is meant to be used.
+            Err(error) if is_shut_out || is_alone => return Err(error.into()),
+            _ => {}
         }
         return Ok(());
     }
-    let refuse = |message: &str| Err(Error::Options(message.to_owned()));
     match (invite()?, roster.local()?) {
         _ if store.needs_salvage() && config.peers.is_empty() && config.listen.is_none() => refuse(
             "this folder's database is damaged; give a --peer to fetch a new copy from, put a backup in its place, \
@@ -213,6 +246,10 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
         ),
         (None, None) if !store.snapshot().scopes()?.is_empty() => refuse(
             "this folder was seeded, and is in no fleet yet; give --join an invite from siding.create_invite(), and a --peer",
+        ),
+        (None, None) if !config.may_found => refuse(
+            "this folder is in no fleet yet; give --join (SIDING_JOIN) an invite from siding.create_invite(), \
+             and a --peer. On the very first node of a new fleet, set `found = true` instead",
         ),
         (None, None) if config.peers.is_empty() => Ok(membership.found(&config.name)?),
         (None, None) => refuse(

@@ -1,11 +1,14 @@
 //! The rows of `siding.peers`.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use siding_store::NodeId;
 
+use crate::connection::Connection;
 use crate::error::Trouble;
+use crate::greeting::Rejection;
 use crate::node::Node;
 use crate::pace::Transfer;
 use crate::peers::{Peer, Totals};
@@ -33,6 +36,10 @@ pub struct PeerReport {
     pub receiving: Option<Transfer>,
     /// Whether a batch of this peer's waits here for the rest of a transaction.
     pub held_back: bool,
+    /// Whether it does not take this node for a member of its fleet.
+    pub is_refusing: bool,
+    /// Whether two copies of its folder are connected at once.
+    pub is_cloned: bool,
     pub round_trip_micros: Option<i64>,
     /// How far the peer's clock is ahead of ours. The merge rule means "latest" only while this is small.
     pub clock_skew_micros: Option<i64>,
@@ -43,6 +50,23 @@ const HOLDING: &str = "a batch from this peer is held back until the rest of a t
 const HELD: &str = "this peer holds a batch of ours back until the rest of a transaction arrives from another node";
 const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
                         to let it, call siding.set_scopes for it again on a depot";
+const SHARED_NAME: &str = "another node that is in use has this peer's name; revoke one by its key in siding.nodes, \
+                           and start it with another --name and a new invite";
+
+/// How late the last packets of a peer's ended run may arrive, after its next run has connected.
+const STRAGGLER_DELAY: Duration = Duration::from_secs(3);
+
+/// Whether one run of the peer has gone on talking well after another had connected.
+fn is_cloned(peer: &Peer) -> bool {
+    let Some((newest, older)) = peer.connections.split_last() else {
+        return false;
+    };
+    let is_overlapping = |old: &Arc<Connection>| {
+        let silence = old.line.reading().heard_at.elapsed();
+        old.run != newest.run && silence + STRAGGLER_DELAY < newest.age()
+    };
+    older.iter().any(is_overlapping)
+}
 
 impl Node {
     fn has_stranded_scopes(&self) -> bool {
@@ -120,6 +144,8 @@ impl Node {
             (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),
             (None, absence) => failure.or(absence),
         };
+        let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
+        let shares_name = node.is_some_and(|node| self.has_later_namesake(node));
         let waiting = held_back
             .then_some(HOLDING)
             .or(status.peer_holds_back.then_some(HELD));
@@ -145,10 +171,13 @@ impl Node {
             rows_received: totals.rows_received,
             last_error: waiting
                 .map(str::to_owned)
-                .or(trouble.map(|trouble| trouble.to_string())),
+                .or(trouble.map(|trouble| trouble.to_string()))
+                .or(shares_name.then(|| SHARED_NAME.to_owned())),
             sending,
             receiving,
             held_back,
+            is_refusing,
+            is_cloned: is_cloned(peer),
             round_trip_micros: live
                 .map(|connection| connection.line.reading().round_trip.as_micros() as i64),
             clock_skew_micros: live

@@ -7,10 +7,8 @@ mod damage;
 mod fleet;
 mod import;
 mod logging;
-mod lose_rows;
 mod memory;
 mod page_cache;
-mod past_writers;
 mod progress;
 mod serve;
 mod settings;
@@ -50,12 +48,6 @@ enum Command {
     Link(fleet::control::Request),
     /// Keep what can be read of a stopped node's damaged database, when no peer or backup has a sound copy.
     Salvage(damage::Options),
-    /// Damage a stopped node's folder on purpose, to see repair at work. Never use it on data that matters.
-    #[command(hide = true)]
-    LoseRows(lose_rows::Options),
-    /// Give a stopped node's folder a long history of restarts, for the `idle` benchmark.
-    #[command(hide = true)]
-    PastWriters(past_writers::Options),
 }
 
 fn main() {
@@ -88,7 +80,5 @@ fn run() -> Result<()> {
         Command::Fleet(options) => fleet::run(&options),
         Command::Link(request) => request.send(),
         Command::Salvage(options) => damage::salvage(&options),
-        Command::PastWriters(options) => past_writers::run(&options),
-        Command::LoseRows(options) => lose_rows::run(&options),
     }
 }

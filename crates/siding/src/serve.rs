@@ -18,17 +18,24 @@ use siding_status::{Sources, Watcher};
 use siding_store::Store;
 use siding_tables::Database;
 use siding_wire::{Limits, Server, Tls};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ};
 use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
 use crate::control::{self, Request};
 use crate::memory::Shares;
-use crate::settings::{Settings, TlsMode, host_name};
+use crate::settings::{Settings, TlsMode, host_name, unknown_variables};
 use crate::{backup, damage, logging};
 
 pub fn run(settings: &Settings) -> Result<()> {
     logging::start(settings);
+    ignore_requests_to_reload()?;
+    for variable in unknown_variables() {
+        tracing::warn!(
+            variable,
+            "this variable is ignored; `siding serve --help` lists those that are not"
+        );
+    }
     crate::allocator::keep_freed_memory(megabytes(settings.cache_mb));
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     // One that comes while the node is stopping in order to restart must still end it.
@@ -40,6 +47,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     flag::register(SIGXFSZ, Arc::default())?;
     // Whatever can be refused without touching the folder comes first.
     let network_config = network_config(settings)?;
+    network_config.check()?;
+    check_tls_options(settings)?;
     let sql_listener = listen(&settings.listen, "--listen")?;
     let http_listener = settings
         .http_listen
@@ -92,6 +101,24 @@ pub fn run(settings: &Settings) -> Result<()> {
         return Err(damage::restart());
     }
     tracing::info!("stopped");
+    Ok(())
+}
+
+/// A closed terminal sends SIGHUP, and so do tools that rotate logs or reload services. None of them
+/// means the node to end, which is what these signals do by default.
+fn ignore_requests_to_reload() -> Result<()> {
+    let mut signals = Signals::new([SIGHUP, SIGUSR1, SIGUSR2])?;
+    let log_each = move || {
+        for signal in signals.forever() {
+            tracing::info!(
+                signal,
+                "ignoring a signal; to change the options, restart the node"
+            );
+        }
+    };
+    std::thread::Builder::new()
+        .name("signals".into())
+        .spawn(log_each)?;
     Ok(())
 }
 
@@ -183,6 +210,7 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
         listen: settings.sync_listen.as_ref().map(resolve).transpose()?,
         // A service manager's unset variable often arrives as an empty one.
         join: settings.join.clone().filter(|invite| !invite.is_empty()),
+        may_found: settings.found,
         peers: settings
             .peer
             .iter()
@@ -209,15 +237,27 @@ fn limits(settings: &Settings) -> Limits {
     }
 }
 
+fn check_tls_options(settings: &Settings) -> Result<()> {
+    let has_certificate = settings.tls_certificate.is_some();
+    ensure!(
+        has_certificate == settings.tls_key.is_some(),
+        "--tls-certificate and --tls-key go together"
+    );
+    ensure!(
+        !has_certificate || settings.tls != TlsMode::Off,
+        "--tls-certificate has no effect with --tls off; leave one of them out"
+    );
+    Ok(())
+}
+
 fn tls(settings: &Settings) -> Result<Option<Tls>> {
     let tls = match (&settings.tls_certificate, &settings.tls_key) {
         _ if settings.tls == TlsMode::Off => return Ok(None),
         (Some(certificate), Some(key)) => Tls::load(certificate, key),
-        (None, None) => Tls::generated(
+        _ => Tls::generated(
             &settings.data,
             vec![host_name(), "localhost".into(), "127.0.0.1".into()],
         ),
-        _ => bail!("--tls-certificate and --tls-key go together"),
     };
     Ok(Some(
         tls.context("could not set up TLS")?
@@ -227,7 +267,6 @@ fn tls(settings: &Settings) -> Result<Option<Tls>> {
 
 /// A given password is set at every start, which is also the way back in when one has been forgotten.
 fn set_first_login(engine: &Engine, user: &str) -> Result<()> {
-    ensure!(!user.is_empty(), "--user must not be empty");
     if let Some(password) =
         std::env::var_os("SIDING_PASSWORD").filter(|password| !password.is_empty())
     {

@@ -5,8 +5,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use clap::builder::BoolishValueParser;
-use clap::{Command, ValueEnum, value_parser};
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::{ArgAction, Args, Command, ValueEnum, value_parser};
 use tracing_subscriber::filter::Targets;
 
 const AFTER_HELP: &str = "\
@@ -31,6 +31,7 @@ pub struct Settings {
     config: Option<PathBuf>,
     /// The node's name in the fleet.
     #[arg(long, env = "SIDING_NAME", default_value_t = host_name())]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     pub name: String,
     /// Where PostgreSQL clients reach the node (TCP).
     #[arg(
@@ -51,6 +52,15 @@ pub struct Settings {
         hide_env_values = true
     )]
     pub join: Option<String>,
+    /// Whether an empty folder with no --join and no --peer founds a new fleet, rather than being refused.
+    #[arg(
+        long,
+        env = "SIDING_FOUND",
+        value_name = "BOOL",
+        default_value_t = true
+    )]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    pub found: bool,
     /// A peer to stay in sync with. Repeat it, or separate several with commas.
     #[arg(
         long,
@@ -81,6 +91,7 @@ pub struct Settings {
         value_name = "NAME",
         default_value = "siding"
     )]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     pub user: String,
     /// The database's name.
     #[arg(
@@ -89,6 +100,7 @@ pub struct Settings {
         value_name = "NAME",
         default_value = "siding"
     )]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     pub database: String,
     /// The memory for caches and write buffers.
     #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
@@ -161,6 +173,7 @@ pub struct Settings {
         default_value_t = 15_000,
         help_heading = "Security"
     )]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
     pub login_timeout_ms: u32,
     /// The disk space that one peer's unfinished transfers may take.
     #[arg(
@@ -170,6 +183,7 @@ pub struct Settings {
         default_value_t = 16_384,
         help_heading = "Security"
     )]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
     pub staging_mb: u32,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     #[arg(
@@ -179,6 +193,7 @@ pub struct Settings {
         default_value_t = 4096,
         help_heading = "Security"
     )]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
     pub peer_quota_mb: u32,
 
     /// What to log: a level, or levels by module, such as info,siding_net=debug.
@@ -189,6 +204,7 @@ pub struct Settings {
         default_value = "info",
         help_heading = "Logging"
     )]
+    #[arg(value_parser = crate::logging::parse_filter)]
     pub log: Targets,
     /// How to write the log to standard error.
     #[arg(
@@ -234,6 +250,23 @@ pub fn host_name() -> String {
         .into_owned()
 }
 
+/// The `SIDING_*` variables that are no option's. They are not refused, because Kubernetes sets some
+/// for any service called "siding".
+pub fn unknown_variables() -> Vec<String> {
+    let serve = Settings::augment_args(Command::new("serve"));
+    let mut unknown = Vec::new();
+    for (name, _) in std::env::vars_os() {
+        let is_option = serve
+            .get_arguments()
+            .any(|option| option.get_env() == Some(&name));
+        let name = name.to_string_lossy();
+        if name.starts_with("SIDING_") && name != "SIDING_PASSWORD" && !is_option {
+            unknown.push(name.into_owned());
+        }
+    }
+    unknown
+}
+
 /// Gives `serve` the defaults of the file that the command line or the environment names, if any.
 pub fn with_file_defaults(command: Command) -> Result<Command> {
     let lenient = command
@@ -272,6 +305,7 @@ fn set_default(command: Command, key: &str, value: &toml::Value) -> Result<Comma
     };
     let values: Vec<_> = match value.as_array() {
         Some(values) if option == "peer" => values.iter().map(text).collect(),
+        _ if value.is_array() || value.is_table() => bail!("\"{key}\" takes a single value"),
         _ => vec![text(value)],
     };
     // A debug build of clap panics at a default that is not valid, and a release build blames the command line.

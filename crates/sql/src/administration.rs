@@ -12,7 +12,9 @@ use siding_members::{Rights, Scopes, Terms};
 use siding_store::{Place, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
-use siding_values::{Call, Context, Error, Library, Result, Rows, Value, bail, error};
+use siding_values::{
+    Body, Call, Context, Error, Library, NoSession, Result, Rows, Type, Value, bail, error,
+};
 
 use crate::functions::{runner, void};
 use crate::names::column_position;
@@ -20,52 +22,49 @@ use crate::runner::Runner;
 
 const MOST_INVITES: i64 = siding_members::SLOTS as i64;
 
+/// What `scopes` is in a call that leaves it out. It cannot be NULL, which a query that finds nothing
+/// gives too. No array of scopes that a query builds starts at 0.
+const ALL_SCOPES: &str = "[0:0]={everything}";
+
 pub fn declare(library: &mut Library) {
-    let terms = "scopes text[] = null, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false";
-    let invite = |call: &Call| Ok(invites(call, 1, 0)?.pop().into());
-    library
-        .scalar(&format!("siding.create_invite({terms}) -> text"), invite)
-        .volatile()
-        .accepts_null();
-    let many = |call: &Call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?);
-    library
-        .set(
-            &format!("siding.create_invites(count int4, {terms}) -> text"),
-            many,
-        )
-        .volatile()
-        .accepts_null();
-    library
-        .scalar("siding.revoke(node text) -> void", revoke)
-        .volatile();
-    library
-        .scalar("siding.distrust(node text) -> void", distrust)
-        .volatile();
-    library
-        .scalar(
-            "siding.set_scopes(node text, scopes text[]) -> void",
-            set_scopes,
-        )
-        .volatile()
-        .accepts_null();
-    library
-        .scalar("siding.release(node text) -> bool", release)
-        .volatile();
-    library
-        .scalar("siding.settle(id text, commit bool) -> bool", settle)
-        .volatile();
-    library
-        .scalar(
-            "siding.set_scope_column(table_name regclass, column_name text) -> void",
-            set_scope_column,
-        )
-        .volatile();
-    library
-        .scalar(
-            "siding.set_scope_parent(table_name regclass, column_name text) -> void",
-            set_scope_parent,
-        )
-        .volatile();
+    let terms = format!(
+        "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
+    );
+    // These are called with NULL so that they can refuse it, rather than seem to have done their work.
+    let mut command = |signature: &str, body| {
+        library.declare(signature, body).volatile().accepts_null();
+    };
+    command(
+        &format!("siding.create_invite({terms}) -> text"),
+        Body::Scalar(|call| Ok(invites(call, 1, 0)?.pop().into())),
+    );
+    command(
+        &format!("siding.create_invites(count int4, {terms}) -> text"),
+        Body::Set(|call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?)),
+    );
+    command("siding.revoke(node text) -> void", Body::Scalar(revoke));
+    command("siding.distrust(node text) -> void", Body::Scalar(distrust));
+    command(
+        "siding.set_scopes(node text, scopes text[]) -> void",
+        Body::Scalar(|call| set_scopes(call, || scopes(call.value(1)))),
+    );
+    command(
+        "siding.set_all_scopes(node text) -> void",
+        Body::Scalar(|call| set_scopes(call, || Ok(Scopes::Everything))),
+    );
+    command("siding.release(node text) -> bool", Body::Scalar(release));
+    command(
+        "siding.settle(id text, commit bool) -> bool",
+        Body::Scalar(settle),
+    );
+    command(
+        "siding.set_scope_column(table_name regclass, column_name text) -> void",
+        Body::Scalar(set_scope_column),
+    );
+    command(
+        "siding.set_scope_parent(table_name regclass, column_name text) -> void",
+        Body::Scalar(set_scope_parent),
+    );
     library
         .scalar("siding.dismiss(row_id uuid) -> bool", dismiss)
         .volatile();
@@ -112,18 +111,34 @@ fn from_network(error: siding_net::Error) -> Error {
     from_coded(error.sqlstate(), error)
 }
 
-/// The session, if it may administer the fleet.
+/// The session, if it may administer the fleet and no argument of the call is NULL.
 fn administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     let (runner, name) = (runner(call)?, format!("siding.{}()", call.function.name));
     runner.check_superuser(&format!("call {name}"))?;
     runner.check_may_write(&name)?;
+    for (argument, value) in call.function.argument_names.iter().zip(call.values) {
+        if value.is_null() {
+            let error = error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "argument \"{argument}\" of {name} cannot be null"
+            );
+            if argument == "scopes" {
+                return Err(error.with_hint(
+                    "For a node that holds everything, call siding.create_invite() without scopes, or siding.set_all_scopes(node).",
+                ));
+            }
+            return Err(error);
+        }
+    }
     Ok(runner)
 }
 
-/// NULL is everything.
-fn scopes(list: &Value) -> Result<Scopes> {
-    let Some(list) = list.as_array() else {
+fn scopes(value: &Value) -> Result<Scopes> {
+    if *value == Value::from_text(ALL_SCOPES, &Type::TEXT.array()?, &NoSession)? {
         return Ok(Scopes::Everything);
+    }
+    let Some(list) = value.as_array() else {
+        bail!(NULL_VALUE_NOT_ALLOWED, "the scopes cannot be null");
     };
     let names: Option<Vec<&str>> = list.elements().iter().map(Value::as_str).collect();
     names
@@ -187,17 +202,11 @@ fn distrust(call: &Call) -> Result<Value> {
     )
 }
 
-fn set_scopes(call: &Call) -> Result<Value> {
-    let node = call
-        .value(0)
-        .as_str()
-        .ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "the node's name cannot be null"))?;
+fn set_scopes(call: &Call, scopes: impl FnOnce() -> Result<Scopes>) -> Result<Value> {
+    let membership = administrator(call)?.engine().network.membership();
     void(
-        administrator(call)?
-            .engine()
-            .network
-            .membership()
-            .set_scopes(node, &scopes(call.value(1))?)
+        membership
+            .set_scopes(call.text(0), &scopes()?)
             .map_err(from_members),
     )
 }
@@ -273,7 +282,7 @@ fn dismiss(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     runner.check_may_write("siding.dismiss()")?;
     let id = match call.value(0).as_str() {
-        Some(text) => Value::from_text(text, &siding_values::Type::UUID, runner)?,
+        Some(text) => Value::from_text(text, &Type::UUID, runner)?,
         None => call.value(0).clone(),
     };
     let Value::Uuid(id) = id else {

@@ -130,7 +130,9 @@ impl Engine {
         if self.sessions.lock().shutting_down {
             bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
         }
-        let starting = |reason| {
+        let starting = |reason: String| {
+            // The client has not logged in yet.
+            let reason = self.network.without_addresses(&reason);
             error!(CANNOT_CONNECT_NOW, "the database system is starting up").with_detail(reason)
         };
         self.network.readiness().map_err(starting)

@@ -1,7 +1,7 @@
 //! How a node stands: in a terminal, in a browser and for Prometheus.
 //!
 //! `report.rs` gathers the facts once, and the three views only lay them out, so they cannot disagree. A report names nodes
-//! and counts things. Rows are added to it only for a login, and are read by SQL under that login (`conflicts.rs`).
+//! and counts things. Addresses and rows are added only for a login, and rows are read by SQL under that login (`conflicts.rs`).
 
 // The facts.
 mod collection;
@@ -58,7 +58,7 @@ impl Watcher {
 
     /// The report for a terminal, or in JSON. It has rows, so it is only for someone who could read the node's folder.
     pub fn print(&self, selection: &Selection, json: bool) -> String {
-        let mut report = self.report(selection);
+        let mut report = self.report(selection, report::Audience::LoggedIn);
         self.add_rows(&mut report, self.sources.engine.administrator(), 1);
         if json {
             serde_json::to_string_pretty(&report).expect("reports serialise") + "\n"

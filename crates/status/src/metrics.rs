@@ -15,6 +15,11 @@ const NODE: &[Metric<Report>] = &[
         flag(report.node.ready)
     }),
     (
+        "healthy",
+        "Whether the node accepts logins, and is not shut out of its fleet.",
+        |report| flag(report.node.healthy),
+    ),
+    (
         "warnings",
         "Things that need an operator; the status page lists them.",
         |it| count(it.warnings.len() as u64),

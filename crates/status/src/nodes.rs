@@ -101,7 +101,7 @@ pub(crate) fn seconds(time: SystemTime) -> u64 {
         .as_secs()
 }
 
-fn name(peer: &PeerReport) -> String {
+pub(crate) fn name(peer: &PeerReport) -> String {
     peer.name.as_ref().unwrap_or(&peer.address).clone()
 }
 
@@ -191,7 +191,9 @@ fn describe(
             .or(peer.map(name))
             .unwrap_or_default(),
         key: id.map(|id| id.to_string()),
-        address: peer.map(|peer| peer.address.clone()),
+        address: peer
+            .map(|peer| peer.address.clone())
+            .filter(|address| !address.is_empty()),
         holds: member.map(|member| member.scopes.to_string()),
         state,
         group,

@@ -18,6 +18,14 @@ const NOTABLE_SKEW_MICROS: u64 = 5_000_000;
 /// A warning names no more nodes than this.
 const NAMES_MAX: usize = 5;
 
+/// Who a report is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Audience {
+    /// Whoever reaches the port. They are shown no address.
+    Anybody,
+    LoggedIn,
+}
+
 #[derive(Serialize)]
 pub(crate) struct Report {
     /// Seconds since 1970, as all times here are.
@@ -47,6 +55,9 @@ pub(crate) struct ThisNode {
     pub lists_fleet: bool,
     pub ready: bool,
     pub waiting_because: Option<String>,
+    /// Whether it is ready, and not shut out of its fleet.
+    pub healthy: bool,
+    pub shut_out_because: Option<String>,
     pub up_seconds: u64,
     pub sync_address: Option<String>,
     pub rows: u64,
@@ -63,24 +74,37 @@ pub(crate) struct Unsynced {
 }
 
 impl Watcher {
-    pub(crate) fn report(&self, selection: &Selection) -> Report {
+    pub(crate) fn report(&self, selection: &Selection, audience: Audience) -> Report {
         let network = &self.sources.network;
-        let (roster, peers, mut warnings) =
+        let (roster, mut peers, mut warnings) =
             (network.membership().roster(), network.peers(), Vec::new());
         let own = roster.local().unwrap_or_default();
-        let node = self.describe(own.as_ref());
-        let members = match node.lists_fleet {
-            true => roster.members(),
-            false => peers
-                .iter()
-                .filter_map(|peer| roster.member(peer.node?).transpose())
-                .collect(),
-        };
-        let mut members = members.unwrap_or_else(|error| {
+        let mut node = self.describe(own.as_ref());
+        if audience == Audience::Anybody {
+            self.hide_addresses(&mut node, &mut peers);
+        }
+        if let Some(reason) = &node.shut_out_because {
+            warnings.push(format!(
+                "This node is shut out, so its commits reach nobody: {reason}."
+            ));
+        }
+        let mut members = roster.members().unwrap_or_else(|error| {
             warnings.push(format!("The fleet's members cannot be read: {error}."));
             Vec::new()
         });
+        let mut shared_names = roster.shared_names(&members).unwrap_or_default();
+        if !node.lists_fleet {
+            shared_names.retain(|name, _| *name == node.name);
+            members.retain(|member| peers.iter().any(|peer| peer.node == Some(member.node)));
+        }
         members.retain(|member| member.node != self.sources.store.node());
+        for (name, nodes) in shared_names.iter().take(NAMES_MAX) {
+            let keys = listed(nodes.iter().map(ToString::to_string)).unwrap_or_default();
+            warnings.push(format!(
+                "The nodes with the keys {keys} share the name \"{name}\". Revoke all but one by their keys, and \
+                 start each of those with a --name of its own and a new invite."
+            ));
+        }
 
         let survey = node
             .ready
@@ -96,10 +120,6 @@ impl Watcher {
                     })
                     .ok()
             });
-        warnings.extend(
-            own.and_then(|own| own.shut_out)
-                .map(|why| format!("This node is shut out: {why}.")),
-        );
         warnings.extend(warnings_about(&peers, survey.as_ref()));
         let unsynced = |reached| {
             let found = network.unsynced(reached);
@@ -121,6 +141,19 @@ impl Watcher {
         }
     }
 
+    /// It comes before the search, which would otherwise let anybody guess an address piece by piece.
+    fn hide_addresses(&self, node: &mut ThisNode, peers: &mut [PeerReport]) {
+        let hide = |text: String| self.sources.network.without_addresses(&text);
+        node.sync_address = None;
+        node.waiting_because = node.waiting_because.take().map(hide);
+        // The configured peers come first, and only they can lack a name.
+        for (number, peer) in (1..).zip(peers) {
+            peer.name.get_or_insert_with(|| format!("peer {number}"));
+            peer.address.clear();
+            peer.last_error = peer.last_error.take().map(hide);
+        }
+    }
+
     fn describe(&self, own: Option<&Member>) -> ThisNode {
         let Sources {
             store,
@@ -130,6 +163,7 @@ impl Watcher {
         } = &self.sources;
         let (connections, readiness, snapshot) =
             (server.statistics(), network.readiness(), store.snapshot());
+        let shut_out = network.shut_out();
         ThisNode {
             name: own.map_or_else(|| store.node().to_string(), |own| own.name.clone()),
             key: store.node().to_string(),
@@ -138,6 +172,8 @@ impl Watcher {
             lists_fleet: *snapshot.holdings() == Holdings::Everything
                 || network.local_address().is_some(),
             ready: readiness.is_ok(),
+            healthy: readiness.is_ok() && shut_out.is_none(),
+            shut_out_because: shut_out.map(|reason| reason.to_string()),
             waiting_because: readiness.err(),
             up_seconds: self.started.elapsed().as_secs(),
             sync_address: network.local_address().map(|address| address.to_string()),
@@ -150,22 +186,31 @@ impl Watcher {
     }
 }
 
+/// The first few of `names`, if there are any.
+fn listed(names: impl Iterator<Item = String>) -> Option<String> {
+    let names = Vec::from_iter(names);
+    let (named, others) = names.split_at(names.len().min(NAMES_MAX));
+    let others = if others.is_empty() {
+        String::new()
+    } else {
+        format!(" and {} more", others.len())
+    };
+    (!named.is_empty()).then(|| named.join(", ") + &others)
+}
+
 fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterator<Item = String> {
     let names = |is_meant: fn(&PeerReport) -> bool| {
-        let names = Vec::from_iter(
-            peers
-                .iter()
-                .filter(|peer| is_meant(peer))
-                .filter_map(|peer| peer.name.as_deref()),
-        );
-        let (named, others) = names.split_at(names.len().min(NAMES_MAX));
-        let others = if others.is_empty() {
-            String::new()
-        } else {
-            format!(" and {} more", others.len())
-        };
-        (!named.is_empty()).then(|| named.join(", ") + &others)
+        listed(peers.iter().filter(|peer| is_meant(peer)).map(nodes::name))
     };
+    let refusing = names(|peer| peer.is_refusing).map(|names| {
+        format!("This node is refused by {names}. The last error in siding.peers says what to do.")
+    });
+    let cloned = names(|peer| peer.is_cloned).map(|names| {
+        format!(
+            "Copies of one folder are running as {names}. They have one key, so revoking one revokes all. Let them \
+             sync, then empty all but one, and give each of those a --name of its own and a new invite."
+        )
+    });
     let held_back = names(|peer| peer.held_back).map(|names| {
         format!(
             "Changes from {names} are held back until the rest of a transaction arrives. Connect the node that has \
@@ -186,7 +231,9 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
             survey.in_doubt
         )
     });
-    [held_back, skewed, in_doubt].into_iter().flatten()
+    [refusing, cloned, held_back, skewed, in_doubt]
+        .into_iter()
+        .flatten()
 }
 
 /// Files come and go meanwhile, and those that cannot be read count for nothing.

@@ -9,9 +9,11 @@ use axum::response::{Html, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Form, Router, middleware};
 use serde::{Deserialize, Serialize};
+use siding_sql::Login;
 
 use crate::listener::Caller;
 use crate::logins::Logins;
+use crate::report::Audience;
 use crate::{Selection, Show, Watcher, conflicts, metrics, views};
 
 /// The page can load nothing from elsewhere, and run no script but its own, whatever a row or a name holds.
@@ -106,26 +108,48 @@ async fn blocking(answer: impl FnOnce() -> Response + Send + 'static) -> Respons
 
 /// It takes no turn with the reports, so that a probe is answered however busy they are.
 async fn health(State(site): Shared) -> Response {
-    match site.watcher.sources.network.readiness() {
-        Ok(()) => "ok\n".into_response(),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n").into_response(),
-    }
+    let network = &site.watcher.sources.network;
+    let reason = match (network.readiness(), network.shut_out()) {
+        (Err(reason), _) => network.without_addresses(&reason),
+        (Ok(()), Some(reason)) => format!("the node is shut out of its fleet: {reason}"),
+        (Ok(()), None) => return "ok\n".into_response(),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, reason + "\n").into_response()
 }
 
 async fn metrics(State(site): Shared) -> Response {
     blocking(move || {
         typed(
             "text/plain; version=0.0.4",
-            metrics::render(&site.watcher.report(&Selection::default())),
+            metrics::render(
+                &site
+                    .watcher
+                    .report(&Selection::default(), Audience::Anybody),
+            ),
         )
     })
     .await
 }
 
-async fn json(State(site): Shared, Query(selection): Query<Selection>) -> Response {
-    let render =
-        move || serde_json::to_string(&site.watcher.report(&selection)).expect("reports serialise");
-    blocking(move || typed("application/json", render())).await
+async fn json(
+    State(site): Shared,
+    headers: HeaderMap,
+    Query(selection): Query<Selection>,
+) -> Response {
+    blocking(move || {
+        let login = site.login(site.token(&headers));
+        let report = site.watcher.report(&selection, audience(login.as_ref()));
+        let text = serde_json::to_string(&report).expect("reports serialise");
+        typed("application/json", text)
+    })
+    .await
+}
+
+fn audience(login: Option<&Login>) -> Audience {
+    match login {
+        Some(_) => Audience::LoggedIn,
+        None => Audience::Anybody,
+    }
 }
 
 async fn page(State(site): Shared, headers: HeaderMap, Query(visit): Query<Visit>) -> Response {
@@ -162,8 +186,12 @@ async fn log_out(State(site): Shared, headers: HeaderMap) -> Response {
 }
 
 impl Site {
+    fn login(&self, token: Option<u128>) -> Option<Login> {
+        self.logins.find(&self.watcher.sources.engine, token?)
+    }
+
     fn render(&self, mut visit: Visit, token: Option<u128>) -> Html<String> {
-        let login = token.and_then(|token| self.logins.find(&self.watcher.sources.engine, token));
+        let login = self.login(token);
         (visit.conflicts_page, visit.page_rows) =
             (visit.conflicts_page.max(1), conflicts::PAGE_ROWS);
         visit.login = login.as_ref().map(|login| login.name.clone());
@@ -172,7 +200,7 @@ impl Site {
             show: visit.show,
             page: Some(visit.page),
         };
-        let mut report = self.watcher.report(&selection);
+        let mut report = self.watcher.report(&selection, audience(login.as_ref()));
         if let Some(login) = login {
             self.watcher
                 .add_rows(&mut report, login, visit.conflicts_page);

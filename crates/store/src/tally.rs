@@ -13,7 +13,6 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeToInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +29,7 @@ const SET_SCOPES_MAX: usize = 16;
 /// Only a peer with all of this node's scopes clears it.
 const ANY_SCOPES: Vec<ScopeId> = Vec::new();
 
-/// How far a commit has come.
+/// How far a commit has come. Only other nodes count, even if this one is a depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reached {
     Peer,
@@ -138,8 +137,7 @@ impl Tally {
             .flat_map(|backlog| &mut backlog.stretches)
             .for_each(|(end, _)| *end = now.sequence());
         let Some(oldest_time) = time else { return };
-        let is_depot = *now.holdings() == Holdings::Everything;
-        for reached in 0..=usize::from(!is_depot) {
+        for reached in [Reached::Peer as usize, Reached::Depot as usize] {
             if self
                 .sets
                 .values()
@@ -169,7 +167,6 @@ impl Tally {
             sets: BTreeMap::new(),
             last_number: self.last_number,
             sequence: now.sequence() + 1,
-            is_depot: *now.holdings() == Holdings::Everything,
         };
         for scopes in commits {
             let mut set = Vec::from_iter(scopes.iter().copied());
@@ -191,7 +188,7 @@ impl Tally {
         }
         for (set, commits) in &new.sets {
             let mut totals = self.sets.get(set).map_or([None; 2], totals);
-            for total in &mut totals[new.backlogs()] {
+            for total in &mut totals {
                 *total = Some(total.map_or(*commits, |total| total.and(*commits)));
             }
             sink.put(&key(set), &record(new.last_number, totals));
@@ -206,9 +203,8 @@ impl Tally {
             return;
         }
         self.last_number = new.last_number;
-        let which = new.backlogs();
         for (set, commits) in new.sets {
-            for backlog in &mut self.sets.entry(set).or_default()[which] {
+            for backlog in self.sets.entry(set).or_default() {
                 backlog.push(new.sequence, commits);
             }
         }
@@ -220,18 +216,6 @@ pub(crate) struct Uncounted {
     sets: BTreeMap<Vec<ScopeId>, Unsynced>,
     last_number: u64,
     sequence: u64,
-    is_depot: bool,
-}
-
-impl Uncounted {
-    /// The backlogs that they join. A depot's own commits have reached a depot.
-    fn backlogs(&self) -> RangeToInclusive<usize> {
-        if self.is_depot {
-            ..=Reached::Peer as usize
-        } else {
-            ..=Reached::Depot as usize
-        }
-    }
 }
 
 fn key(scopes: &[ScopeId]) -> Vec<u8> {

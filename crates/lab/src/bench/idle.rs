@@ -1,14 +1,13 @@
 //! `idle`: two nodes with a long history reconnect, first when they agree and then when they differ by one row.
 
-use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use postgres::Client;
 use siding_fleet::{Direction, Profile, wait_until};
 
 use super::site::Site;
-use super::{Options, PATIENCE, Report, arrival};
+use super::{Options, PATIENCE, Report, arrival, stopped_node};
 use crate::harrowgate::{Crew, Lane};
 use crate::parallel;
 use crate::progress::Progress;
@@ -26,7 +25,7 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 pub fn idle(options: &Options) -> Result<Report> {
     let mut site = Site::start(options, 1, Profile::PERFECT)?;
     let (region, writers) = (site.tablets[0].region, options.scaled(PAST_WRITERS));
-    make_history(options, &site, writers)?;
+    make_history(&site, writers)?;
     site.tablets[0].node.wait_for_sync()?;
     site.tablets[0].link.set_profile(LINK);
 
@@ -62,7 +61,7 @@ pub fn idle(options: &Options) -> Result<Report> {
 }
 
 /// A writer is one run of one node. Other tablets are each given a share of the runs, and then sync.
-fn make_history(options: &Options, site: &Site, writers: u64) -> Result<()> {
+fn make_history(site: &Site, writers: u64) -> Result<()> {
     let progress = Progress::start("making past writers", writers);
     let nodes = (parallel::connections() as u64).min(writers);
     parallel::map(0..nodes, nodes as usize, |number| {
@@ -77,11 +76,7 @@ fn make_history(options: &Options, site: &Site, writers: u64) -> Result<()> {
             .start()?;
         node.stop()?;
         let share = (writers + number) / nodes;
-        let mut command = Command::new(&options.binary);
-        command
-            .args(["past-writers", "--writers", &share.to_string(), "--data"])
-            .arg(node.data());
-        ensure!(command.status()?.success(), "could not make past writers");
+        stopped_node::add_past_writers(node.data(), share)?;
         node.restart()?;
         node.wait_for_sync()?;
         progress.advance(share);

@@ -1,13 +1,12 @@
 //! `repair`: a tablet has lost rows while its heads still say that it has them, and nobody tells it.
 
-use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use siding_fleet::{Node, Profile, wait_until};
 
 use super::site::Site;
-use super::{Options, PATIENCE, Report};
+use super::{Options, PATIENCE, Report, stopped_node};
 use crate::harrowgate::Record;
 
 const LOST_ROWS: u64 = 1000;
@@ -19,19 +18,7 @@ pub fn repair(options: &Options) -> Result<Report> {
     let (tablet, lost) = (&mut site.tablets[0], options.scaled(LOST_ROWS));
     let whole = fingerprint(&tablet.node)?;
     tablet.node.stop()?;
-    let mut damage = Command::new(&options.binary);
-    damage.args([
-        "lose-rows",
-        "--rows",
-        &lost.to_string(),
-        "--seed",
-        &options.seed.to_string(),
-        "--data",
-    ]);
-    ensure!(
-        damage.arg(tablet.node.data()).status()?.success(),
-        "could not damage the tablet"
-    );
+    stopped_node::lose_rows(tablet.node.data(), lost as usize, options.seed)?;
     tablet.node.restart()?;
     let damaged = site
         .dataset

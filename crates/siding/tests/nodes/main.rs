@@ -22,6 +22,7 @@ mod membership;
 mod merging;
 mod model;
 mod moving_rows;
+mod operating;
 mod packaging;
 mod panics;
 mod planning;

@@ -56,11 +56,21 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
     node.args(words)
         .env("SIDING_DATA", &data)
         .env("SIDING_LISTEN", port.address().to_string());
-    let mut node = node
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
-        .spawn()
-        .unwrap();
+    // As it is installed, it founds no fleet.
+    node.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut unasked = node.spawn().unwrap();
+    let has_ended = wait_until("it gives up", PATIENCE, || {
+        Ok(unasked.try_wait()?.is_some())
+    });
+    unasked.kill().unwrap();
+    let complaint = unasked.wait_with_output().unwrap().stderr;
+    has_ended.unwrap();
+    assert_says(&String::from_utf8_lossy(&complaint), "found = true");
+
+    let settings = root.join("etc/siding/siding.toml");
+    let text = fs::read_to_string(&settings).unwrap();
+    fs::write(&settings, text.replace("found = false", "found = true")).unwrap();
+    let mut node = node.stderr(Stdio::null()).spawn().unwrap();
     let is_ready = wait_until("it is ready", PATIENCE, || {
         Ok(outcome(&mut siding("status", &data)).1.contains("is ready"))
     });

@@ -38,7 +38,7 @@ const RELATIONS: [(&str, &str, Reader); 7] = [
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
-         last_seen_at timestamptz",
+         last_seen_at timestamptz, shares_name bool",
         nodes,
     ),
     (
@@ -210,7 +210,18 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
         runner.engine().database.store().node(),
         runner.engine().network.last_seen(),
     );
+    let network = &runner.engine().network;
+    let roster = network.membership().roster();
+    let members = roster.members().map_err(from_members)?;
+    let shared_names = roster.shared_names(&members).map_err(from_members)?;
     let row = |member: siding_members::Member| {
+        let sharers = shared_names.get(&member.name);
+        // A node hears of its own revocation only by being refused.
+        let shut_out = if member.node == local {
+            network.shut_out()
+        } else {
+            member.shut_out
+        };
         let scopes = match &member.scopes {
             Scopes::Everything => Value::Null,
             Scopes::Only(names) => Value::array(names),
@@ -222,23 +233,17 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
             scopes,
             member.rights.members.into(),
             member.rights.schema.into(),
-            member.shut_out.map(|reason| reason.to_string()).into(),
+            shut_out.map(|reason| reason.to_string()).into(),
             last_seen
                 .get(&member.node)
                 .map(|sighting| time(sighting.at))
                 .into(),
+            sharers
+                .is_some_and(|nodes| nodes.contains(&member.node))
+                .into(),
         ]
     };
-    Ok(runner
-        .engine()
-        .network
-        .membership()
-        .roster()
-        .members()
-        .map_err(from_members)?
-        .into_iter()
-        .map(row)
-        .collect())
+    Ok(members.into_iter().map(row).collect())
 }
 
 fn scope_rules(runner: &Runner, _: &Snapshot) -> Rows {

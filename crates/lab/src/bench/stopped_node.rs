@@ -1,0 +1,64 @@
+//! What benchmarks do to a stopped node's data directory, and no node ever would.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::thread;
+
+use anyhow::{Result, anyhow};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use siding_store::{ColumnId, Location, Options, Place, RowKey, ScopeId, Store, TableId};
+use siding_tables::Database;
+
+/// A system table that nothing reads.
+const FILLER: TableId = TableId(TableId::FIRST_USER.0 - 1);
+
+/// Removes `count` random rows while the heads go on saying that the node has them, as a bug or a
+/// damaged disk might. Nothing but the range descent can find such a hole.
+pub(super) fn lose_rows(data: &Path, count: usize, seed: u64) -> Result<()> {
+    with_store(data, |store| {
+        let snapshot = store.snapshot();
+        let mut rows = BTreeSet::new();
+        for scope in snapshot.scopes()? {
+            for item in snapshot.item_keys(scope, Place::MIN..=Place::MAX) {
+                rows.extend(Some(item?.1).filter(|row| row.table >= TableId::FIRST_USER));
+            }
+        }
+        let mut random = StdRng::seed_from_u64(seed);
+        let lost = rows.into_iter().choose_multiple(&mut random, count);
+        Ok(store.lose_rows(lost.into_iter().collect())?)
+    })
+}
+
+/// Gives the node the history of one that was started `count` times, and wrote one row each time.
+/// Really starting a node 100,000 times would take hours.
+pub(super) fn add_past_writers(data: &Path, count: u64) -> Result<()> {
+    with_store(data, |store| {
+        for number in 0..count {
+            store.renew_writers();
+            let mut draft = store.draft(&store.snapshot());
+            let key = RowKey::new(FILLER, store.new_row_id(FILLER, ScopeId::GLOBAL));
+            let cells = [(ColumnId::FIRST_USER, number.to_be_bytes())];
+            draft.insert(key, Location::GLOBAL, cells)?;
+            store.commit(draft)?;
+        }
+        Ok(())
+    })
+}
+
+/// Runs `work` on a thread whose stack is large enough to read the schema.
+fn with_store(data: &Path, work: impl FnOnce(&Store) -> Result<()> + Send) -> Result<()> {
+    let open_and_work = || {
+        work(&Store::open(
+            data,
+            Options::default(),
+            Database::empty_schema(),
+        )?)
+    };
+    thread::scope(|scope| {
+        let builder = thread::Builder::new().stack_size(siding_store::STACK_BYTES);
+        let worker = builder.spawn_scoped(scope, open_and_work)?;
+        worker.join().map_err(|_| anyhow!("the store panicked"))?
+    })
+}
