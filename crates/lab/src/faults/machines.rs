@@ -245,8 +245,12 @@ pub fn has_mate(index: usize) -> bool {
 }
 
 pub fn invite(depot: &mut postgres::Client, member: &Member) -> Result<String, postgres::Error> {
-    let scopes = (!member.holds_everything())
-        .then(|| Vec::from_iter(member.regions.iter().map(u32::to_string)));
+    if member.holds_everything() {
+        return depot
+            .query_one("SELECT siding.create_invite()", &[])?
+            .try_get(0);
+    }
+    let scopes = Vec::from_iter(member.regions.iter().map(u32::to_string));
     depot
         .query_one("SELECT siding.create_invite($1::text[])", &[&scopes])?
         .try_get(0)
