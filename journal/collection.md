@@ -32,6 +32,32 @@ they would be thousands of numbers for each node. Instead a scope has numbered r
 reclamation of memory. An answer is 8 bytes, travels behind the rows and only towards the depots, and is not in any fingerprint. A tablet pays
 under 400 bytes for a whole collection however many others there are, and nothing when nothing was deleted.
 
+## Copies that are settled late
+
+`siding.settle` announces a strict transaction's cells at the settler's places, and the writer may have announced them at its own. Seed 43005 of the
+simulation, and the runs that were then written for that corner, found two faults.
+
+**An insert was split between two places.** Of two announcements of one write, the root kept the author's, but the other cells kept the greater place.
+A settler that got the author's insert together with a census dropped the root, and took its own values for late writes. Its census then showed an item at
+the place where a third node had the *root*, so that node kept the row. Every cell now keeps its author's place, and an insert stays whole. Without
+that, 38 of 200 such runs fail.
+
+**A transaction that had been passed over was taken for collected.** Whether an announced insert is that of a collected row is told by its time: the
+writer's horizon has the time of the latest insert that was collected. But strict commits overlap, so a writer can commit a later one and be destroyed
+before its earlier one is delivered. That is just the copy that needs settling, and it was refused or its rows were dropped.
+
+| option | against it |
+| --- | --- |
+| Decide strict commits in the order of their times (reasoned) | One that cannot reach its peers would use up the time of all behind it. |
+| A writer for each commit that is at the gate (reasoned) | Dozens of heads for each run, and they stay for good. |
+| Keep the tombstones of rows that passed another transaction (reasoned) | Whether a row is a tombstone would no longer follow from the row. |
+| **A head names the earlier transactions that are still undecided** | Chosen. It is one byte in a head unless commits pass each other. |
+
+Without it, 2 of 200 such runs fail. It also replaced the positions that each copy used to record. A strict node whose clock is set back goes on with
+new writers, so that each writer's times only grow. With both fixes, seeds 0 to 999 of those runs pass, with 15,126 copies settled.
+
+A *refused* transaction is not named, since there is no limit to how many those are. If its copy is settled all the same, its inserts can still be dropped.
+
 ## What is not collected
 
 - **Graves of rows that have moved.** A stale node can move such a row again, into a scope whose nodes have no root to miss. They also keep

@@ -62,7 +62,11 @@ It missed [a tablet that never heard that it had lost a scope](membership.md#hea
 
 The first run of 100,000 seeds, on `f42c920`, failed six. Four were the check's fault (below). In seed 51437 a release had given up the scope where a
 child was born, so every node took the others' copies of its root for smuggling, and fingerprints differed for good although queries agreed. A copy of a
-location that is already stored is now let through. The second run, on `4df1060`, failed only the sixth, [seed 43005](../docs/guarantees.md#the-simulation).
+location that is already stored is now let through. The second run, on `4df1060`, failed only the sixth, [seed 43005](collection.md#copies-that-are-settled-late).
+
+A corner that chance reaches once in 100,000 seeds is as good as untested. So `simulation/settling.rs` has runs that do little else, with the same checks:
+they strand copies, delete and collect their rows elsewhere, settle them, and let nodes sync with several others at once. Our first version drew these
+steps independently, and passed 300 seeds on the broken code. It fails only now that one event takes the steps in their worst order.
 
 ## Where the check was wrong
 

@@ -46,9 +46,9 @@ The logic was first written among `net`'s tasks, where only real links could tes
 - Once in 13,000 seeds, the end of a transaction on one connection removed parts that had come on another, and the rest was listed as a copy.
 
 With the collection of tombstones in the same runs, it found a fifth. A transaction can reach a peer by sync while its copy stays, if the writer
-is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** A copy now records how far the
-node had its author. Settling does nothing if a cell of the transaction is there, and refuses if something past that point has been collected.
-A restored node can still settle while it lacks what others have collected; [they then drop its inserts](collection.md#bugs).
+is lost before it confirms. **Settling that copy after its rows had been deleted and collected brought them back.** Settling now does nothing if a cell of
+the transaction is there, and refuses if the author's head shows that its rows may have been collected.
+A restored node can still settle while it lacks what others have collected; [they then drop those rows again](collection.md#copies-that-are-settled-late).
 
 An emptied depot did the same, without 50,000 rows: it has a new key, so no peer remembers its starts. It now knows itself by an earlier
 member of its name, and a greeting says whether the caller is strict. Waiting for *every* caller was only reasoned about: after a night

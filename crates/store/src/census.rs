@@ -41,6 +41,7 @@ pub struct Census {
 struct Survivors {
     head: Position,
     horizon: Horizon,
+    undecided: Vec<u64>,
     positions: RoaringTreemap,
 }
 
@@ -64,6 +65,7 @@ impl Snapshot {
                 Survivors {
                     head: head.position,
                     horizon: head.horizon,
+                    undecided: head.undecided,
                     positions,
                 },
             );
@@ -81,12 +83,16 @@ impl Census {
     pub fn bytes(&self) -> usize {
         self.writers
             .values()
-            .map(|it| 4 * size_of::<Survivors>() + it.positions.serialized_size())
+            .map(|it| {
+                let lists = size_of_val(&it.undecided[..]) + it.positions.serialized_size();
+                4 * size_of::<Survivors>() + lists
+            })
             .sum()
     }
 
     /// ```text
-    /// | scope: 8 | (writer: 8 | head: varint | horizon: 2 varints | positions: a Roaring bitmap)* |
+    /// | scope: 8 | (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
+    ///               positions: a Roaring bitmap)* |
     /// ```
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.scope.0.to_be_bytes().to_vec();
@@ -95,6 +101,10 @@ impl Census {
             put_varint(&mut bytes, survivors.head);
             put_varint(&mut bytes, survivors.horizon.position);
             put_varint(&mut bytes, survivors.horizon.inserted);
+            put_varint(&mut bytes, survivors.undecided.len() as u64);
+            for micros in &survivors.undecided {
+                put_varint(&mut bytes, *micros);
+            }
             survivors
                 .positions
                 .serialize_into(&mut bytes)
@@ -112,12 +122,17 @@ impl Census {
                 position: reader.varint()?,
                 inserted: reader.varint()?,
             };
+            let mut undecided = Vec::new();
+            for _ in 0..reader.varint()? {
+                undecided.push(reader.varint()?);
+            }
             let positions = RoaringTreemap::deserialize_from(&mut reader.0).ok()?;
             writers.insert(
                 writer,
                 Survivors {
                     head,
                     horizon,
+                    undecided,
                     positions,
                 },
             );
@@ -186,19 +201,13 @@ impl Census {
     /// A root that the sender lacks beyond its horizon is one that it has lost, and repair will give that back.
     fn has_collected(&self, root: &Cell) -> bool {
         let Place { writer, position } = root.place;
-        let horizon = |writer| {
-            self.writers
-                .get(&writer)
-                .map(|it| it.horizon)
-                .unwrap_or_default()
-        };
-        let is_there = self
-            .writers
-            .get(&writer)
-            .is_some_and(|it| it.positions.contains(position));
-        !is_there
-            && (position <= horizon(writer).position
-                || horizon(root.version.author).has_outlived(root))
+        let placer = self.writers.get(&writer);
+        if placer.is_some_and(|it| it.positions.contains(position)) {
+            return false;
+        }
+        let author = self.writers.get(&root.version.author);
+        placer.is_some_and(|it| position <= it.horizon.position)
+            || author.is_some_and(|it| it.horizon.has_outlived(root, &it.undecided))
     }
 }
 
@@ -290,10 +299,9 @@ impl<'a> Sieve<'a> {
         let Some(root) = change.cells().iter().find(|cell| cell.is_adopted_root()) else {
             return Ok(None);
         };
-        let (_, horizon) = self.head(root.scope, root.version.author)?;
-        Ok(horizon
-            .has_outlived(root)
-            .then_some((root.scope, root.place)))
+        let head = self.snapshot.head(root.scope, root.version.author)?;
+        let is_collected = head.is_some_and(|head| head.may_have_collected(root.version));
+        Ok(is_collected.then_some((root.scope, root.place)))
     }
 
     /// A move can come without its half in the scope of the insert, if that was lost for good and released. The copy of the

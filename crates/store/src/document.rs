@@ -65,12 +65,18 @@ impl Cell {
             && Location::decode(&self.value).is_some_and(|location| location.scope == self.scope)
     }
 
-    /// Two nodes may announce the same write. Everybody keeps the author's own root, and otherwise the place settles it.
+    /// Two nodes may announce the same write. Everybody keeps the author's own announcement, and
+    /// otherwise the place settles it. So an insert's cells stay at one place with its root, which
+    /// is how a census tells that they were collected with it.
     fn beats(&self, other: &Self) -> bool {
-        let standing = |cell: &Self| (!cell.is_adopted_root(), cell.place);
+        let standing = |cell: &Self| (cell.is_placed_by_author(), cell.place);
         self.compare_writes(other)
             .then_with(|| standing(self).cmp(&standing(other)))
             .is_gt()
+    }
+
+    fn is_placed_by_author(&self) -> bool {
+        self.place != Place::PENDING && self.place.writer == self.version.author
     }
 
     fn slot(&self) -> (ScopeId, ColumnId) {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::digest;
-use crate::{Cell, FleetId, NodeKey, Origin, Position, ScopeId, Signature, WriterId};
+use crate::{Cell, FleetId, NodeKey, Origin, Position, ScopeId, Signature, Version, WriterId};
 
 /// Heads by scope and writer.
 pub type Heads = BTreeMap<(ScopeId, WriterId), Head>;
@@ -39,10 +39,15 @@ impl Horizon {
         }
     }
 
-    /// Whether `root`, which this writer inserted, is another node's announcement of a row that has been collected. The
-    /// writer went on to later inserts, so it had announced this one itself, or had never committed it.
-    pub(crate) fn has_outlived(self, root: &Cell) -> bool {
-        root.is_adopted_root() && root.version.time.micros <= self.inserted
+    /// Whether `root`, which this writer inserted, is another node's announcement of a row that has
+    /// been collected. The writer went on to later inserts and did not leave this one
+    /// [`undecided`](Head::undecided), so it had announced this one itself, or had refused it.
+    pub(crate) fn has_outlived(self, root: &Cell, undecided: &[u64]) -> bool {
+        root.is_adopted_root() && self.may_cover(root.version, undecided)
+    }
+
+    fn may_cover(self, insert: Version, undecided: &[u64]) -> bool {
+        insert.time.micros <= self.inserted && !undecided.contains(&insert.time.micros)
     }
 }
 
@@ -55,6 +60,9 @@ pub struct Head {
     /// Where the links are that prove the moves which the writer made in merging (see `placer.rs`). They are waited for like
     /// needs, but nothing is torn without them.
     pub proofs: Vec<Need>,
+    /// The times of the transactions that were still at the gate when a later one was committed
+    /// (see `undecided.rs`). The head covers all other earlier ones that were ever committed.
+    pub undecided: Vec<u64>,
     /// It is each node's own, so it is neither signed nor compared.
     pub horizon: Horizon,
     pub origin: Origin,
@@ -68,6 +76,7 @@ impl Head {
             position: 0,
             needs: Vec::new(),
             proofs: Vec::new(),
+            undecided: Vec::new(),
             horizon: Horizon::default(),
             origin,
             signature: None,
@@ -86,6 +95,12 @@ impl Head {
         is_newer
     }
 
+    /// Whether a row that is not here, and that this writer's transaction `insert` would make, was
+    /// deleted and collected. It may also be that the writer refused that transaction.
+    pub fn may_have_collected(&self, insert: Version) -> bool {
+        self.horizon.may_cover(insert, &self.undecided)
+    }
+
     /// Whether this is a head of `writer` in `scope` that the writer's own node signed.
     pub fn is_authentic(&self, fleet: FleetId, scope: ScopeId, writer: WriterId) -> bool {
         let is_signed = |signature: Signature| {
@@ -99,8 +114,8 @@ impl Head {
     }
 
     fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
-        let content =
-            postcard::to_stdvec(&(scope, self.origin, self.position, &self.needs, &self.proofs));
+        let conditions = (&self.needs, &self.proofs, &self.undecided);
+        let content = postcard::to_stdvec(&(scope, self.origin, self.position, conditions));
         digest("head", &[&fleet.0, &content.expect("heads serialise")])
     }
 }

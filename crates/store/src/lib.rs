@@ -63,6 +63,7 @@ mod sorter;
 mod staged;
 mod tally;
 mod tombstone;
+mod undecided;
 
 pub use batch::{Batch, Publication};
 pub use census::Census;

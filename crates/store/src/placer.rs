@@ -44,6 +44,8 @@ pub(crate) struct Placer {
 #[derive(Default)]
 struct Transaction {
     is_merge: bool,
+    /// For a local transaction, the earlier ones that are still at the gate.
+    undecided: Option<Vec<u64>>,
     /// Its scopes, and the first position that it has taken in each.
     touched: BTreeMap<ScopeId, Option<Position>>,
     /// For each scope, of the rows that have a fragment there.
@@ -88,6 +90,11 @@ impl Placer {
 
     pub(crate) fn touch(&mut self, scope: ScopeId) {
         self.open.touched.entry(scope).or_default();
+    }
+
+    /// Has the heads of the open transaction name the earlier ones that it passes over.
+    pub(crate) fn pass_over(&mut self, undecided: Vec<u64>) {
+        self.open.undecided = Some(undecided);
     }
 
     /// Places the cells of `document` that have no place. `sources` says where any of them were copied from.
@@ -169,6 +176,7 @@ impl Placer {
     ) -> Result<Vec<Need>> {
         let Transaction {
             is_merge,
+            undecided,
             mut touched,
             forwarded,
         } = std::mem::take(&mut self.open);
@@ -192,6 +200,9 @@ impl Placer {
             } else {
                 self.advance(scope)?
             };
+            if let Some(undecided) = &undecided {
+                self.own_head(scope)?.undecided.clone_from(undecided);
+            }
             reach.push(Need {
                 scope,
                 writer: self.writer,

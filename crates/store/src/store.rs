@@ -30,6 +30,7 @@ use crate::snapshot::Facts;
 use crate::stamp::Clock;
 use crate::start::{self, Loaded};
 use crate::tally::{Tally, Uncounted};
+use crate::undecided::{Ticket, Undecided};
 use crate::{
     Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin,
     Proposal,
@@ -78,6 +79,7 @@ enum Source {
     Local {
         checked_at: Option<u64>,
         is_clients: bool,
+        ticket: Ticket,
     },
     Peer {
         heads: Heads,
@@ -124,7 +126,12 @@ impl Terms {
 
     pub(crate) fn begin(&self, placer: &mut Placer) {
         match &self.source {
-            Source::Local { .. } => self.scopes.iter().for_each(|scope| placer.touch(*scope)),
+            Source::Local { ticket, .. } => {
+                placer.pass_over(ticket.commit());
+                for scope in &self.scopes {
+                    placer.touch(*scope);
+                }
+            }
             Source::Peer { heads } => placer.merge(heads),
         }
     }
@@ -232,6 +239,7 @@ pub struct Store {
     key: NodeKey,
     queue: Queue,
     clock: Mutex<Clock>,
+    undecided: Undecided,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     sequel: OnceLock<Sequel>,
@@ -292,6 +300,7 @@ impl Store {
             key,
             queue,
             clock,
+            undecided: Undecided::default(),
             row_ids: Mutex::new(RowIds::new(epoch, random.random())),
             gate,
             sequel: OnceLock::new(),
@@ -461,14 +470,19 @@ impl Store {
             waited,
             ..
         } = draft;
-        let time = self
-            .clock
-            .lock()
-            .after((self.shared.options.clock)(), replaces);
+        let mut clock = self.clock.lock();
+        let time = clock.after((self.shared.options.clock)(), replaces);
+        let ticket = self.undecided.open(time.micros);
+        // Whether a settled copy's rows were collected is told by its time, so the times of a
+        // strict writer must not go back.
+        if ticket.is_out_of_order && self.gate.read().is_some() {
+            self.renew_writers();
+        }
         let version = Version {
             time,
             author: self.writers()[size as usize],
         };
+        drop(clock);
         for (key, mut change) in unsigned {
             stamp(&mut change, version);
             let unsealed = change
@@ -495,6 +509,7 @@ impl Store {
         let source = Source::Local {
             checked_at,
             is_clients: is_gated,
+            ticket,
         };
         Ok(Proposal {
             version,

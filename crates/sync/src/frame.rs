@@ -3,6 +3,7 @@
 //! ```text
 //! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
 //! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... | count | proof, like a need ... |
+//!        | count | the time of an undecided transaction ... |
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
@@ -143,6 +144,10 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
     [&head.needs, &head.proofs]
         .into_iter()
         .for_each(|needs| put_needs(bytes, needs, head.origin));
+    bytes.put_varint(head.undecided.len() as u64);
+    for micros in &head.undecided {
+        bytes.put_varint(*micros);
+    }
 }
 
 fn put_needs(bytes: &mut Vec<u8>, needs: &[Need], origin: Origin) {
@@ -181,6 +186,7 @@ fn read_head(reader: &mut Reader) -> Result<Head> {
         position: 0,
         needs,
         proofs,
+        undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),
         origin,
         signature,

@@ -290,6 +290,7 @@ impl Contents {
                     origin: head.origin.node,
                 }));
             addition.memory += KEPT_BYTES
+                + size_of_val(&head.undecided[..])
                 + 2 * size_of_val(&head.needs[..])
                 + 2 * size_of::<Proof>() * head.proofs.len();
 

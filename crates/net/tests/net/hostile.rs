@@ -365,6 +365,7 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
             position: 1,
             needs: vec![need],
             proofs: Vec::new(),
+            undecided: Vec::new(),
             horizon: Default::default(),
             origin,
             signature: None,

@@ -1,6 +1,7 @@
 //! One node's commits, its folder, and the merge rule between two.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use siding_store::*;
 
@@ -185,4 +186,35 @@ fn the_check_finds_a_missing_index_and_mending_builds_it() {
         .unwrap();
     assert_eq!((missing, node.store.mend().unwrap()), (700, 700));
     node.assert_sound();
+}
+
+/// Other nodes tell by its time whether a settled copy's rows have been collected.
+#[test]
+fn the_times_of_a_strict_writer_never_go_back() {
+    struct Refusing;
+    impl Gate for Refusing {
+        fn admit(&self, _: &Proposal) -> Result<Box<dyn Admission>> {
+            unreachable!("nothing is committed")
+        }
+    }
+
+    let wall = Arc::new(AtomicU64::new(1_800_000_000_000_000));
+    let reading = wall.clone();
+    let options = Options {
+        clock: Arc::new(move || reading.load(Ordering::Relaxed)),
+        ..Options::default()
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), options, Arc::new(Unindexed)).unwrap();
+    store.set_gate(Some(Arc::new(Refusing)));
+    let propose = || {
+        let draft = store.draft(&store.snapshot());
+        store.propose(draft).unwrap().version
+    };
+    let (first, second) = (propose(), propose());
+    assert_eq!(first.author, second.author);
+
+    wall.fetch_sub(60_000_000, Ordering::Relaxed);
+    let third = propose();
+    assert!(third.time.micros < second.time.micros && third.author != second.author);
 }

@@ -6,12 +6,12 @@
 //! doubt/ | writer: 32 | micros: 8 | author: 8             Header, once all parts are in
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store,
+    ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store,
 };
 use siding_store::{Time, Version, WriterId};
 
@@ -29,7 +29,6 @@ pub struct KeptCopy {
     pub id: Version,
     pub rows: u64,
     after: Vec<Need>,
-    floors: Vec<Need>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,35 +36,6 @@ pub(super) struct Header {
     pub rows: u64,
     /// What the transaction may have seen and this node may have lacked.
     pub after: Vec<Need>,
-    /// How far this node had its author when the copy came. The transaction's own places are past that.
-    pub floors: Vec<Need>,
-}
-
-impl Header {
-    pub fn new(
-        snapshot: &Snapshot,
-        id: Version,
-        rows: u64,
-        after: Vec<Need>,
-        scopes: &BTreeSet<ScopeId>,
-    ) -> Result<Self> {
-        let mut floors = Vec::new();
-        for &scope in scopes {
-            let position = snapshot
-                .head(scope, id.author)?
-                .map_or(0, |head| head.position);
-            floors.push(Need {
-                scope,
-                writer: id.author,
-                position,
-            });
-        }
-        Ok(Self {
-            rows,
-            after,
-            floors,
-        })
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -161,13 +131,8 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
     Ok(())
 }
 
-/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name. Returns their scopes.
-pub(super) fn check_rows(
-    replica: &Replica,
-    writer: NodeId,
-    rows: &Rows,
-) -> Result<BTreeSet<ScopeId>> {
-    let mut scopes = BTreeSet::new();
+/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
+pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<()> {
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
     let rights = authority
         .rights(&writer)
@@ -192,7 +157,6 @@ pub(super) fn check_rows(
         if !replica.store.is_under(ceiling, *key, &cells)? {
             return Err(malformed(IMPOSSIBLE_TIME));
         }
-        scopes.extend(cells.iter().map(|cell| cell.scope));
         if key.table.is_catalog() {
             let item = Item {
                 key: *key,
@@ -208,7 +172,7 @@ pub(super) fn check_rows(
             verdict.map_err(|why| malformed(&why))?;
         }
     }
-    Ok(scopes)
+    Ok(())
 }
 
 /// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
@@ -237,18 +201,13 @@ impl Clerk {
         while let Some((key, value)) = cursor.advance()? {
             let (name @ CopyKey { writer, id }, is_header) = CopyKey::parse(key)?;
             if is_header {
-                let Header {
-                    rows,
-                    after,
-                    floors,
-                } = decode(value)?;
+                let Header { rows, after } = decode(value)?;
                 copies.push((
                     KeptCopy {
                         writer,
                         id,
                         rows,
                         after,
-                        floors,
                     },
                     Some(0),
                 ));
@@ -280,17 +239,6 @@ impl Clerk {
                 "this node lacks writes that came before it, so it never acknowledged it",
             ));
         }
-        let mut may_be_collected = false;
-        for Need {
-            scope,
-            writer,
-            position,
-        } in &copy.floors
-        {
-            may_be_collected |= snapshot
-                .head(*scope, *writer)?
-                .is_some_and(|head| head.horizon.position > *position);
-        }
         let (mut draft, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
         let mut parts = snapshot.locals(
             &CopyKey {
@@ -311,7 +259,12 @@ impl Clerk {
                 {
                     return Ok(Ok(()));
                 }
-                would_revive |= may_be_collected && change.has_root() && !stored.has_root();
+                if let Some(root) = change.cell(ColumnId::LOCATION)
+                    && !stored.has_root()
+                    && let Some(head) = snapshot.head(root.scope, copy.id.author)?
+                {
+                    would_revive |= head.may_have_collected(copy.id);
+                }
                 if !stays_within(writable, &stored, &change) {
                     return Ok(Err(
                         "it reaches a row outside its writer's scopes, so it is forged",

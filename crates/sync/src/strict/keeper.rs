@@ -1,10 +1,10 @@
 //! The peer's side of strict mode: keeps one writer's copies for the life of a connection, and answers for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_store::{Draft, Need, ScopeId, Version};
+use siding_store::{Draft, Need, Version};
 
 use super::copies::{self, CopyKey, Header, is_met};
 use super::{Channel, Message, Request, encode, malformed};
@@ -34,8 +34,6 @@ enum Wait {
 #[derive(Default)]
 struct Open {
     bytes: u64,
-    /// Of the parts that came on this connection.
-    scopes: BTreeSet<ScopeId>,
     wait: Wait,
 }
 
@@ -125,23 +123,18 @@ impl Keeper {
         ended: &mut Vec<Version>,
     ) -> Result<()> {
         let writer = self.channel.peer;
-        let mut scopes = BTreeSet::new();
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
-                scopes = copies::check_rows(self.replica(), writer, &rows)?;
+                copies::check_rows(self.replica(), writer, &rows)?;
                 let encoded = encode(&rows);
                 draft.put_local(&CopyKey { writer, id }.part(number), &encoded);
                 (id, encoded.len(), Wait::Writer)
             }
             Message::Prepare { id, rows, after } => {
-                let scopes = self.open.get(&id).map_or(&scopes, |open| &open.scopes);
-                let encoded = encode(&Header::new(
-                    &self.replica().store.snapshot(),
-                    id,
+                let encoded = encode(&Header {
                     rows,
-                    after.clone(),
-                    scopes,
-                )?);
+                    after: after.clone(),
+                });
                 draft.put_local(&CopyKey { writer, id }.header(), &encoded);
                 (id, encoded.len(), Wait::Before(after))
             }
@@ -166,14 +159,13 @@ impl Keeper {
         };
         let open = self.open.entry(id).or_default();
         (open.bytes, open.wait) = (open.bytes + bytes as u64, wait);
-        open.scopes.extend(scopes);
         Ok(())
     }
 
     fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
-            Wait::Before(needs) | Wait::Reach(needs) => open.scopes.len() + needs.len(),
-            Wait::Writer | Wait::Sync(_) => open.scopes.len(),
+            Wait::Before(needs) | Wait::Reach(needs) => needs.len(),
+            Wait::Writer | Wait::Sync(_) => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
         if self.open.len() > MOST_OPEN

@@ -10,7 +10,7 @@ use crate::fleet::{Fleet, Tuning, VALUE, scope};
 use crate::membership::release;
 use crate::undertaker::{INTERVAL, assert_covers_horizons, tombstones};
 
-fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
+pub fn delete(fleet: &mut Fleet, node: usize, keys: &[RowKey]) {
     fleet.pass(Duration::from_millis(1));
     let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
     let mut draft = store.draft(&snapshot);
@@ -51,7 +51,7 @@ fn collect(fleet: &mut Fleet, pause: Duration) {
 }
 
 /// As a node would if every answer to its roll call were a lie.
-fn collect_hastily(fleet: &Fleet, node: usize) {
+pub fn collect_hastily(fleet: &Fleet, node: usize) {
     fleet
         .store(node)
         .collect(&fleet.store(node).snapshot().cutoffs().unwrap())

@@ -16,6 +16,7 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
             position: 1 + nonce % 900,
             needs: Vec::new(),
             proofs: Vec::new(),
+            undecided: Vec::new(),
             horizon: Default::default(),
             origin,
             signature: None,

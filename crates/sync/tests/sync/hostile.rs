@@ -188,6 +188,7 @@ fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
         position: 1 << 50,
         needs: Vec::new(),
         proofs: Vec::new(),
+        undecided: Vec::new(),
         horizon: Default::default(),
         origin,
         signature: None,

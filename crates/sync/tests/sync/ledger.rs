@@ -8,8 +8,8 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use siding_store::{
-    Cell, ColumnId, Document, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot, Store,
-    Version,
+    Cell, ColumnId, Document, Draft, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot,
+    Store, Version,
 };
 
 use crate::fleet::{TABLE, scope};
@@ -41,6 +41,29 @@ pub fn cell_versions(proposal: &Proposal) -> BTreeMap<(RowKey, ColumnId), Versio
     };
     proposal.rows(visit).unwrap();
     versions
+}
+
+/// Gives the transaction `number` its version. `writes` are the cells that `draft` writes.
+fn propose_draft(
+    store: &Store,
+    draft: Draft,
+    number: u64,
+    writes: Vec<(RowKey, ColumnId, ScopeId)>,
+) -> (Proposal, Transaction) {
+    let proposal = store.propose(draft).unwrap();
+    let versions = cell_versions(&proposal);
+    let writes = writes.into_iter().map(|(key, column, scope)| {
+        let version = versions[&(key, column)];
+        assert_eq!(version.transaction(), proposal.version);
+        Write {
+            key,
+            column,
+            scope,
+            version,
+        }
+    });
+    let writes = writes.collect();
+    (proposal, (number, writes))
 }
 
 #[derive(Default)]
@@ -157,20 +180,40 @@ impl Ledger {
                 record(*key, location.scope, columns);
             }
         }
-        let proposal = store.propose(draft).unwrap();
-        let versions = cell_versions(&proposal);
-        let writes = writes.into_iter().map(|(key, column, scope)| {
-            let version = versions[&(key, column)];
-            assert_eq!(version.transaction(), proposal.version);
-            Write {
-                key,
-                column,
-                scope,
-                version,
+        propose_draft(store, draft, number, writes)
+    }
+
+    /// Deletes the rows in `writable` that any of the transactions `inserters` wrote. It also
+    /// inserts a row, whose presence shows that the deletes must have come too.
+    pub fn propose_deletes(
+        &mut self,
+        store: &Store,
+        writable: &Holdings,
+        inserters: &BTreeSet<Version>,
+    ) -> (Proposal, Transaction) {
+        let (snapshot, number) = (store.snapshot(), self.count);
+        self.count += 1;
+        let (mut draft, mut writes) = (store.draft(&snapshot), Vec::new());
+        for (key, seen) in visible_rows(&snapshot) {
+            let scope = seen.location().unwrap().scope;
+            let inserter = seen.cell(ColumnId::LOCATION).unwrap().version;
+            if !inserters.contains(&inserter)
+                || !writable.contains(scope)
+                || self.damaged.contains(&key)
+            {
+                continue;
             }
-        });
-        let writes = writes.collect();
-        (proposal, (number, writes))
+            self.erased
+                .extend(seen.columns().map(|cell| (key, cell.column, cell.version)));
+            draft.delete(key, &seen, &COLUMNS[..1]).unwrap();
+            writes.push((key, ColumnId::DELETED, scope));
+        }
+        let scope = ScopeId::GLOBAL;
+        let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope));
+        let values = COLUMNS.map(|column| (column, number.to_be_bytes()));
+        draft.insert(key, Location::GLOBAL, values).unwrap();
+        writes.extend(COLUMNS.map(|column| (key, column, scope)));
+        propose_draft(store, draft, number, writes)
     }
 
     /// Takes in that a transaction is committed.

@@ -10,6 +10,7 @@ mod ledger;
 mod link;
 mod membership;
 mod relays;
+mod settling;
 mod simulation;
 mod strictness;
 mod transfers;

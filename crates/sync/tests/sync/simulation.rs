@@ -7,6 +7,7 @@
 //! SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync mixture -- --nocapture
 //! ```
 
+mod settling;
 mod strict;
 
 use std::collections::BTreeSet;
@@ -188,6 +189,11 @@ impl Simulation {
             }
             self.undertake();
         }
+        self.finish();
+    }
+
+    /// Ends the faults, and checks that all nodes then agree.
+    fn finish(&mut self) {
         self.heal();
         self.assert_strict_mode_works();
         if self.undertaker.is_some() {
@@ -694,6 +700,11 @@ fn strict_mode_and_all_else_hold_in_any_mixture() {
 }
 
 #[test]
+fn copies_that_are_settled_late_bring_no_row_back_and_lose_none() {
+    run_seeds_with(Simulation::settling, Simulation::run_late_settling);
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     let outcome = |seed| {
         let mut simulation = Simulation::mixed(seed, false);
@@ -709,6 +720,10 @@ fn a_seed_replays_its_run() {
 }
 
 fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
+    run_seeds_with(simulation, Simulation::run);
+}
+
+fn run_seeds_with(simulation: fn(u64, bool) -> Simulation, script: fn(&mut Simulation)) {
     let (count, seeds, failed) = (
         seeds().len(),
         Mutex::new(seeds().into_iter()),
@@ -717,7 +732,7 @@ fn run_seeds(simulation: fn(u64, bool) -> Simulation) {
     let totals = Mutex::new((0, 0, Outcomes::default()));
     let run = |seed| {
         let mut simulation = simulation(seed, count == 1);
-        simulation.run();
+        script(&mut simulation);
         let (runs, commits, outcomes) = &mut *totals.lock();
         (*runs, *commits) = (*runs + 1, *commits + simulation.ledger.committed());
         *outcomes += simulation.strictness.outcomes;

@@ -346,7 +346,7 @@ impl Writer {
     }
 }
 
-fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
+pub fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
     let newest = fleet
         .links
         .values()

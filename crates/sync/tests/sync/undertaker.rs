@@ -52,6 +52,11 @@ impl Undertaker {
         count
     }
 
+    /// Takes in that a node has collected without waiting for the others.
+    pub fn note_haste(&mut self) {
+        self.is_hasty = true;
+    }
+
     pub fn forget(&mut self, node: usize) {
         self.memories.remove(&node);
     }

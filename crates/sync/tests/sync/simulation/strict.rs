@@ -23,12 +23,7 @@ impl Simulation {
             links.map(|(number, _)| *number).choose(&mut self.random),
         ) {
             (0..3, _) => _ = self.commit(node),
-            (3..6, _) if self.has_clients(peer) => {
-                self.trace(|| format!("settling on {peer}"));
-                self.strictness
-                    .settle(&self.fleet, peer, &self.ledger, &mut self.random);
-                self.check_whole(peer);
-            }
+            (3..6, _) if self.has_clients(peer) => self.settle_a_copy(peer),
             (6..7, _) | (7..20, None) => _ = self.connect_to(node, peer),
             (7..25, Some(link)) => self.work(link, &Step::SYNC),
             (25..60, Some(link)) => self.work(link, &Step::STRICT),
@@ -37,6 +32,13 @@ impl Simulation {
         }
         self.poll_clients(0.7);
         self.strictness.check(&self.fleet, &self.ledger);
+    }
+
+    pub(super) fn settle_a_copy(&mut self, node: usize) {
+        self.trace(|| format!("settling on {node}"));
+        self.strictness
+            .settle(&self.fleet, node, &self.ledger, &mut self.random);
+        self.check_whole(node);
     }
 
     /// A few flights with nothing in their way.

@@ -1,0 +1,113 @@
+//! Settling a strict copy on a node that has missed what became of the transaction.
+
+use siding_store::{Holdings, Location, Proposal, RowKey};
+use siding_sync::strict::{Commit, Count, Strict};
+
+use crate::collection::{collect_hastily, delete};
+use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
+use crate::ledger::lost_updates;
+use crate::strictness::required;
+
+const WRITER: usize = 0;
+/// Has a copy of each of the writer's transactions.
+const KEEPER: usize = 1;
+const OTHER: usize = 2;
+/// Only ever syncs with the keeper.
+const BYSTANDER: usize = 3;
+
+fn fleet(seed: u64) -> Fleet {
+    Fleet::seeded(seed, Tuning::REAL, &["all"; 4])
+}
+
+/// Takes an insert as far as the gate, and leaves its copy with the keeper.
+fn prepare_insert(fleet: &mut Fleet) -> (RowKey, Proposal, Commit) {
+    let link = fleet.connect(WRITER, KEEPER);
+    fleet.settle();
+    let store = fleet.store(WRITER);
+    let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
+    let mut draft = store.draft(&store.snapshot());
+    let location = Location::of(scope('a'));
+    draft.insert(key, location, [(VALUE, b"new")]).unwrap();
+    let proposal = store.propose(draft).unwrap();
+
+    let clerk = &fleet.nodes[&WRITER].clerk;
+    let wake = Box::new(|| {});
+    let mut commit = Commit::begin(clerk, Strict::default(), &proposal, wake, fleet.now).unwrap();
+    let peers = [required(fleet, WRITER, KEEPER)];
+    commit.poll(&peers, fleet.now).unwrap();
+    fleet.settle();
+    assert_eq!(commit.poll(&peers, fleet.now).unwrap(), Count::Enough);
+    fleet.links.remove(&link);
+    (key, proposal, commit)
+}
+
+fn settle_copies(fleet: &Fleet) {
+    let clerk = &fleet.nodes[&KEEPER].clerk;
+    for copy in clerk.copies().unwrap() {
+        let outcome = clerk.commit_copy(&copy, &Holdings::Everything).unwrap();
+        assert_eq!(outcome, Ok(()));
+        clerk.discard_copy(&copy).unwrap();
+    }
+}
+
+/// The keeper gets the writer's own insert and the census that says it is gone in one step. Its
+/// copy's values once outlived that step, and made the row look alive to whoever had the copy too.
+#[test]
+fn a_copy_that_is_settled_after_its_row_was_collected_does_not_bring_it_back() {
+    // Which of two announcements of a cell was kept once depended on the ids of their writers.
+    for seed in 0..8 {
+        let mut fleet = fleet(seed);
+        let (key, proposal, _commit) = prepare_insert(&mut fleet);
+        fleet.store(WRITER).decide(proposal).unwrap();
+        fleet.sync(WRITER, OTHER);
+        delete(&mut fleet, OTHER, &[key]);
+        collect_hastily(&fleet, OTHER);
+
+        settle_copies(&fleet);
+        fleet.sync(BYSTANDER, KEEPER);
+        assert_eq!(fleet.rows(BYSTANDER), 1);
+
+        fleet.connect(KEEPER, WRITER);
+        fleet.connect(KEEPER, OTHER);
+        while fleet.exchange().unwrap() {}
+        while fleet.publish() {}
+        fleet.links.clear();
+        fleet.connect(BYSTANDER, KEEPER);
+        fleet.flights_until(|fleet| fleet.heads(BYSTANDER) == fleet.heads(KEEPER));
+        assert_eq!(fleet.rows(BYSTANDER), 0, "with seed {seed}");
+
+        fleet.connect(KEEPER, WRITER);
+        fleet.connect(KEEPER, OTHER);
+        fleet.settle();
+        for node in [WRITER, KEEPER, OTHER, BYSTANDER] {
+            assert_eq!(fleet.rows(node), 0, "on node {node} with seed {seed}");
+            let row = fleet.store(node).snapshot().document(key).unwrap();
+            assert_eq!(lost_updates(&row).count(), 0, "nobody has updated it");
+        }
+    }
+}
+
+/// Commits overlap, so the writer can be destroyed with an earlier one undecided and a later one
+/// delivered. Once the later one's row was collected, the earlier could not be settled on a node
+/// that knew, and its row was dropped by the fleet if it was settled on one that did not.
+#[test]
+fn a_copy_that_a_later_commit_passed_over_can_be_settled_after_a_collection() {
+    for keeper_knows in [false, true] {
+        let mut fleet = fleet(0);
+        let (key, _proposal, _commit) = prepare_insert(&mut fleet);
+        let later = fleet.insert(WRITER, "a", 1);
+        fleet.sync(WRITER, OTHER);
+        delete(&mut fleet, OTHER, &later);
+        collect_hastily(&fleet, OTHER);
+        if keeper_knows {
+            fleet.sync(KEEPER, OTHER);
+        }
+
+        settle_copies(&fleet);
+        fleet.sync(KEEPER, OTHER);
+        for node in [KEEPER, OTHER] {
+            let row = fleet.store(node).snapshot().document(key).unwrap();
+            assert!(row.is_visible() && fleet.rows(node) == 1, "on node {node}");
+        }
+    }
+}
