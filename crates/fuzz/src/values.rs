@@ -66,7 +66,7 @@ pub const CELLS: Target = Target {
             View::of(bytes).write(&mut again);
             assert_eq!(again, bytes, "sync would alter this cell");
             _ = siding_values::row::decode(&mut &*bytes);
-            cell::decode_untyped(bytes)
+            cell::decode_untyped(bytes, &|oid| oid.to_string())
                 .iter()
                 .for_each(|(value, ty)| exercise(value, ty));
             cell::decode(bytes, ty).ok()

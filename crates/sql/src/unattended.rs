@@ -8,10 +8,11 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use siding_tables::catalog::{Column, is_users};
+use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
-    Error, Expr, Function, Result, SqlState, Value, Volatility, builtins, error, timestamp_now,
+    Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, error,
+    timestamp_now,
 };
 
 use crate::activity::Activity;
@@ -26,7 +27,7 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(200);
 pub struct Unattended(pub Weak<Engine>);
 
 impl Unattended {
-    fn session(&self, is_read_only: bool) -> Result<Rc<SessionState>> {
+    fn session(&self, is_read_only: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self
             .0
             .upgrade()
@@ -34,6 +35,7 @@ impl Unattended {
         let login = engine.administrator();
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_read_only, Some(LOCK_PATIENCE));
+        values.formats = Rc::new(formats);
         let database = engine.database_name.clone();
         let startup = Startup {
             login,
@@ -57,17 +59,16 @@ impl Interpreter for Unattended {
             .is_some_and(|engine| engine.network.readiness().is_ok())
     }
 
-    fn default_of(&self, column: &Column) -> Result<Value> {
-        let runner = Runner::begin(&self.session(false)?, timestamp_now());
-        let value = runner
-            .default_of(column)?
-            .map_or(Ok(Value::Null), |default| default.eval(&[], &runner))?;
+    fn default_value(&self, default: &Expr, settings: &Settings) -> Result<Value> {
+        let session = self.session(false, settings.clone())?;
+        let runner = Runner::begin(&session, timestamp_now());
+        let value = default.eval(&[], &runner)?;
         runner.commit().map(|()| value)
     }
 
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>> {
         Ok(Box::new(ConfinedSession {
-            session: self.session(true)?,
+            session: self.session(true, Settings::default())?,
             interrupt: Arc::clone(interrupt),
         }))
     }

@@ -23,6 +23,8 @@ mod strings;
 mod tests;
 mod text;
 
+use std::num::NonZeroU32;
+
 pub(crate) use decode::decode;
 pub(crate) use encode::Builder;
 
@@ -39,7 +41,11 @@ const MAX_VALUE_BYTES: usize = 100 << 20;
 /// A column of integers may be sent as its difference from the row ids, or from one of this many columns before it.
 const REFERENCE_COLUMNS: usize = 12;
 
-/// How a cell is laid out. As a number: `| tag: 8 bits | sealed | erased | age: 2 | layout: 3 |`, and 0 for no cell.
+/// How a cell is laid out. As a number, which is 0 for no cell:
+///
+/// ```text
+/// | conversion: 32 bits | tag: 8 | sealed | erased | age: 2 | layout: 3 |
+/// ```
 #[derive(Clone, Copy)]
 struct Form {
     layout: Layout,
@@ -47,6 +53,8 @@ struct Form {
     erased: bool,
     sealed: bool,
     tag: u8,
+    /// The change of its column's type that the cell names.
+    conversion: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,7 +83,12 @@ enum Age {
 impl Form {
     fn to_number(self) -> i64 {
         let flags = i64::from(self.sealed) << 6 | i64::from(self.erased) << 5;
-        i64::from(self.tag) << 7 | flags | (self.age as i64) << 3 | self.layout as i64
+        let conversion = i64::from(self.conversion.map_or(0, NonZeroU32::get));
+        conversion << 15
+            | i64::from(self.tag) << 7
+            | flags
+            | (self.age as i64) << 3
+            | self.layout as i64
     }
 
     /// `None` for no cell.
@@ -90,6 +103,7 @@ impl Form {
             erased: number & 1 << 5 != 0,
             sealed: number & 1 << 6 != 0,
             tag: (number >> 7) as u8,
+            conversion: NonZeroU32::new((number >> 15) as u32),
         })
     }
 }

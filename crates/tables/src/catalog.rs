@@ -17,7 +17,7 @@ pub(crate) mod stored;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use siding_values::Type;
+use siding_values::{Expr, ExprKind, Type};
 
 pub use advice::*;
 pub use definition::*;
@@ -317,6 +317,39 @@ impl Catalog {
             .get(&schema)
             .and_then(|names| names.get(name))
             .map_or(&[], Vec::as_slice)
+    }
+
+    /// Changes if a user's function that an expression may run is replaced or dropped. A function may
+    /// run any other whose name is in its body.
+    pub(crate) fn digest_of_functions(&self, expression: &Expr) -> u128 {
+        let mut waiting = Vec::new();
+        expression.walk(&mut |node| {
+            if let ExprKind::Call { function, .. } = &node.kind {
+                waiting.extend(self.function(function.oid));
+            }
+        });
+        let mut bodies = BTreeMap::new();
+        while let Some(function) = waiting.pop() {
+            let body = &function.routine.body;
+            if bodies.insert(function.oid, body).is_none() {
+                let body = body.to_lowercase();
+                let words =
+                    BTreeSet::from_iter(body.split(|it: char| !it.is_alphanumeric() && it != '_'));
+                waiting.extend(
+                    self.functions()
+                        .filter(|it| words.contains(&*it.name.to_lowercase())),
+                );
+            }
+        }
+        identity::stable_hash(&bodies)
+    }
+
+    /// The text of an enum's label, even if its type was dropped.
+    pub(crate) fn label_ever(&self, oid: Oid) -> Option<&str> {
+        self.objects.all().find_map(|definition| match definition {
+            Definition::Enum(it) => Some(&*it.labels.iter().find(|label| label.oid == oid)?.name),
+            _ => None,
+        })
     }
 
     /// The triggers of a table or view, in the order in which they fire.

@@ -168,8 +168,10 @@ fn needs_rederiving((earlier, old): (&Catalog, &Table), (now, new): (&Catalog, &
         })
     };
     let is_harmless = |(column, missing): (&Column, &Value)| {
+        let is_same_in_all_rows =
+            !column.storage.retyped && column.storage.fill.is_none() && column.generated.is_none();
         old.position_of(column.oid).is_some()
-            || !column.storage.retyped && (!column.not_null || !missing.is_null())
+            || is_same_in_all_rows && (!column.not_null || !missing.is_null())
     };
     let scope_rule = |table: &Table| {
         let columns = scopes::deciding_columns(table)

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use siding_values::{Expr, Result, Value};
+use siding_values::{Expr, Result, Settings, Value};
 
-use crate::catalog::Column;
 use crate::interrupt::Interrupt;
 
 /// See [`Database::start_upkeep`](crate::Database::start_upkeep).
@@ -12,8 +11,9 @@ pub trait Interpreter: Send + Sync {
     /// False while the node is catching up, when it does not yet know all that it has done.
     fn is_ready(&self) -> bool;
 
-    /// Evaluates a column's default, for a row from a node that did not know the column.
-    fn default_of(&self, column: &Column) -> Result<Value>;
+    /// Evaluates a column's default under these settings, for a row from a node that did not know the
+    /// column.
+    fn default_value(&self, default: &Expr, settings: &Settings) -> Result<Value>;
 
     /// A session for conditions that call users' functions, which stops when `interrupt` says so.
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>>;

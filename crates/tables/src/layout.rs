@@ -1,21 +1,19 @@
 //! Reading a row's values out of its document.
 //!
-//! Reading cannot fail on account of a merge. A column that has no cell takes the column's missing value. A cell that
-//! was written under another type is converted, and one that does not fit reads as NULL and is listed as a conflict.
-//! Generated columns have no cells: they are computed from the merged row, so they never disagree with it.
+//! Reading cannot fail on account of a merge. A column that has no cell takes the column's missing
+//! value. A cell that was written before a change of type is converted as `type_history.rs` tells, and
+//! one that does not fit reads as NULL and is listed as a conflict. Generated columns have no cells:
+//! they are computed from the merged row, so they never disagree with it.
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Document, Record};
+use siding_store::{CellValue, ColumnId, Document, Record};
 use siding_values::cell::Shortcut;
-use siding_values::{
-    Body, Coercion, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
-    may_be_relative_time,
-};
+use siding_values::{Body, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Index, KeySource, Storage, Table};
+use crate::catalog::{Column, Index, KeySource, Table};
 use crate::conflicts::checks::RowCheck;
 
 /// What is worked out once for each version of a table.
@@ -23,12 +21,23 @@ use crate::conflicts::checks::RowCheck;
 pub(crate) struct Layout {
     /// The position of each column that has a cell, in the order of the cells.
     pub cells: Vec<(ColumnId, usize)>,
-    /// The cells of columns that were dropped or rewritten, in order, with the columns' names.
-    pub retired: Vec<(ColumnId, String)>,
+    /// The cells of columns that were dropped or rewritten.
+    pub retired: Vec<RetiredCell>,
+    /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
+    /// For each column, whether such a row is listed, since there is no value that it should read.
+    pub needs_cell: Vec<bool>,
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
     pub checks: Vec<RowCheck>,
+}
+
+/// A cell that no column reads any more.
+#[derive(Clone, Debug)]
+pub(crate) struct RetiredCell {
+    pub cell: ColumnId,
+    /// Whether even a late NULL would have changed what the row holds now.
+    pub null_matters: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +53,7 @@ impl Layout {
         columns: &[Column],
         indexes: &[Arc<Index>],
         checks: Vec<RowCheck>,
-        cells_ever: impl Iterator<Item = (ColumnId, &'a str)>,
+        columns_ever: impl Iterator<Item = (&'a Column, bool)>,
     ) -> Self {
         let stored = columns
             .iter()
@@ -54,19 +63,22 @@ impl Layout {
             .map(|(position, column)| (column.storage.cell, position))
             .collect();
         cells.sort_unstable();
-        let retired = cells_ever
-            .filter(|(cell, _)| cells.binary_search_by_key(cell, |(cell, _)| *cell).is_err());
-        let mut retired: Vec<_> = retired
-            .map(|(cell, name)| (cell, name.to_owned()))
-            .collect();
-        retired.sort_unstable();
+        let mut retired = Vec::new();
+        for (column, is_dropped) in columns_ever {
+            let history = &column.storage.history;
+            for (cell, _) in history.cells(column.oid) {
+                if cells.iter().all(|(used, _)| *used != cell) {
+                    let null_matters = !is_dropped || history.has_fence();
+                    retired.push(RetiredCell { cell, null_matters });
+                }
+            }
+        }
+        let missing = Vec::from_iter(columns.iter().map(Column::read_missing));
         Self {
             cells,
             retired,
-            missing: columns
-                .iter()
-                .map(|column| column.read(&column.storage.missing))
-                .collect(),
+            needs_cell: missing.iter().map(Option::is_none).collect(),
+            missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes
                 .iter()
                 .map(|index| IndexLayout::new(index, columns))
@@ -80,14 +92,6 @@ impl Layout {
         self.checks
             .iter()
             .any(|check| !check.calling_parts.is_empty())
-    }
-
-    /// The name of the column that a cell no longer belongs to.
-    pub fn retired_name(&self, cell: ColumnId) -> Option<&str> {
-        self.retired
-            .binary_search_by_key(&cell, |(cell, _)| *cell)
-            .ok()
-            .map(|place| &*self.retired[place].1)
     }
 }
 
@@ -141,9 +145,12 @@ pub(crate) fn signature(expression: &Expr, columns: &[Column]) -> u128 {
     stable_hash(&expression)
 }
 
-impl Storage {
-    pub fn is_null_if_missing(&self) -> bool {
-        self.missing.is_empty() && !self.needs_filling
+impl Table {
+    /// Whether a NULL in the column at this position needs no cell.
+    pub(crate) fn is_null_if_missing(&self, position: usize) -> bool {
+        self.layout.missing[position].is_null()
+            && !self.layout.needs_cell[position]
+            && self.columns[position].storage.fill().is_none()
     }
 }
 
@@ -151,7 +158,9 @@ impl Column {
     /// Stands for what this column reads in a document.
     pub(crate) fn signature(&self, columns: &[Column]) -> u128 {
         let own = |column: &Column| {
-            stable_hash(&(&column.data_type, &column.storage, column.storage.retyped))
+            let storage = &column.storage;
+            let derived = (storage.cell, &storage.history, storage.retyped);
+            stable_hash(&(&column.data_type, storage, derived))
         };
         let generated = self.generated.as_ref().map(|generated| {
             let mut expression = generated.bound.clone();
@@ -161,47 +170,68 @@ impl Column {
         stable_hash(&(own(self), generated))
     }
 
-    /// The value of a cell, or an error if it does not fit the column.
+    /// Appends the cell that holds this value.
+    #[inline]
+    pub(crate) fn encode(&self, value: &Value, out: &mut Vec<u8>) {
+        cell::write_conversion(self.storage.history.current(), out);
+        cell::encode(value, out);
+    }
+
+    /// The value of a cell, or an error if it does not fit the column. An erased cell is NULL.
     #[inline]
     pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
-        let base = self.data_type.base();
-        let value = cell::decode(bytes, &self.data_type)
-            .or_else(|error| parse_text(bytes, base).ok_or(error))?;
-        if !self.storage.retyped || base.typmod() < 0 {
-            return Ok(value);
+        let history = &self.storage.history;
+        let (named, value) = cell::split_conversion(bytes);
+        if bytes.is_empty() {
+            Ok(Value::Null)
+        } else if named == history.current() {
+            cell::decode(value, &self.data_type)
+        } else {
+            history.replay(named, value, &self.data_type)
         }
-        value.cast(
-            &base.without_typmod(),
-            base,
-            Coercion::Assignment,
-            &NoSession,
-        )
     }
 
     #[inline]
     pub(crate) fn read(&self, bytes: &[u8]) -> Value {
-        if bytes.is_empty() {
-            Value::Null
-        } else {
-            self.try_read(bytes).unwrap_or_default()
-        }
+        self.try_read(bytes).unwrap_or_default()
     }
-}
 
-/// What `USING column::type` makes of a cell that holds text, which no assignment would convert.
-#[cold]
-fn parse_text(bytes: &[u8], data_type: &Type) -> Option<Value> {
-    let (value, _) = cell::decode_untyped(bytes).ok()?;
-    let text = value.as_str().filter(|text| {
-        data_type.is(&Type::JSONB) || data_type.as_enum().is_some() || !may_be_relative_time(text)
-    })?;
-    Value::from_text(text, data_type, &NoSession).ok()
+    /// The value of a row that has no cell, or `None` if there is no right one.
+    pub(crate) fn read_missing(&self) -> Option<Value> {
+        if self.storage.fill().is_some() || self.generated.is_some() {
+            return Some(Value::Null);
+        }
+        self.try_read(self.storage.missing_cell()?).ok()
+    }
+
+    /// Whether a cell is a late write of a value that a migration relied on.
+    pub(crate) fn is_behind_fence(&self, bytes: &[u8]) -> bool {
+        let history = &self.storage.history;
+        let (named, _) = cell::split_conversion(bytes);
+        !bytes.is_empty() && named != history.current() && history.is_behind_fence(named)
+    }
+
+    /// Whether a cell is listed as a `schema` conflict.
+    pub(crate) fn is_listed(&self, bytes: &[u8]) -> bool {
+        self.try_read(bytes).is_err() || self.is_behind_fence(bytes)
+    }
 }
 
 /// Something that holds a row's cells.
 pub(crate) trait CellSource {
     /// Calls `visit` with each cell, at least up to `last`. Of two calls for one column, the later counts.
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
+
+    /// One cell, if the row has it.
+    fn cell_value(&self, wanted: ColumnId) -> Result<Option<CellValue>> {
+        let mut found = None;
+        self.visit_cells(wanted, &mut |cell, bytes| {
+            if cell == wanted {
+                found = Some(CellValue::from_slice(bytes));
+            }
+        })?;
+        Ok(found)
+    }
 }
 
 impl CellSource for Document {
@@ -356,9 +386,12 @@ impl Decoder {
                 .stored
                 .iter()
                 .map(|(_, position)| &self.table.columns[*position]);
-            self.shortcuts = columns
-                .map(|column| Shortcut::new(&column.data_type))
-                .collect();
+            let shortcut = |column: &Column| match column.storage.history.current() {
+                // A cell that looks as if it were of the present type may still need converting.
+                Some(_) => Shortcut::None,
+                None => Shortcut::new(&column.data_type),
+            };
+            self.shortcuts = columns.map(shortcut).collect();
         }
     }
 

@@ -14,6 +14,7 @@ mod keys;
 mod layout;
 mod refreshes;
 mod scopes;
+mod type_history;
 
 // Reading and writing.
 mod connection;
@@ -44,4 +45,4 @@ pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
-pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction};
+pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction, Using};

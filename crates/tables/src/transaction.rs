@@ -6,6 +6,7 @@
 //! A statement runs like this: `catalog()`, bind, `lock_table` for each table (and bind again if `catalog()` then has
 //! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
 
+mod change_type;
 mod columns;
 mod commit;
 mod constraints;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use siding_values::{Result, bail};
 
+pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub use locking::{Locked, LockedRow};
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};

@@ -152,6 +152,25 @@ pub(crate) fn relabels(from: &Type, to: &Type) -> bool {
     }
 }
 
+impl Type {
+    /// Whether a cast to `to` leaves each value of this type as it is, or else fails as reading it
+    /// from a cell of that type does. The constraints of domains are left aside.
+    pub fn keeps_values_as(&self, to: &Type) -> bool {
+        let (from, to) = (self.base(), to.base());
+        if relabels(from, to) || from.is_integer() && to.is_integer() {
+            return true;
+        }
+        match (from.oid(), to.oid()) {
+            (oid::VARCHAR, oid::VARCHAR) => from.typmod() >= 0 && from.typmod() <= to.typmod(),
+            (oid::NUMERIC, oid::NUMERIC) => {
+                let scale = |ty: &Type| ty.precision_and_scale().map(|(_, scale)| scale);
+                scale(from) == scale(to)
+            }
+            _ => false,
+        }
+    }
+}
+
 /// Whether a cast depends on the session's settings or on the catalog.
 pub(crate) fn volatility(from: &Type, to: &Type) -> Volatility {
     use oid::*;

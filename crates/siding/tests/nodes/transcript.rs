@@ -27,10 +27,12 @@ macro_rules! transcripts {
 
 transcripts!(
     checks_that_call,
+    committed_values,
     concurrent_renames,
     constraints_after_merges,
     conversions,
     loose_constraints,
+    late_conversions,
     late_rows,
     lost_parents,
     migrations,

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use siding_query::OutputColumn;
 use siding_syntax::ast::{self, ColumnAction, ColumnDefinition, SequenceOptions};
 use siding_syntax::parse_expression;
+use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
     Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid,
 };
-use siding_tables::{Oid, Table};
-use siding_values::{
-    Category, Coercion, Error, Expr, Result, Type, Value, Volatility, bail, can_coerce, error,
-};
+use siding_tables::{Oid, Table, Using};
+use siding_values::{Category, Coercion, Error, Expr, Result, Type, bail, can_coerce, error};
 
 use super::expression::{collation, fields};
 use super::naming;
@@ -70,6 +69,31 @@ pub fn contains_type(ty: &Type, oid: Oid) -> bool {
 
 fn next_value_of(sequence: Oid) -> String {
     format!("nextval('{sequence}'::regclass)")
+}
+
+/// The text of a `USING`, which is the same for two columns that are converted alike. `None` if it
+/// only casts the column to its new type.
+fn formula(using: &ast::Expr, column: &str, has_new_type: bool) -> Option<String> {
+    struct Anonymise<'a>(&'a str);
+
+    impl Visitor for Anonymise<'_> {
+        fn expression(&mut self, expr: &mut ast::Expr) {
+            match expr {
+                ast::Expr::Column(path, _) if path.last().is_some_and(|it| it == self.0) => {
+                    *expr = ast::Expr::column("");
+                }
+                _ => walk_expression(self, expr),
+            }
+        }
+    }
+
+    let mut using = using.clone();
+    Anonymise(column).expression(&mut using);
+    let operand = match &using {
+        ast::Expr::Cast { operand, .. } if has_new_type => operand,
+        other => other,
+    };
+    (*operand != ast::Expr::column("")).then(|| using.to_string())
 }
 
 impl Runner {
@@ -225,40 +249,26 @@ impl Runner {
             .iter()
             .try_for_each(|sequence| self.store(Definition::Sequence(sequence.clone())))?;
         let default = self.default_of(&column)?;
-        let (owner, not_null) = (Some(column.oid), column.not_null);
-        match default {
-            Some(default) if default.volatility() == Volatility::Volatile => {
-                column.not_null = false;
-                self.transaction.add_column(column, &Value::Null, self)?;
-                let position = column_position(&*self.table(table)?, &written.name)?;
-                self.transaction
-                    .fill_column(table, position, &mut |row| default.eval(row, self))?;
-                self.change_column(table, &written.name, |column| column.not_null = not_null)?;
-            }
-            Some(default) => {
-                self.transaction
-                    .add_column(column, &default.eval(&[], self)?, self)?
-            }
-            None => {
-                if self
-                    .transaction
-                    .snapshot()
-                    .scan(&self.table(table)?, &[])?
-                    .next(&mut [])?
-                    .is_some()
-                {
-                    crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
-                }
-                self.transaction.add_column(column, &Value::Null, self)?;
-            }
+        let owner = Some(column.oid);
+        if default.is_none()
+            && self
+                .transaction
+                .snapshot()
+                .scan(&self.table(table)?, &[])?
+                .next(&mut [])?
+                .is_some()
+        {
+            crate::copy::read_value(self, None, &column.data_type, crate::Format::Text)?;
         }
+        self.transaction
+            .add_column(column, default.as_ref(), self)?;
         sequence.map_or(Ok(()), |sequence| {
             self.store(Definition::Sequence(Sequence { owner, ..sequence }))
         })
     }
 
     /// What a row gets if it is given no value: from the column's default, its identity or its domain.
-    pub fn default_of(&self, column: &Column) -> Result<Option<Expr>> {
+    fn default_of(&self, column: &Column) -> Result<Option<Expr>> {
         match column.default.clone().or(column
             .identity
             .map(|identity| next_value_of(identity.sequence)))
@@ -365,11 +375,11 @@ impl Runner {
                     );
                     return self.fail_or_skip(error, *if_exists);
                 };
-                return self
-                    .transaction
-                    .change_column_type(column, false, &mut |row| {
-                        expression.bound.eval(row, self)
-                    });
+                let using = Using {
+                    expression: expression.bound,
+                    sql: None,
+                };
+                return self.transaction.change_column_type(column, using, self);
             }
         }
         self.store(Definition::Column(column))
@@ -391,7 +401,7 @@ impl Runner {
                 "cannot specify USING when altering type of generated column"
             );
         }
-        let source = match using {
+        let mut source = match using {
             Some(expr) => siding_query::bind_expression(
                 self,
                 expr,
@@ -412,14 +422,13 @@ impl Runner {
                 new.full_name()
             )));
         }
-        let operand = match using {
-            Some(ast::Expr::Cast { operand, .. }) => Some(&**operand),
-            other => other,
+        // What is written out no longer depends on the function, so late writes can be converted by it.
+        self.inline(&mut source);
+        let using = Using {
+            sql: using.and_then(|expr| formula(expr, &old.name, source.ty.is(&new))),
+            expression: source,
         };
-        let is_cast = operand.is_none_or(|operand| *operand == ast::Expr::column(&old.name));
-        let convert = source.assign_to(&old.name, &new, self)?;
-        self.transaction
-            .change_column_type(column, is_cast, &mut |row| convert.eval(row, self))?;
+        self.transaction.change_column_type(column, using, self)?;
         if let Some(identity) = old.identity {
             let options = SequenceOptions {
                 type_name: Some(ast::TypeName::built_in(&new.name())),

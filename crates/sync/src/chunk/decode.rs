@@ -7,7 +7,7 @@ use siding_store::{
     Cell, CellValue, ColumnId, Item, Location, NodeId, Place, RowId, RowKey, ScopeId, Seal,
     Signature, TableId, Time, Version, WriterId,
 };
-use siding_values::cell::View;
+use siding_values::cell::{View, write_conversion};
 
 use super::numbers::{NONSENSE, NumberReader};
 use super::strings::{StringColumn, StringReader};
@@ -348,6 +348,7 @@ impl Column<'_> {
             Layout::String => View::Bytes(form.tag, self.strings.next(&mut shared.string)?),
         };
         shared.buffer.clear();
+        write_conversion(form.conversion, &mut shared.buffer);
         view.write(&mut shared.buffer);
         shared.value_bytes += shared.buffer.len();
         if shared.value_bytes > MAX_VALUE_BYTES {

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use siding_store::{
     Cell, ColumnId, Item, Location, Position, RowId, TableId, Time, Version, WriterId,
 };
-use siding_values::cell::View;
+use siding_values::cell::{View, split_conversion};
 
 use super::numbers::NumberWriter;
 use super::strings::{StringWriter, Strings};
@@ -354,7 +354,12 @@ struct Column {
 
 impl Column {
     fn push(&mut self, cell: &Cell, age: Age, names: &mut Names) {
-        let (layout, tag) = match plain_location(cell) {
+        let location = plain_location(cell);
+        let (conversion, value) = match location {
+            Some(_) => (None, &[][..]),
+            None => split_conversion(&cell.value),
+        };
+        let (layout, tag) = match location {
             Some(Location { parent: None, .. }) => (Layout::Home, 0),
             Some(Location {
                 parent: Some(parent),
@@ -364,7 +369,7 @@ impl Column {
                 self.parents.push(parent.row, names);
                 (Layout::Child, 0)
             }
-            None => match View::of(&cell.value) {
+            None => match View::of(value) {
                 View::Empty => (Layout::Empty, 0),
                 View::Tag(tag) => (Layout::Tag, tag),
                 View::Integer(tag, integer) => {
@@ -384,6 +389,7 @@ impl Column {
                 erased: cell.erased,
                 sealed: cell.seal.is_some(),
                 tag,
+                conversion,
             }
             .to_number(),
         );

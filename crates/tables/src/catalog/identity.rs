@@ -80,10 +80,10 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
     oid >= FIRST_TEMPORARY_OID
 }
 
-/// The cell that holds a column after it has been rewritten so many times.
-pub(crate) fn cell_id(column: Oid, rewrites: u32) -> ColumnId {
+/// The cell that holds a column after the rewrite with this id, or with 0 before any.
+pub(crate) fn cell_id(column: Oid, rewrite: u32) -> ColumnId {
     ColumnId(hash_within(
-        &(column, rewrites),
+        &(column, rewrite),
         ColumnId::FIRST_USER.0,
         1 << 28,
     ))

@@ -78,6 +78,13 @@ impl Objects {
         self.get(oid)?.live()
     }
 
+    /// With dropped ones.
+    pub fn all(&self) -> impl Iterator<Item = &Definition> {
+        self.all
+            .values()
+            .filter_map(|object| object.definition.as_ref())
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = &Definition> {
         self.roots.iter().filter_map(|oid| self.live(*oid))
     }

@@ -5,10 +5,8 @@
 //! - Of two primary keys, the second counts as a unique constraint.
 //! - An expression casts a column whose type has changed back to the type that it was written for.
 
-use siding_store::ColumnId;
 use siding_values::{Expr, ExprKind, Test, Volatility};
 
-use super::identity::cell_id;
 use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
@@ -86,7 +84,7 @@ impl Catalog {
             ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
         };
         let checks = self.row_checks(&columns, &constraints);
-        let layout = Layout::new(&columns, &indexes, checks, self.cells_ever(stored.oid));
+        let layout = Layout::new(&columns, &indexes, checks, self.columns_ever(stored.oid));
         Table {
             definition,
             columns,
@@ -193,28 +191,34 @@ impl Catalog {
         checks
     }
 
-    /// Each cell of the table's columns that were dropped or changed, with the column's name.
-    pub(crate) fn cells_ever(&self, table: Oid) -> impl Iterator<Item = (ColumnId, &str)> {
-        // Another node may have rewritten a column more often, and then lost to this definition.
-        const UNSEEN_REWRITES: u32 = 2;
-        let columns = self
-            .objects
+    /// The columns that a table has ever had, as they are stored, and whether each was dropped.
+    pub(crate) fn columns_ever(&self, table: Oid) -> impl Iterator<Item = (&Column, bool)> {
+        self.objects
             .parts(table)
             .filter_map(|part| match &part.definition {
-                Some(Definition::Column(column))
-                    if part.is_dropped()
-                        || column.storage.retyped
-                        || column.storage.rewrites > 0 =>
-                {
-                    Some(column)
-                }
+                Some(Definition::Column(column)) => Some((column, part.is_dropped())),
                 _ => None,
-            });
-        columns.flat_map(|column| {
-            let last = column.storage.rewrites.saturating_add(UNSEEN_REWRITES);
-            (last.saturating_sub(1000)..=last)
-                .map(|rewrites| (cell_id(column.oid, rewrites), &*column.name))
-        })
+            })
+    }
+
+    /// The columns that point to `key` by a foreign key, or once did. A migration that renumbers keys
+    /// often drops the constraint first.
+    pub(crate) fn columns_ever_pointing_to(&self, key: &Column) -> Vec<&Column> {
+        let mut found: Vec<&Column> = Vec::new();
+        for definition in self.objects.all() {
+            if let Definition::Constraint(constraint) = definition
+                && let Some(foreign_key) = constraint.foreign_key()
+                && let Some(child) = self.table(constraint.table)
+            {
+                let pairs = foreign_key.parent_columns.iter().zip(&foreign_key.columns);
+                for (_, own) in pairs.filter(|(parent, _)| **parent == key.oid as usize) {
+                    found.extend(child.columns.iter().find(|it| it.oid as usize == *own));
+                }
+            }
+        }
+        found.sort_by_key(|column| column.oid);
+        found.dedup_by_key(|column| column.oid);
+        found
     }
 
     fn resolve_columns(&self, own: &[&Column]) -> Vec<Column> {

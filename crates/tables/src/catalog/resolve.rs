@@ -4,7 +4,7 @@
 //!
 //! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
 //! - A dropped schema stays for as long as something is in it.
-//! - A column whose type was dropped keeps the type as it last knew it.
+//! - A column whose type was dropped keeps the type, and an enum all of its labels.
 //! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
 //!
 //! The result depends on the definitions alone. Tables that a change cannot have touched are shared with the previous
@@ -205,14 +205,26 @@ impl Catalog {
     }
 
     /// A type carries its definition, so a stored one must be brought up to date.
-    pub(super) fn current(&self, stored: &Type) -> Type {
-        let current = stored
-            .definition()
-            .and_then(|_| self.data_type(stored.oid()));
+    pub(crate) fn current(&self, stored: &Type) -> Type {
+        let current = stored.definition().and_then(|_| {
+            self.data_type(stored.oid())
+                .or_else(|| self.dropped_enum(stored))
+        });
         current.map_or_else(
             || stored.clone(),
             |current| current.with_typmod(stored.typmod()),
         )
+    }
+
+    /// An enum that was dropped, or an array of one, with the labels that it last had.
+    fn dropped_enum(&self, stored: &Type) -> Option<Type> {
+        if stored.is_array() {
+            return self.dropped_enum(&stored.element()?)?.array().ok();
+        }
+        let Definition::Enum(dropped) = self.objects.any(stored.oid())? else {
+            return None;
+        };
+        Some(self.describe(&UserType::Enum(Arc::new(distinct_labels(dropped)))))
     }
 
     fn resolve_functions(&mut self, objects: &Objects) {

@@ -7,7 +7,8 @@
 //! 19        not stored: the time in the version of cell 16
 //! 32..      one for each field, or group of fields, as listed below
 //! 96..      the spelling of the SQL in the cell 64 below (see `spelling.rs`)
-//! 16384..   one for each label of an enum, or for each type that a column has ever been given
+//! 16384..   one for each label of an enum, or for each type that a column was created with
+//! 2^28..    one for each conversion of a column (see `type_history.rs`)
 //! ```
 //!
 //! Values are in postcard's format. Where a definition in memory has a column's position, the stored one has its OID.
@@ -21,6 +22,7 @@ use siding_values::Type;
 
 use super::identity::stable_hash;
 use super::*;
+use crate::type_history::{Conversion, TypeHistory};
 
 /// The store's table of definitions. A definition's row id is its OID.
 pub(crate) const DEFINITIONS: TableId = TableId(1);
@@ -34,6 +36,7 @@ pub(crate) const CREATED_AT: ColumnId = ColumnId(19);
 /// A table's scope rule, as listed below.
 pub(crate) const SCOPE: ColumnId = ColumnId(34);
 const FIRST_MEMBER: ColumnId = ColumnId(16384);
+const FIRST_CONVERSION: ColumnId = ColumnId(1 << 28);
 
 pub(crate) fn key(oid: Oid) -> RowKey {
     RowKey::new(DEFINITIONS, RowId(oid.into()))
@@ -85,8 +88,8 @@ formats! {
     0 Schema(Schema) { 32: name; }
     1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column) {
-        32: name; 33: table; 34: number; 35: data_type, storage; 36: collation; 37: not_null; 38: default; 39: identity;
-        40: generated; 41: advice;
+        32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
+        40: generated; 41: advice; 42: storage;
     }
     3 Index(Index) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
     4 Constraint(Constraint) { 32: name; 33: table; 34: kind; 35: deferral; 36: validated; }
@@ -194,9 +197,17 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
                     .map(|label| (ColumnId(label.oid), to_bytes(label))),
             );
         }
-        // A type that lost to another node's would otherwise leave no trace, though rows were written under it.
         Definition::Column(column) => {
-            drop(cells.insert(type_marker(&column.data_type), Vec::new()))
+            let history = &column.storage.history;
+            // A type that lost to another node's would otherwise leave no trace, though rows were
+            // written under it.
+            if history.last_type().is_none() {
+                cells.insert(type_marker(&column.data_type), Vec::new());
+            }
+            for conversion in history.all() {
+                let cell = ColumnId(FIRST_CONVERSION.0 + conversion.id.get());
+                cells.insert(cell, to_bytes(conversion));
+            }
         }
         _ => {}
     }
@@ -222,7 +233,19 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
                 .labels
                 .sort_by(|left, right| left.order.total_cmp(&right.order));
         }
-        Definition::Column(column) => column.storage.retyped = members.count() > 1,
+        Definition::Column(column) => {
+            let conversions = cells
+                .range(FIRST_CONVERSION..)
+                .filter_map(|(_, bytes)| postcard::from_bytes::<Conversion>(bytes).ok())
+                .filter(Conversion::is_well_formed);
+            let history = TypeHistory::new(conversions.map(Arc::new).collect());
+            if let Some(data_type) = history.last_type() {
+                column.data_type = data_type.clone();
+            }
+            column.storage.cell = history.cell(oid);
+            column.storage.history = history;
+            column.storage.retyped = members.count() > 1;
+        }
         _ => {}
     }
     Some(definition)

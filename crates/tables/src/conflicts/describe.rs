@@ -130,20 +130,34 @@ impl<'a> Describer<'a> {
                     let check = &table.layout.checks[place];
                     (check.kind, check.name.clone(), check.inputs.clone())
                 }
-                Flaw::Unfit(_) | Flaw::Retired(_) => continue,
+                Flaw::Generation(position) => {
+                    let column = &table.columns[position];
+                    let inputs = column.generated.iter().flat_map(|it| it.bound.columns());
+                    let name = format!("{}_{}_generated", table.name, column.name);
+                    ("check", name, inputs.collect())
+                }
+                Flaw::Unfit(_) | Flaw::BehindFence(_) | Flaw::Retired(_) => continue,
             };
             self.add(kind, &subject, Some(name), &cells(table, &columns))?;
         }
-        let late: Vec<_> = flaws.iter().filter_map(Flaw::late_cell).collect();
+        let mut late = Vec::new();
+        for flaw in flaws {
+            let (cell, missing) = match flaw {
+                Flaw::Unfit(position) | Flaw::BehindFence(position) => {
+                    let storage = &table.columns[position].storage;
+                    (storage.cell, storage.missing_cell())
+                }
+                Flaw::Retired(cell) => (cell, None),
+                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => continue,
+            };
+            late.push(cell);
+            if let Some(bytes) = subject.document.value(cell).or(missing) {
+                subject.data.push(self.as_written(table.oid, cell, bytes));
+            }
+        }
         if late.is_empty() {
             return Ok(());
         }
-        let values: Vec<_> = late
-            .iter()
-            .filter_map(|cell| subject.document.cell(*cell))
-            .map(|cell| self.value(key, cell))
-            .collect();
-        subject.data.extend(values);
         self.add("schema", &subject, None, &late)
     }
 
@@ -216,35 +230,41 @@ impl<'a> Describer<'a> {
         )))
     }
 
-    /// A cell under the name that its column has or last had.
+    /// A cell of a row that no query returns, as its column would read it or else as it was written.
     fn value(&self, key: RowKey, cell: &Cell) -> (String, Json) {
-        let mut columns =
-            self.catalog
-                .objects
-                .parts(key.table.0)
-                .filter_map(|part| match &part.definition {
-                    Some(Definition::Column(column)) => Some(column),
-                    _ => None,
-                });
-        let column = columns.find(|column| column.storage.cell == cell.column);
-        let former = || {
-            self.catalog
-                .cells_ever(key.table.0)
-                .find(|(former, _)| *former == cell.column)
-                .map(|(_, name)| name)
-        };
-        let name = column
-            .map(|column| &*column.name)
-            .or_else(former)
-            .map_or_else(|| format!("column {}", cell.column.0), str::to_owned);
-        let typed = column.and_then(|column| {
-            Some((column.try_read(&cell.value).ok()?, column.data_type.clone()))
-        });
-        let value = typed.or_else(|| cell::decode_untyped(&cell.value).ok());
-        (
-            name,
-            value.map_or(Json::Null, |(value, data_type)| to_json(&value, &data_type)),
-        )
+        let table = self.catalog.table(key.table.0);
+        let mut columns = table.into_iter().flat_map(|table| &table.columns);
+        if let Some(column) = columns.find(|column| column.storage.cell == cell.column)
+            && let Ok(value) = column.try_read(&cell.value)
+        {
+            return (column.name.clone(), to_json(&value, &column.data_type));
+        }
+        self.as_written(key.table.0, cell.column, &cell.value)
+    }
+
+    /// The value that a cell's writer gave it, under the name that its column has or last had.
+    fn as_written(&self, table: Oid, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
+        let (named, bytes) = cell::split_conversion(bytes);
+        let mut name = format!("column {}", cell.0);
+        let mut typed = None;
+        for (column, _) in self.catalog.columns_ever(table) {
+            let history = &column.storage.history;
+            if let Some((_, rewrite)) = history.cells(column.oid).find(|(it, _)| *it == cell) {
+                let written = history.written_type(rewrite, named);
+                let data_type = self.catalog.current(written.unwrap_or(&column.data_type));
+                // Reading may cast or round the value, if it is not of that type after all.
+                let value = cell::decode(bytes, &data_type).ok();
+                typed = value
+                    .filter(|it| cell::to_vec(it) == bytes)
+                    .zip(Some(data_type));
+                name.clone_from(&column.name);
+            }
+        }
+        let label = |oid| self.catalog.label_ever(oid).unwrap_or_default().to_owned();
+        match typed.or_else(|| cell::decode_untyped(bytes, &label).ok()) {
+            Some((value, data_type)) => (name, to_json(&value, &data_type)),
+            None => (name, Json::Null),
+        }
     }
 
     /// The entry names whoever last wrote one of `cells`, or else the row.

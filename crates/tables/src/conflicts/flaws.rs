@@ -1,11 +1,11 @@
 //! Conflicts that show in one document, with no look at any other.
 
 use siding_store::{Cell, ColumnId, Document};
-use siding_values::{Value, cell};
+use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Expression, Oid};
 use crate::layout::LazyRow;
 
 /// What is wrong with a row that queries return.
@@ -15,19 +15,15 @@ pub(crate) enum Flaw {
     Null(usize),
     /// The check at this place in the table's layout is false, or cannot be evaluated.
     Check(usize),
-    /// The cell has a value that its column's present type cannot hold.
-    Unfit(ColumnId),
+    /// The expression of the generated column at this position fails.
+    Generation(usize),
+    /// The value of the column at this position, or the default that stands in for it, cannot be
+    /// converted to the present type.
+    Unfit(usize),
+    /// The column at this position has a late value, where a migration relied on an earlier one.
+    BehindFence(usize),
     /// The cell has a value, but its column was dropped or rewritten by a node that had not seen it.
     Retired(ColumnId),
-}
-
-impl Flaw {
-    pub fn late_cell(&self) -> Option<ColumnId> {
-        match self {
-            Self::Unfit(cell) | Self::Retired(cell) => Some(*cell),
-            Self::Null(_) | Self::Check(_) => None,
-        }
-    }
 }
 
 /// What is wrong with a row that no query returns.
@@ -37,31 +33,23 @@ pub(crate) enum Loss {
     WriteToDroppedTable,
 }
 
-/// A cell without a value takes one byte, or none once it is erased.
+/// An erased cell has no bytes at all.
 fn is_null(bytes: &[u8]) -> bool {
-    bytes.is_empty()
-        || bytes.len() == 1 && matches!(cell::decode_untyped(bytes), Ok((Value::Null, _)))
+    bytes.is_empty() || cell::is_null(cell::split_conversion(bytes).1)
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
-    let (table, document, mut flaws) = (row.table, row.document, SmallVec::new());
-    for (position, column) in table
-        .columns
-        .iter()
-        .enumerate()
-        .filter(|(_, it)| it.not_null || it.storage.retyped)
-    {
-        let bytes = document
-            .value(column.storage.cell)
-            .filter(|_| column.generated.is_none());
-        if column.storage.retyped
-            && bytes.is_some_and(|bytes| !bytes.is_empty() && column.try_read(bytes).is_err())
-        {
-            flaws.push(Flaw::Unfit(column.storage.cell));
-        } else if column.not_null
-            && bytes.map_or_else(|| row.with(&[position])[position].is_null(), is_null)
-        {
-            flaws.push(Flaw::Null(position));
+    let (table, document) = (row.table, row.document);
+    let mut flaws = SmallVec::new();
+    for (position, column) in table.columns.iter().enumerate() {
+        if column.generated.is_some() || column.storage.retyped || column.storage.fill.is_some() {
+            flaws.extend(in_computed_column(row, position));
+        } else if column.not_null {
+            let has_null = match document.value(column.storage.cell) {
+                Some(bytes) => is_null(bytes),
+                None => table.layout.missing[position].is_null(),
+            };
+            flaws.extend(has_null.then_some(Flaw::Null(position)));
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
@@ -69,20 +57,40 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
             flaws.push(Flaw::Check(place));
         }
     }
-    let is_late = |cell: &ColumnId| {
-        document
-            .cell(*cell)
-            .is_some_and(|cell| is_someones_write(document, cell) && !is_null(&cell.value))
+    for retired in &table.layout.retired {
+        if let Some(cell) = document.cell(retired.cell)
+            && is_someones_write(document, cell)
+            && (retired.null_matters || !is_null(&cell.value))
+        {
+            flaws.push(Flaw::Retired(retired.cell));
+        }
+    }
+    flaws
+}
+
+/// For a column whose value is computed, converted or filled in, any of which can fail.
+fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]> {
+    let (table, document) = (row.table, row.document);
+    let column = &table.columns[position];
+    let mut flaws = SmallVec::new();
+    let value = match (&column.generated, document.value(column.storage.cell)) {
+        (Some(Expression { bound, .. }), _) => bound
+            .eval(row.with(&bound.columns()), &NoSession)
+            .map_err(|_| Flaw::Generation(position)),
+        (None, Some(bytes)) => {
+            if column.is_behind_fence(bytes) {
+                flaws.push(Flaw::BehindFence(position));
+            }
+            column.try_read(bytes).map_err(|_| Flaw::Unfit(position))
+        }
+        (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),
+        (None, None) => Ok(table.layout.missing[position].clone()),
     };
-    flaws.extend(
-        table
-            .layout
-            .retired
-            .iter()
-            .map(|(cell, _)| *cell)
-            .filter(is_late)
-            .map(Flaw::Retired),
-    );
+    match value {
+        Ok(Value::Null) if column.not_null => flaws.push(Flaw::Null(position)),
+        Ok(_) => {}
+        Err(flaw) => flaws.push(flaw),
+    }
     flaws
 }
 

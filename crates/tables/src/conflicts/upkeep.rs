@@ -6,14 +6,15 @@
 //! may, and their writes merge.
 
 use siding_store::{Cell, Document, Draft, Location, Place, RowKey, ScopeId, Store, Time, Version};
-use siding_values::{Result, SqlState, cell};
+use siding_values::{Result, SqlState, Value, cell, error};
 
-use crate::catalog::{ScopeRule, Table};
+use crate::catalog::{Column, Fill, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::keys::Reference;
 use crate::layout::{LazyRow, RowBuffers};
 use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
+use crate::type_history::ConversionId;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
 pub(crate) const FILLED_AT: Time = Time::at(1000);
@@ -22,11 +23,21 @@ pub(crate) const FILLED_AT: Time = Time::at(1000);
 pub(crate) fn unfilled<'a>(
     table: &'a Table,
     document: &'a Document,
-) -> impl Iterator<Item = usize> + 'a {
-    let columns = table.columns.iter().enumerate();
-    columns
-        .filter(|(_, it)| it.storage.needs_filling && document.cell(it.storage.cell).is_none())
-        .map(|(position, _)| position)
+) -> impl Iterator<Item = (&'a Column, &'a Fill)> {
+    let fillable = table
+        .columns
+        .iter()
+        .filter_map(|column| Some((column, column.storage.fill()?)));
+    fillable.filter(|(column, _)| document.cell(column.storage.cell).is_none())
+}
+
+/// What a row is given if its default fails. It names no conversion that there is, so it reads as
+/// NULL and is listed.
+fn failed_default() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    cell::write_conversion(Some(ConversionId::MAX), &mut bytes);
+    cell::encode(&Value::Null, &mut bytes);
+    bytes
 }
 
 pub(super) struct Upkeep<'a> {
@@ -76,35 +87,48 @@ impl Upkeep<'_> {
             author: self.store.writers()[0],
         };
         let mut cells = Vec::new();
-        for position in unfilled(table, document) {
-            match interpreter.default_of(&table.columns[position]) {
-                Ok(value) => {
-                    let (column, value) = (
-                        table.columns[position].storage.cell,
-                        cell::to_vec(&value).into(),
-                    );
-                    cells.push(Cell {
-                        scope,
-                        column,
-                        version,
-                        place: Place::MIN,
-                        erased: false,
-                        value,
-                        seal: None,
-                    });
-                }
+        for (column, fill) in unfilled(table, document) {
+            let functions = self
+                .snapshot
+                .catalog()
+                .digest_of_functions(&fill.expression);
+            let outcome = if functions == fill.functions {
+                interpreter.default_value(&fill.expression, &fill.settings)
+            } else {
+                Err(error!(
+                    INVALID_FUNCTION_DEFINITION,
+                    "a function that it calls has changed since"
+                ))
+            };
+            let value = match outcome {
+                // It is of the column's first type, and is converted as any late write is.
+                Ok(value) => cell::to_vec(&value),
                 Err(error)
                     if [SqlState::ADMIN_SHUTDOWN, SqlState::LOCK_NOT_AVAILABLE]
                         .contains(&error.state) =>
                 {
                     return Err(error);
                 }
-                Err(error) => tracing::warn!(
-                    hint = "set the column with an UPDATE",
-                    "a late row of table {} is left without a default: {error}",
-                    table.name
-                ),
-            }
+                Err(error) => {
+                    tracing::warn!(
+                        hint =
+                            "find the row in siding.conflicts, and set the column with an UPDATE",
+                        "a late row of table {} is left without the default of column {}: {error}",
+                        table.name,
+                        column.name
+                    );
+                    failed_default()
+                }
+            };
+            cells.push(Cell {
+                scope,
+                column: column.storage.cell,
+                version,
+                place: Place::MIN,
+                erased: false,
+                value: value.into(),
+                seal: None,
+            });
         }
         draft
             .adopt(key, Document::from_cells(cells))

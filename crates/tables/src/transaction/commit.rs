@@ -13,7 +13,7 @@ use siding_values::Result;
 
 use super::{Transaction, conversions};
 use crate::catalog::stored::{self, Cells};
-use crate::catalog::{Catalog, Oid, Table, identity};
+use crate::catalog::{Catalog, Column, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
 use crate::scopes::{self, Locator};
@@ -25,8 +25,29 @@ use crate::writes::{Tick, Write};
 pub(super) struct Sweep {
     pub table: Arc<Table>,
     pub seen: siding_store::Snapshot,
-    /// The cell to erase. With none, the rows are deleted.
-    pub cell: Option<ColumnId>,
+    pub kind: SweepKind,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum SweepKind {
+    Delete,
+    /// Erases these cells, of a column that is dropped.
+    Erase(Vec<ColumnId>),
+    /// Erases the cell of the column at this position, which was rewritten. A value that is listed stays.
+    EraseConverted(usize),
+}
+
+impl Sweep {
+    /// The cells that it erases.
+    fn cells(&self) -> &[ColumnId] {
+        match &self.kind {
+            SweepKind::Delete => &[],
+            SweepKind::Erase(cells) => cells,
+            SweepKind::EraseConverted(position) => {
+                std::slice::from_ref(&self.table.columns[*position].storage.cell)
+            }
+        }
+    }
 }
 
 struct Drafted {
@@ -208,7 +229,7 @@ impl Transaction {
             .filter(|(_, (_, sweep))| !sweep.table.is_temporary())
         {
             let deletes_all = |(_, later): &(Tick, Sweep)| {
-                later.table.oid == sweep.table.oid && later.cell.is_none()
+                later.table.oid == sweep.table.oid && later.kind == SweepKind::Delete
             };
             if !sweeps[place + 1..].iter().any(deletes_all) {
                 self.sweep(sweep, catalog, &mut draft)?;
@@ -224,24 +245,27 @@ impl Transaction {
         })
     }
 
-    fn sweep(
-        &self,
-        Sweep { table, seen, cell }: &Sweep,
-        catalog: &Catalog,
-        draft: &mut Draft,
-    ) -> Result<()> {
+    fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
+        let Sweep { table, seen, kind } = sweep;
         let keep = table.key_cells();
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, document) = row.map_err(from_store)?;
-            match cell {
-                Some(cell) => erase(draft, key, &document, &[*cell]),
-                None => draft.delete(key, &document, &keep),
+            let is_listed = |column: &Column| {
+                let bytes = document.value(column.storage.cell);
+                bytes.is_some_and(|bytes| column.is_listed(bytes))
+            };
+            match kind {
+                SweepKind::Delete => draft.delete(key, &document, &keep),
+                SweepKind::EraseConverted(position) if is_listed(&table.columns[*position]) => {
+                    Ok(())
+                }
+                _ => erase(draft, key, &document, sweep.cells()),
             }
             .map_err(from_store)?;
         }
         // The updates that lost to a delete were listed under the table, and go with it.
-        if cell.is_none() && catalog.table(table.oid).is_none() {
+        if *kind == SweepKind::Delete && catalog.table(table.oid).is_none() {
             for key in conflicts::flawed_rows(seen, Some(table.oid)) {
                 let key = key?;
                 let document = seen.document(key).map_err(from_store)?;
@@ -331,7 +355,8 @@ impl RowWriter<'_> {
         self.sweeps
             .iter()
             .filter(|(_, it)| it.table.oid == table.oid)
-            .filter_map(|(_, it)| it.cell)
+            .flat_map(|(_, it)| it.cells())
+            .copied()
             .collect()
     }
 

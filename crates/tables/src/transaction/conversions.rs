@@ -11,8 +11,9 @@
 //! ```
 
 use siding_store::{Cell, CellValue, ColumnId, Document, Place, ScopeId, Version};
-use siding_values::{Value, cell};
+use siding_values::Value;
 
+use crate::catalog::Column;
 use crate::conflicts::upkeep::FILLED_AT;
 use crate::writes::{RowVersion, push_change};
 
@@ -20,15 +21,18 @@ fn receipt_of(cell: ColumnId) -> ColumnId {
     ColumnId(cell.0 | 1 << 31)
 }
 
-/// Adds to `changes` that the cell `to` of a row has this value, which was made from its cell `from`.
+/// Adds to `changes` that a column of a row has this value, which was made from the row's cell `from`.
 pub(super) fn push(
     changes: &mut Vec<u8>,
     row: &RowVersion,
-    (from, to): (ColumnId, ColumnId),
+    from: ColumnId,
+    column: &Column,
     value: &Value,
 ) {
-    let value = cell::to_vec(value);
-    push_change(changes, to, |out| out.extend(&value));
+    let to = column.storage.cell;
+    let mut encoded = Vec::new();
+    column.encode(value, &mut encoded);
+    push_change(changes, to, |out| out.extend(&encoded));
     // What the transaction itself has written is a new write in any form.
     let source = if row.change(from).is_some() {
         source_of(row, from)
@@ -37,7 +41,7 @@ pub(super) fn push(
     };
     if let Some(source) = source {
         push_change(changes, receipt_of(to), |out| {
-            out.extend(source.0.to_le_bytes().iter().chain(&value))
+            out.extend(source.0.to_le_bytes().iter().chain(&encoded))
         });
     }
 }
@@ -54,30 +58,37 @@ pub(super) fn cells(row: &RowVersion, seen: &Document, scope: ScopeId) -> Vec<Ce
         return Vec::new();
     }
     let conversion = |(column, value): (ColumnId, &[u8])| {
-        let source = seen.cell(source_of(row, column)?);
-        let as_default = || {
-            Some(Version {
-                time: FILLED_AT,
-                ..seen.cell(ColumnId::LOCATION)?.version
-            })
-        };
-        // A value that was the column's default loses to any write, even one from before the row last moved.
-        let version = source
-            .map(|source| source.version.converted())
-            .or_else(as_default)?;
-        let value = CellValue::from_slice(value);
-        Some(Cell {
-            scope,
-            column,
-            version,
-            place: Place::MIN,
-            erased: false,
-            value,
-            seal: None,
-        })
+        converted_cell(seen, source_of(row, column)?, (scope, column), value)
     };
     row.changes()
         .filter(|(column, _)| column.is_user())
         .filter_map(conversion)
         .collect()
+}
+
+/// A cell with a value that was made from the cell `from` of `seen`, or from its default.
+pub(super) fn converted_cell(
+    seen: &Document,
+    from: ColumnId,
+    (scope, column): (ScopeId, ColumnId),
+    value: &[u8],
+) -> Option<Cell> {
+    let version = match seen.cell(from) {
+        Some(source) => source.version.converted(),
+        // A value that was the column's default loses to any write, even one from before the row
+        // last moved.
+        None => Version {
+            time: FILLED_AT,
+            ..seen.cell(ColumnId::LOCATION)?.version
+        },
+    };
+    Some(Cell {
+        scope,
+        column,
+        version,
+        place: Place::MIN,
+        erased: false,
+        value: CellValue::from_slice(value),
+        seal: None,
+    })
 }

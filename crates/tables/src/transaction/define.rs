@@ -46,9 +46,7 @@ impl Transaction {
         let old = self.catalog().definition(definition.oid());
         match (definition, &old) {
             (definition, Some(old)) if definition == *old => Ok(()),
-            (Definition::Column(column), None) => {
-                self.add_column(column, &siding_values::Value::Null, context)
-            }
+            (Definition::Column(column), None) => self.add_column(column, None, context),
             (Definition::Column(column), Some(Definition::Column(old))) => {
                 self.change_column(column, old, context)
             }
@@ -246,7 +244,7 @@ impl Catalog {
 
     pub(crate) fn has_cell(&self, table: Oid, cell: siding_store::ColumnId) -> bool {
         self.table(table).is_some_and(|table| {
-            table.layout.retired_name(cell).is_some()
+            table.layout.retired.iter().any(|it| it.cell == cell)
                 || table
                     .columns
                     .iter()

@@ -8,6 +8,8 @@ use siding_values::{Result, Value, cell};
 
 use super::Transaction;
 use super::commit::erase;
+use super::conversions::converted_cell;
+use crate::catalog::Table;
 use crate::conflicts::flaws::{self, Flaw};
 use crate::conflicts::{self, DISMISSED_RELEASES};
 use crate::errors::from_store;
@@ -25,8 +27,13 @@ pub(super) struct Dismissal {
 enum Remedy {
     /// For a row that is deleted, or whose table is dropped. These cells keep their values.
     Delete(Vec<ColumnId>),
-    /// For a row that lives on: the cells of columns that are gone, and those that do not fit, which then read as NULL.
-    Erase(Vec<ColumnId>),
+    /// For a row that lives on.
+    Accept {
+        /// The cells that no column reads any more, which are erased.
+        retired: Vec<ColumnId>,
+        /// The other late cells, with what they read as now. That is NULL if they do not fit.
+        rewritten: Vec<(ColumnId, Vec<u8>)>,
+    },
     /// For an `incomplete` entry, which has no row.
     Record,
 }
@@ -44,12 +51,7 @@ impl Transaction {
                 .iter()
                 .any(|entry| entry.row_id == row)
                 .then_some(Remedy::Record),
-            Some(table) if seen.is_visible() => {
-                let flaws =
-                    flaws::in_row(&mut LazyRow::new(table, &seen, &mut RowBuffers::default()));
-                let cells: Vec<_> = flaws.iter().filter_map(Flaw::late_cell).collect();
-                (!cells.is_empty()).then_some(Remedy::Erase(cells))
-            }
+            Some(table) if seen.is_visible() => acceptance(table, &seen),
             table => Some(Remedy::Delete(
                 table.map(|table| table.key_cells()).unwrap_or_default(),
             )),
@@ -66,12 +68,39 @@ impl Transaction {
     }
 }
 
+/// `None` if the row has no `schema` entry.
+fn acceptance(table: &Table, seen: &Document) -> Option<Remedy> {
+    let mut buffers = RowBuffers::default();
+    let mut row = LazyRow::new(table, seen, &mut buffers);
+    let mut retired = Vec::new();
+    let mut rewritten = Vec::new();
+    for flaw in flaws::in_row(&mut row) {
+        match flaw {
+            Flaw::Retired(cell) => retired.push(cell),
+            Flaw::Unfit(position) | Flaw::BehindFence(position) => {
+                let column = &table.columns[position];
+                let mut bytes = Vec::new();
+                column.encode(&row.with(&[position])[position], &mut bytes);
+                rewritten.push((column.storage.cell, bytes));
+            }
+            Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
+        }
+    }
+    (!retired.is_empty() || !rewritten.is_empty()).then_some(Remedy::Accept { retired, rewritten })
+}
+
 impl Dismissal {
     pub fn write(&self, draft: &mut Draft) -> siding_store::Result<()> {
         let Self { key, seen, remedy } = self;
         match remedy {
             Remedy::Delete(keep) => draft.delete(*key, seen, keep),
-            Remedy::Erase(cells) => erase(draft, *key, seen, cells),
+            Remedy::Accept { retired, rewritten } => {
+                erase(draft, *key, seen, retired)?;
+                let cells = rewritten.iter().filter_map(|(cell, value)| {
+                    converted_cell(seen, *cell, (seen.scope()?, *cell), value)
+                });
+                draft.adopt(*key, Document::from_cells(cells.collect()))
+            }
             Remedy::Record => draft.update(
                 *key,
                 seen,

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use siding_store::{ColumnId, Location, RowId, TableId};
-use siding_values::{Context, NoSession, Result, Value, cell};
+use siding_values::{Context, NoSession, Result, Value};
 
 use super::commit::Sweep;
+use super::commit::SweepKind;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
@@ -61,10 +62,9 @@ impl Transaction {
         let location = self.locate(table, values, &mut changes)?;
         for &(cell, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.
-            if !values[position].is_null() || !table.columns[position].storage.is_null_if_missing()
-            {
+            if !values[position].is_null() || !table.is_null_if_missing(position) {
                 push_change(&mut changes, cell, |out| {
-                    cell::encode(&values[position], out)
+                    table.columns[position].encode(&values[position], out)
                 });
             }
         }
@@ -134,7 +134,7 @@ impl Transaction {
             .filter(|(_, position)| change.touches(&[*position]))
         {
             push_change(&mut changes, cell, |out| {
-                cell::encode(&values[position], out)
+                table.columns[position].encode(&values[position], out)
             });
         }
         self.lock_for_writing(change, &row.version)?;
@@ -188,7 +188,7 @@ impl Transaction {
             Sweep {
                 table,
                 seen,
-                cell: None,
+                kind: SweepKind::Delete,
             },
         ));
         Ok(())
@@ -204,7 +204,13 @@ impl Transaction {
     ) -> Result<()> {
         for (position, column) in table.columns.iter().enumerate() {
             if let Some(generated) = &column.generated {
-                values[position] = generated.bound.eval(values, &NoSession)?;
+                let was_listed = || {
+                    old.is_some_and(|old| generated.bound.eval(&old.values, &NoSession).is_err())
+                };
+                values[position] = match generated.bound.eval(values, &NoSession) {
+                    Err(_) if was_listed() => Value::Null,
+                    outcome => outcome?,
+                };
             }
         }
         for (position, column) in table.columns.iter().enumerate() {

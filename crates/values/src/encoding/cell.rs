@@ -16,9 +16,16 @@
 //! RECORD                                           (length | cell) for each field
 //! RANGE                                            as a record of each end and whether it is included; empty has none
 //! ```
+//!
+//! Once a column has been converted to another type, its cells start by naming that conversion:
+//!
+//! ```text
+//! | CONVERTED | the conversion's id: 4 | a cell as above |
+//! ```
 
 mod shortcut;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 pub use shortcut::Shortcut;
@@ -51,6 +58,7 @@ pub(super) mod tag {
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
     pub const RANGE: u8 = 17;
+    pub const CONVERTED: u8 = 29;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;
     pub const WHOLE_RECORD: u8 = 31;
@@ -89,6 +97,33 @@ pub fn to_vec(value: &Value) -> Vec<u8> {
     let mut out = Vec::new();
     encode(value, &mut out);
     out
+}
+
+/// Whether this is the cell of NULL.
+#[inline]
+pub fn is_null(cell: &[u8]) -> bool {
+    cell == [tag::NULL]
+}
+
+/// Starts a cell that is written after this conversion of its column.
+#[inline]
+pub fn write_conversion(conversion: Option<NonZeroU32>, out: &mut Vec<u8>) {
+    if let Some(id) = conversion {
+        out.push(tag::CONVERTED);
+        out.extend_from_slice(&id.get().to_be_bytes());
+    }
+}
+
+/// The conversion that a cell names, and the rest of it. [`write_conversion`] undoes this exactly.
+#[inline]
+pub fn split_conversion(cell: &[u8]) -> (Option<NonZeroU32>, &[u8]) {
+    if let [tag::CONVERTED, rest @ ..] = cell
+        && let Some((id, value)) = rest.split_first_chunk()
+        && let Some(id) = NonZeroU32::new(u32::from_be_bytes(*id))
+    {
+        return (Some(id), value);
+    }
+    (None, cell)
 }
 
 /// Reads a cell of a column of type `ty`. A cell that was written under another type is cast as in an assignment,
@@ -135,11 +170,49 @@ fn fits(mantissa: i64, scale: u8, ty: &Type) -> bool {
     })
 }
 
-/// Reads a cell whose column is unknown, with a type that can show it. An enum shows as its label's OID.
-pub fn decode_untyped(bytes: &[u8]) -> Result<(Value, Type)> {
-    let value = read(View::of(bytes), Detail::Stored, 0).ok_or_else(damaged)?;
+/// Reads a cell whose type is unknown, with a type that can show it. An enum shows as the text that
+/// `label` gives for its OID.
+pub fn decode_untyped(bytes: &[u8], label: &dyn Fn(u32) -> String) -> Result<(Value, Type)> {
+    let mut spelt = Vec::new();
+    spell_labels(bytes, label, 0, &mut spelt).ok_or_else(damaged)?;
+    let value = read(View::of(&spelt), Detail::Stored, 0).ok_or_else(damaged)?;
     let ty = natural_type(&value);
     Ok((value, ty))
+}
+
+fn holds_label(view: View) -> bool {
+    let mut cell = Vec::new();
+    view.write(&mut cell);
+    let mut spelt = Vec::new();
+    spell_labels(&cell, &|_| String::new(), 0, &mut spelt);
+    spelt != cell
+}
+
+/// Copies a cell, with text in the place of each enum.
+fn spell_labels(
+    cell: &[u8],
+    label: &dyn Fn(u32) -> String,
+    depth: usize,
+    out: &mut Vec<u8>,
+) -> Option<()> {
+    match View::of(cell) {
+        View::Integer(tag::ENUM, oid) => {
+            View::Bytes(tag::TEXT, label(oid.try_into().ok()?).as_bytes()).write(out);
+        }
+        View::Bytes(tag @ (tag::ARRAY | tag::RECORD), mut list) if depth <= MAX_DEPTH => {
+            if tag == tag::ARRAY {
+                read_dimensions(&mut list)?;
+            }
+            out.extend_from_slice(&cell[..cell.len() - list.len()]);
+            for part in cells(list) {
+                let mut spelt = Vec::new();
+                spell_labels(part?, label, depth + 1, &mut spelt)?;
+                varint::write_framed(out, |out| out.extend_from_slice(&spelt));
+            }
+        }
+        _ => out.extend_from_slice(cell),
+    }
+    Some(())
 }
 
 pub(super) fn damaged() -> Error {
@@ -173,6 +246,8 @@ fn decode_view(view: View, ty: &Type) -> Result<Value> {
                 .collect::<Result<_>>()?;
             Ok(Value::record(ty.clone(), values))
         }
+        // Cast to text, an array of enums would show their OIDs.
+        View::Bytes(tag::ARRAY, _) if holds_label(view) => Err(misfit()),
         _ => match read(view, Detail::Stored, 0).ok_or_else(damaged)? {
             value if represents(&value, ty) => cast::constrain(value, ty, false, &NoSession),
             value => {

@@ -234,7 +234,7 @@ proptest! {
         cell::View::of(&bytes).write(&mut rebuilt);
         prop_assert_eq!(&rebuilt, &bytes);
         let typed = samples::types().into_iter().filter_map(|ty| Some((cell::decode(&bytes, &ty).ok()?, ty)));
-        for (value, ty) in typed.chain(cell::decode_untyped(&bytes)) {
+        for (value, ty) in typed.chain(cell::decode_untyped(&bytes, &|oid| oid.to_string())) {
             value.to_text(&ty, &NoSession);
             key_of(&value, Order::ASCENDING);
         }

@@ -100,14 +100,13 @@ UPDATE prices SET pence = 9, paid = true WHERE id = 2; SELECT pg_sleep(0.01);
 ALTER TABLE prices ALTER paid TYPE bool USING paid::bool, ALTER pence TYPE numeric USING pence / 100.0;
 -- @sync
 SELECT id, paid, round(pence, 1) FROM prices ORDER BY id;
---> 1 | NULL | 1.5
+--> 1 | t | 1.5
 --> 2 | t | 9.0
 --> 3 | t | 3.0
 SELECT kind, row_data->'id', row_data->'paid', written_by FROM siding.conflicts;
---> schema | 1 | 1 | tablet
+--> nothing
 
 -- Nor is giving a row a volatile default.
-SELECT siding.dismiss(row_id) FROM siding.conflicts;
 -- @tablet
 DELETE FROM prices WHERE id = 1;
 -- @depot

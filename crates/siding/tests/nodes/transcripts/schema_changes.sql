@@ -21,7 +21,7 @@ ALTER TYPE grade RENAME VALUE 'low' TO 'lowest';
 -- @sync
 -- @tablet
 SELECT id, small, label, round(price, 2), grade, made FROM items ORDER BY id;
---> 1 | 11 | one | 1.00 | lowest | then
+--> 1 | 11 | one | 1.50 | lowest | then
 --> 2 | 2 | two | 2.00 | high | then
 --> 3 | NULL | three | NULL | lowest | then
 --> 4 | 4 | NULL | NULL | high | then
@@ -30,7 +30,6 @@ SELECT id FROM items WHERE small = 11;
 --> 1
 SELECT kind, constraint_name, row_data->'id', row_data->'small', row_data->>'label', row_data->'price' = '150' FROM siding.conflicts ORDER BY 1, 3;
 --> check | positive | 5 | -5 | two | f
---> schema | NULL | 1 | 11 | one | t
 --> schema | NULL | 3 | 5000000000 | three | f
 --> schema | NULL | 4 | 4 | much too long | f
 --> unique | labels | 2 | 2 | two | f
@@ -43,7 +42,6 @@ ALTER TABLE items ALTER small TYPE bigint;
 SELECT small FROM items WHERE id = 3;
 --> 5000000000
 SELECT siding.dismiss(row_id) FROM siding.conflicts;
---> t
 --> t
 SELECT count(*) FROM siding.conflicts;
 --> 0
@@ -79,7 +77,7 @@ CREATE TABLE both_made (id serial PRIMARY KEY, item int REFERENCES items); INSER
 ALTER TABLE items ALTER price TYPE int USING price * 100;
 -- @sync
 SELECT item, price FROM both_made JOIN items ON items.id = item ORDER BY 1;
---> 1 | 100
+--> 1 | 150
 --> 2 | 200
 SELECT count(*) FROM pg_constraint WHERE conrelid = 'both_made'::regclass;
 --> 2

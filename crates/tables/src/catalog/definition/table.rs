@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
-use siding_values::Type;
+use siding_values::{Expr, Settings, Type, Value, cell};
 
 use super::{Expression, Oid, ViewQuery};
-use crate::catalog::identity::cell_id;
 use crate::catalog::{ColumnAdvice, TableAdvice};
+use crate::type_history::{Method, TypeHistory};
 
 /// A table without its columns, indexes, constraints and triggers, which are objects of their own.
 #[derive(Clone, Debug, PartialEq)]
@@ -73,16 +73,60 @@ pub struct Column {
 /// Where and how a column's values are in the rows' documents.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Storage {
+    /// The cell that stands in for a row that was written without knowing this column. It is of the
+    /// column's first type.
+    pub missing: Vec<u8>,
+    /// Set if such a row is to be given a value of its own instead. Read it through [`Self::fill`].
+    pub fill: Option<Fill>,
+    /// This and the fields below follow from the other cells of the definition.
+    #[serde(skip, default = "no_cell")]
     pub cell: ColumnId,
-    /// How often it has moved to a new cell, for a change of type that could not be applied to late writes.
-    pub rewrites: u32,
-    /// Whether cells may have been written under another type. It follows from the rest of the document.
+    #[serde(skip)]
+    pub history: TypeHistory,
+    /// Whether cells may have been written under another type: before a conversion, or by a node that
+    /// created the column at the same time.
     #[serde(skip)]
     pub retyped: bool,
-    /// The encoded value of a row that was written without knowing this column. Empty for NULL.
-    pub missing: Vec<u8>,
-    /// Whether such a row is to be given the column's default instead, which differs for each row.
-    pub needs_filling: bool,
+}
+
+fn no_cell() -> ColumnId {
+    ColumnId::FIRST_USER
+}
+
+/// The volatile default that a column was added with. Later changes of its default are for new rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fill {
+    pub expression: Expr,
+    pub settings: Settings,
+    /// See [`Catalog::digest_of_functions`](crate::Catalog::digest_of_functions).
+    pub functions: u128,
+}
+
+impl Storage {
+    pub fn new(column: Oid) -> Self {
+        let history = TypeHistory::default();
+        Self {
+            missing: cell::to_vec(&Value::Null),
+            fill: None,
+            cell: history.cell(column),
+            history,
+            retyped: false,
+        }
+    }
+
+    /// How a row that has no cell is to be given one. After a rewrite it is listed instead.
+    pub fn fill(&self) -> Option<&Fill> {
+        let is_in_first_cell = self.history.last_rewrite().is_none();
+        self.fill.as_ref().filter(|_| is_in_first_cell)
+    }
+
+    /// The cell that stands in for a row that has none, unless there is no telling.
+    pub fn missing_cell(&self) -> Option<&[u8]> {
+        match self.history.last_rewrite().map(|rewrite| &rewrite.method) {
+            Some(Method::Rewrite { missing }) => missing.as_deref(),
+            _ => Some(&self.missing),
+        }
+    }
 }
 
 impl Column {
@@ -100,13 +144,7 @@ impl Column {
             identity: None,
             generated: None,
             advice: ColumnAdvice::default(),
-            storage: Storage {
-                cell: cell_id(oid, 0),
-                rewrites: 0,
-                retyped: false,
-                missing: Vec::new(),
-                needs_filling: false,
-            },
+            storage: Storage::new(oid),
         }
     }
 }
