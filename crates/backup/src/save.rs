@@ -114,7 +114,7 @@ fn write_rows(
         }
         let (key, document) = found?;
         // A row that has moved has cells in each scope where it has lived.
-        let mut cells = document.into_cells();
+        let mut cells = document.into_all_cells();
         cells.retain(|cell| holdings.contains(cell.scope));
         if !cells.is_empty() {
             encoded.clear();

@@ -7,7 +7,7 @@
 //! A lapse does not make anything that a node has accepted void, since the nodes would then have to agree on what came
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
 
-use siding_store::{Cell, Holdings, Item, NodeId};
+use siding_store::{Cell, Holdings, Item, NodeId, ScopeId};
 
 use crate::certificate::{Certificate, InviteId};
 use crate::layout::{self, Kind, decode, invite_row, node_row};
@@ -34,6 +34,29 @@ impl Member {
         } else {
             &self.ever_held
         }
+    }
+
+    /// Whether `receiver` must refuse from `sender` a move between these scopes that this node has
+    /// signed, and that is news to it.
+    ///
+    /// The rule is that of [`Roster::lapsed_signer`]. A tablet takes such a move even from its signer
+    /// if it holds nothing that the signer could not get anyway, since it may be an old and honest one.
+    pub fn has_lapsed_for_move(
+        &self,
+        scopes: [ScopeId; 2],
+        (receiver, sender): (&Member, &Member),
+        now: u64,
+    ) -> bool {
+        let may_move = |member: &Member| {
+            let writable = member.writable(now);
+            scopes.iter().all(|scope| writable.contains(*scope))
+        };
+        let has_lost_right = self.has_lapsed(now) && (self.shut_out.is_some() || !may_move(self));
+        if !has_lost_right || may_move(sender) {
+            return false;
+        }
+        let holds_more = receiver.holdings.union(&sender.holdings) != sender.holdings;
+        receiver.holdings == Holdings::Everything || (self.node == sender.node && holds_more)
     }
 
     /// The rights that the node has now, which a revoked one does not.

@@ -132,13 +132,6 @@ impl Roster {
             .any(|release| release.need.position >= need.position))
     }
 
-    /// Whether that was decided for a batch of `peer`'s.
-    pub fn is_released_for(&self, need: &Need, peer: NodeId) -> Result<bool> {
-        let document = self.document(release_row(need))?;
-        Ok(releases_in(&document)
-            .any(|release| release.need.position >= need.position && release.peer == peer))
-    }
-
     pub(crate) fn enrolment(&self) -> Result<Option<Enrolment>> {
         let Some(bytes) = self.snapshot.local(layout::ENROLMENT_KEY)? else {
             return Ok(None);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Head, Holdings, Item, Need, NodeId, ScopeId, Store};
+use siding_store::{Holdings, Item, Need, NodeId, ScopeId, SignedMove, Store};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -141,6 +141,23 @@ impl siding_sync::Authority for Authority {
         })
     }
 
+    fn check_mover(&self, peer: &NodeId, step: &SignedMove) -> Result<(), String> {
+        let Some(signer) = self.member(step.signer) else {
+            return Ok(());
+        };
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        if signer.has_lapsed_for_move([step.from, step.to], (&own, &sender), self.now()) {
+            return Err(format!(
+                "a row's move between scopes is signed by {}, whose right to make it has lapsed; \
+                 to accept it, call siding.set_scopes for that node again",
+                signer.name
+            ));
+        }
+        Ok(())
+    }
+
     fn members(&self) -> Vec<(NodeId, Holdings)> {
         let roster = Roster::new(&self.store.snapshot());
         let members = roster
@@ -223,27 +240,12 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_item(item))
     }
 
-    fn check_head(&self, scope: ScopeId, head: &Head) -> Result<(), String> {
-        self.ask(|review| review.check_writer(head.origin.node, scope))
-    }
-
-    fn is_former_depot(&self, node: &NodeId) -> bool {
-        let members =
-            self.ask(|review| Ok(review.roster().member(*node)?.zip(review.roster().local()?)));
-        let Ok(Some((member, own))) = members else {
-            return false;
-        };
-        let has_given_way = member.name == own.name && own.holdings == Holdings::Everything;
-        member.holdings == Holdings::Everything && (member.shut_out.is_some() || has_given_way)
+    fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
+        self.ask(|review| review.check_writer(node, scope))
     }
 
     fn is_released(&self, need: &Need) -> bool {
         self.ask(|review| review.roster().is_released(need))
-            .unwrap_or(false)
-    }
-
-    fn is_released_for(&self, need: &Need, peer: &NodeId) -> bool {
-        self.ask(|review| review.roster().is_released_for(need, *peer))
             .unwrap_or(false)
     }
 }

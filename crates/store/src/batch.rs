@@ -38,18 +38,12 @@ impl Store {
 pub struct Batch {
     pub(crate) changes: Changes,
     pub(crate) scopes: BTreeSet<ScopeId>,
-    pub(crate) is_doubted: bool,
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl Batch {
-    /// Says that the sender does not hold everything, so that its word alone does not move a row between scopes. This must
-    /// not be said of a batch that is published before its needs are met, which would lack the proof of its moves.
-    pub fn doubt(&mut self) {
-        self.is_doubted = true;
-    }
-
-    /// Items may come in any order and more than once. Whether the sender had the right is for the caller to check.
+    /// Items may come in any order and more than once. Whether the sender had the right is for the caller to
+    /// check, and so are the signatures and signers of [links](crate::Link).
     pub fn add(&mut self, item: Item) -> Result<()> {
         let Item {
             key,
@@ -76,6 +70,7 @@ impl Batch {
 
     /// Adds all the items of a row at once, as another store had them.
     pub fn add_row(&mut self, key: RowKey, document: Document) -> Result<()> {
+        let document = Document::from_cells(document.into_all_cells());
         if document
             .cells()
             .iter()

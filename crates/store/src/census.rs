@@ -20,9 +20,9 @@ use roaring::RoaringTreemap;
 
 use crate::bytes::{Reader, put_varint};
 use crate::changes::Changes;
+use crate::provenance::{is_forged, unsigned_link};
 use crate::rootless::epitaph;
 use crate::run::Run;
-use crate::smuggling::link;
 use crate::store::Shared;
 use crate::{
     Cell, ColumnId, Document, Horizon, Location, Place, Position, Result, RowKey, Schema, ScopeId,
@@ -185,11 +185,8 @@ impl Census {
         if !document.cells().iter().any(is_gone) {
             return false;
         }
-        let (gone, kept): (Vec<_>, _) = std::mem::take(document)
-            .into_cells()
-            .into_iter()
-            .partition(is_gone);
-        *document = Document::from_cells(kept);
+        let gone = Vec::from_iter(document.cells().iter().filter(|it| is_gone(it)).cloned());
+        document.retain(|cell| !is_gone(cell));
         document.join(epitaph(
             &Document::from_cells(gone),
             document,
@@ -227,7 +224,8 @@ fn overrule(stored: &Document, change: &mut Document) {
     change.join(Document::from_cells(again.collect()));
 }
 
-/// Holds back the old cells of collected rows. A batch can have them if it was overtaken on its way.
+/// Holds back forged cells, and the old cells of collected rows. A batch can have the latter if it
+/// was overtaken on its way.
 pub(crate) struct Sieve<'a> {
     snapshot: &'a Snapshot,
     is_open: bool,
@@ -253,11 +251,20 @@ impl<'a> Sieve<'a> {
         stored: &Document,
         change: &mut Document,
     ) -> Result<()> {
+        if change.retain(|cell| !is_forged(key, cell)) {
+            tracing::warn!(
+                ?key,
+                hint = "a tablet's software may have been altered; see docs/security.md",
+                "ignored a false claim about the scopes where a row has lived"
+            );
+        }
+        // What follows writes cells of its own, and must not do so on an unproven fragment's word.
+        change.review_fragments_with(key, stored);
         if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
             overrule(stored, change);
         }
         if change.cell(ColumnId::RELOCATION).is_some() {
-            self.replace_root(stored, change)?;
+            self.replace_root(key, stored, change)?;
         }
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
@@ -283,6 +290,7 @@ impl<'a> Sieve<'a> {
             return self.expose_copy(change);
         }
         let mut news = Vec::new();
+        let unproven = change.unproven_part();
         for cell in std::mem::take(change).into_cells() {
             if cell.place == Place::PENDING
                 || cell.place.position > self.head(cell.scope, cell.place.writer)?.0
@@ -291,6 +299,7 @@ impl<'a> Sieve<'a> {
             }
         }
         *change = Document::from_cells(news);
+        change.join(unproven);
         Ok(())
     }
 
@@ -315,15 +324,21 @@ impl<'a> Sieve<'a> {
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
             && self.head(birthplace, copy.version.author)?.1.inserted >= copy.version.time.micros
         {
-            change.join_cell(link(birthplace, copy.scope));
+            change.join_cell(unsigned_link(birthplace, copy.scope));
         }
         Ok(())
     }
 
     /// Or the insert itself was lost for good. If that row moves back to its first scope, the copy must become the root.
-    fn replace_root(&mut self, stored: &Document, change: &mut Document) -> Result<()> {
+    fn replace_root(
+        &mut self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
         let mut joined = stored.clone();
         joined.join(change.clone());
+        joined.review_fragments(key);
         let Some((copy, home)) = joined.cell(ColumnId::LOCATION).zip(joined.scope()) else {
             return Ok(());
         };
@@ -332,6 +347,7 @@ impl<'a> Sieve<'a> {
         let returns = Location::decode(&copy.value)
             .is_some_and(|birthplace| birthplace.scope == home)
             && self.snapshot.holdings().contains(home)
+            && joined.may_enter(home)
             && !has_cells_at_home(stored)
             && (stored.has_root() || !has_cells_at_home(change));
         let is_unsaid = joined

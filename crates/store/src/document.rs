@@ -6,6 +6,7 @@
 //! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
 //! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
 //! of each column over all fragments; `location.rs` carries those cells to the fragment where the row lives now.
+//! A fragment that nothing proves (`provenance.rs`) is stored and synced, and otherwise ignored.
 //!
 //! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
 //! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
@@ -99,31 +100,35 @@ pub struct Item {
 pub struct Document {
     /// Strictly ordered by scope, then column.
     cells: Vec<Cell>,
+    /// The cells of unproven fragments, in the same order. Only storage and sync look at them, so
+    /// every method leaves them out unless it says otherwise.
+    unproven: Vec<Cell>,
 }
 
 impl Document {
-    pub const EMPTY: &'static Self = &Self { cells: Vec::new() };
+    pub const EMPTY: &'static Self = &Self {
+        cells: Vec::new(),
+        unproven: Vec::new(),
+    };
 
     /// The join of `cells`, in whatever order they come.
-    pub fn from_cells(mut cells: Vec<Cell>) -> Self {
-        if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
-            cells.sort_by_key(Cell::slot);
-            cells.dedup_by(|later, kept| {
-                let same = later.slot() == kept.slot();
-                if same && later.beats(kept) {
-                    std::mem::swap(later, kept);
-                }
-                same
-            });
+    pub fn from_cells(cells: Vec<Cell>) -> Self {
+        Self::from_parts(cells, Vec::new())
+    }
+
+    /// A document that was stored with some of its fragments unproven.
+    pub(crate) fn from_parts(proven: Vec<Cell>, unproven: Vec<Cell>) -> Self {
+        Self {
+            cells: into_order(proven),
+            unproven: into_order(unproven),
         }
-        Self { cells }
     }
 
     pub fn is_empty(&self) -> bool {
         self.cells.is_empty()
     }
 
-    /// Every cell of every fragment.
+    /// Every cell of every proven fragment.
     pub fn cells(&self) -> &[Cell] {
         &self.cells
     }
@@ -132,25 +137,44 @@ impl Document {
         self.cells
     }
 
-    /// Merges `other` in, and tells whether that changed anything.
-    pub fn join(&mut self, other: Self) -> bool {
-        if self.is_empty() {
-            *self = other;
-            return !self.is_empty();
+    /// Every cell, proven or not.
+    pub fn all_cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().chain(&self.unproven)
+    }
+
+    /// Every cell, proven or not. Each fragment's cells are together and in order.
+    pub fn into_all_cells(mut self) -> Vec<Cell> {
+        self.cells.append(&mut self.unproven);
+        self.cells
+    }
+
+    pub(crate) fn has_unproven_cells(&self) -> bool {
+        !self.unproven.is_empty()
+    }
+
+    /// What is left of the row without its proven fragments.
+    pub(crate) fn unproven_part(&self) -> Self {
+        Self::from_parts(Vec::new(), self.unproven.clone())
+    }
+
+    /// Sorts the fragments into the proven and the unproven.
+    pub(crate) fn partition(&mut self, is_proven: impl Fn(ScopeId) -> bool) {
+        let is_sorted_out = self.fragments().all(|cells| is_proven(cells[0].scope))
+            && !self.unproven.iter().any(|cell| is_proven(cell.scope));
+        if is_sorted_out {
+            return;
         }
-        other
-            .cells
-            .into_iter()
-            .fold(false, |changed, cell| self.join_cell(cell) | changed)
+        let cells = into_order(std::mem::take(self).into_all_cells());
+        (self.cells, self.unproven) = cells.into_iter().partition(|cell| is_proven(cell.scope));
+    }
+
+    /// Merges `other` in, with its unproven cells, and tells whether that changed anything.
+    pub fn join(&mut self, other: Self) -> bool {
+        join_cells(&mut self.cells, other.cells) | join_cells(&mut self.unproven, other.unproven)
     }
 
     pub(crate) fn join_cell(&mut self, cell: Cell) -> bool {
-        match self.cells.binary_search_by_key(&cell.slot(), Cell::slot) {
-            Ok(index) if cell.beats(&self.cells[index]) => self.cells[index] = cell,
-            Ok(_) => return false,
-            Err(index) => self.cells.insert(index, cell),
-        }
-        true
+        join_cell(&mut self.cells, cell)
     }
 
     /// The cell that queries see for `column`.
@@ -179,16 +203,26 @@ impl Document {
     /// The cells that queries see, one for each of the users' columns. In a deleted row, those that are not erased
     /// are the updates that lost to the delete.
     pub fn columns(&self) -> impl Iterator<Item = &Cell> {
-        let single = !self.has_fragments();
-        let wins = move |cell: &Cell| {
-            single
-                || self
-                    .cell(cell.column)
-                    .is_some_and(|best| std::ptr::eq(best, cell))
+        let (plain, winners) = if self.has_fragments() {
+            (&[][..], self.winners())
+        } else {
+            (&self.cells[..], Vec::new())
         };
-        self.cells
-            .iter()
-            .filter(move |cell| cell.column.is_user() && wins(cell))
+        let cells = plain.iter().chain(winners);
+        cells.filter(|cell| cell.column.is_user())
+    }
+
+    /// The greatest cell of each column but the links, in the order of the columns.
+    pub(crate) fn winners(&self) -> Vec<&Cell> {
+        let mut winners = Vec::<&Cell>::new();
+        for cell in self.cells.iter().filter(|cell| !cell.column.is_link()) {
+            match winners.binary_search_by_key(&cell.column, |winner| winner.column) {
+                Ok(index) if cell.beats(winners[index]) => winners[index] = cell,
+                Ok(_) => {}
+                Err(index) => winners.insert(index, cell),
+            }
+        }
+        winners
     }
 
     /// Where the row lives, which may be a scope that this node does not hold.
@@ -200,6 +234,12 @@ impl Document {
     pub fn location_cell(&self) -> Option<&Cell> {
         self.cell(ColumnId::RELOCATION)
             .or_else(|| self.cell(ColumnId::LOCATION))
+    }
+
+    /// The cell that says where the row lives to a node that holds only `scope`.
+    pub(crate) fn location_cell_in(&self, scope: ScopeId) -> Option<&Cell> {
+        self.cell_in(scope, ColumnId::RELOCATION)
+            .or_else(|| self.cell_in(scope, ColumnId::LOCATION))
     }
 
     /// The scope in which the row lives or was deleted. Of a row that was collected, that of its late writes.
@@ -292,25 +332,42 @@ impl Document {
             .map(|index| &self.cells[index])
     }
 
-    /// The scope and place of each of this row's items.
+    pub(crate) fn has_fragment(&self, scope: ScopeId) -> bool {
+        !cells_in(&self.cells, scope).is_empty()
+    }
+
+    /// The cells of one scope, proven or not.
+    pub(crate) fn fragment(&self, scope: ScopeId) -> &[Cell] {
+        let proven = cells_in(&self.cells, scope);
+        if proven.is_empty() {
+            cells_in(&self.unproven, scope)
+        } else {
+            proven
+        }
+    }
+
+    /// The scope and place of each of this row's items, proven or not, in order.
     pub(crate) fn places(&self) -> SmallVec<[(ScopeId, Place); 4]> {
         let mut places = SmallVec::new();
-        for cell in &self.cells {
-            if !places.contains(&(cell.scope, cell.place)) {
-                places.push((cell.scope, cell.place));
+        for cell in self.all_cells() {
+            let place = (cell.scope, cell.place);
+            if places.last() != Some(&place)
+                && let Err(index) = places.binary_search(&place)
+            {
+                places.insert(index, place);
             }
         }
         places
     }
 
+    /// The cells of one item, proven or not.
     pub(crate) fn cells_at(
         &self,
         scope: ScopeId,
         place: Place,
     ) -> impl Iterator<Item = &Cell> + Clone {
-        self.cells
-            .iter()
-            .filter(move |cell| cell.scope == scope && cell.place == place)
+        let cells = self.fragment(scope).iter();
+        cells.filter(move |cell| cell.place == place)
     }
 
     /// For stamping. Callers leave scopes and columns alone, since the order depends on them.
@@ -318,13 +375,70 @@ impl Document {
         &mut self.cells
     }
 
-    pub(crate) fn retain(&mut self, keep: impl FnMut(&Cell) -> bool) {
-        self.cells.retain(keep);
+    /// The same for every cell, proven or not.
+    pub(crate) fn all_cells_mut(&mut self) -> impl Iterator<Item = &mut Cell> {
+        self.cells.iter_mut().chain(&mut self.unproven)
+    }
+
+    /// Removes cells, proven or not, and tells whether there were any.
+    pub(crate) fn retain(&mut self, mut keep: impl FnMut(&Cell) -> bool) -> bool {
+        let len = self.cells.len() + self.unproven.len();
+        self.cells.retain(&mut keep);
+        self.unproven.retain(keep);
+        self.cells.len() + self.unproven.len() < len
     }
 }
 
+/// Puts `cells` in order, with only the greatest of each scope and column.
+fn into_order(mut cells: Vec<Cell>) -> Vec<Cell> {
+    if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
+        cells.sort_by_key(Cell::slot);
+        cells.dedup_by(|later, kept| {
+            let same = later.slot() == kept.slot();
+            if same && later.beats(kept) {
+                std::mem::swap(later, kept);
+            }
+            same
+        });
+    }
+    cells
+}
+
+fn join_cells(cells: &mut Vec<Cell>, others: Vec<Cell>) -> bool {
+    if cells.is_empty() {
+        *cells = others;
+        return !cells.is_empty();
+    }
+    let mut has_changed = false;
+    for cell in others {
+        has_changed |= join_cell(cells, cell);
+    }
+    has_changed
+}
+
+fn join_cell(cells: &mut Vec<Cell>, cell: Cell) -> bool {
+    match cells.binary_search_by_key(&cell.slot(), Cell::slot) {
+        Ok(index) if cell.beats(&cells[index]) => cells[index] = cell,
+        Ok(_) => return false,
+        Err(index) => cells.insert(index, cell),
+    }
+    true
+}
+
+/// The part of the ordered `cells` that is in `scope`.
 #[inline]
-fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
+fn cells_in(cells: &[Cell], scope: ScopeId) -> &[Cell] {
+    let is_in_scope = |cell: Option<&Cell>| cell.is_some_and(|cell| cell.scope == scope);
+    if is_in_scope(cells.first()) && is_in_scope(cells.last()) {
+        return cells;
+    }
+    let start = cells.partition_point(|cell| cell.scope < scope);
+    let end = cells.partition_point(|cell| cell.scope <= scope);
+    &cells[start..end]
+}
+
+#[inline]
+pub(crate) fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
     // The store's own cells come first, and are asked for many times in each merge.
     if column < ColumnId::FIRST_USER {
         return fragment

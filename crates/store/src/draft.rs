@@ -10,12 +10,13 @@ use std::time::Duration;
 use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
 use crate::placer::NARROW_SCOPES_MAX;
+use crate::provenance::{Mover, unsigned_link};
 use crate::round::stored_children;
 use crate::stamp::Clock;
 use crate::store::{Shared, Size};
 use crate::{
-    Cell, CellValue, ColumnId, Document, Error, Location, Place, Result, RowKey, ScopeId, Snapshot,
-    Version,
+    Cell, CellValue, ColumnId, Document, Error, Holdings, Location, Place, Result, RowKey, ScopeId,
+    Snapshot, TableId, Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -92,7 +93,8 @@ impl Draft {
         }
     }
 
-    /// Adds a row. A column that is not given has no cell, which is not the same as a NULL.
+    /// Adds a row, whose id must be [born](crate::RowId::born_in) in the scope of `location`.
+    /// A column that is not given has no cell, which is not the same as a NULL.
     pub fn insert<V: AsRef<[u8]>>(
         &mut self,
         key: RowKey,
@@ -118,6 +120,10 @@ impl Draft {
             let column = if previous.is_some() {
                 ColumnId::RELOCATION
             } else {
+                assert!(
+                    key.table < TableId::FIRST_USER || key.row.is_born_in(location.scope),
+                    "a row's id names the scope of its insert"
+                );
                 ColumnId::LOCATION
             };
             cells.push(self.cell(seen, location.scope, column, location.encode()));
@@ -139,6 +145,13 @@ impl Draft {
                 ColumnId::RELOCATION,
                 location.encode(),
             ));
+            let now = self.shared.snapshot();
+            let link = self.link(&now, key, seen, location.scope);
+            cells.push(Cell {
+                scope: previous.scope,
+                ..link.clone()
+            });
+            cells.push(link);
             if self.moved.len() <= self.shared.options.medium_rows() {
                 self.moved.push(key);
             }
@@ -166,7 +179,8 @@ impl Draft {
 
     /// Announces cells that already have their versions, such as a row of another node's [`Proposal`](crate::Proposal).
     /// If their author announces them too, they are merged as one write.
-    pub fn adopt(&mut self, key: RowKey, mut change: Document) -> Result<()> {
+    pub fn adopt(&mut self, key: RowKey, change: Document) -> Result<()> {
+        let mut change = Document::from_cells(change.into_all_cells());
         change
             .cells_mut()
             .iter_mut()
@@ -208,6 +222,24 @@ impl Draft {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The link that proves a move of the row to the scope `to`.
+    fn link(&self, now: &Snapshot, key: RowKey, seen: &Document, to: ScopeId) -> Cell {
+        // Scoping a table moves all of its rows, and signatures would be larger than most of them.
+        // They prove nothing that the id of a row that was born in the global scope does not.
+        let is_being_scoped = seen.location() == Some(Location::GLOBAL)
+            && key.row.is_born_in(ScopeId::GLOBAL)
+            && *now.holdings() == Holdings::Everything;
+        if is_being_scoped {
+            return unsigned_link(to, to);
+        }
+        let mover = Mover {
+            key: &self.shared.key,
+            fleet: now.fleet(),
+            holdings: now.holdings(),
+        };
+        mover.link(key, seen, to)
     }
 
     fn cell(

@@ -1,16 +1,11 @@
-//! The ways in which a node comes to hold less: giving scopes up, forgetting where rows have been, and
-//! losing rows on purpose to test repair.
+//! The ways in which a node comes to hold less: giving scopes up, and losing rows on purpose to test repair.
 
 use std::collections::BTreeSet;
 
 use crate::changes::Changes;
 use crate::publish::Publisher;
-use crate::snapshot::row_key;
 use crate::store::{Size, Terms};
-use crate::{
-    Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, TableId, Version, WriterId,
-    keys,
-};
+use crate::{Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, Version, WriterId};
 
 impl Store {
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
@@ -53,38 +48,6 @@ impl Store {
             Ok(())
         })?;
         Ok(())
-    }
-
-    /// Removes what the rows of these tables have left in the scopes where they once lived. That is only right if no other
-    /// node has it, which `is_alone` says. If that changes meanwhile, the error is [`Error::ScopeChanged`].
-    pub fn forget_former_scopes(
-        &self,
-        tables: &[TableId],
-        is_alone: impl Fn(&Snapshot) -> bool,
-    ) -> Result<()> {
-        let (mut publisher, mut changes) = (
-            Publisher::begin(&self.shared, Size::Large),
-            Changes::new(&self.shared),
-        );
-        for table in tables {
-            let wanderers = publisher
-                .staged
-                .basis
-                .scan_prefix(&keys::table(keys::WANDERER, *table), 0);
-            wanderers
-                .decoded(|key, _| row_key(key))
-                .try_for_each(|key| changes.add(key?, Document::default()))?;
-        }
-        if changes.count == 0 {
-            return Ok(());
-        }
-        publisher.staged.plan.homebound = tables.to_vec();
-        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
-        publisher
-            .finish(Terms::default(), |now, _| {
-                is_alone(now).then_some(()).ok_or(Error::ScopeChanged)
-            })
-            .map(drop)
     }
 
     /// Removes `rows` and leaves the heads as they are, as a bug or a damaged disk might. Only repair brings them back.

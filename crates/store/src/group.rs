@@ -121,7 +121,7 @@ fn write_together(
 
     let (mut placer, mut round) = (
         Placer::new(shared.writers.read().origin(Size::Small), now.clone()),
-        Round::new(&now, None),
+        Round::new(&now, None, &shared.key),
     );
     let (mut accepted, mut outcomes, mut wants_notes) = (Vec::new(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
@@ -144,13 +144,7 @@ fn write_together(
         terms.begin(&mut placer);
         let mut sieve = Sieve::new(&now, terms.mends);
         for (key, change) in changes {
-            round.admit(
-                *key,
-                change.clone(),
-                &terms.doubted,
-                &mut sieve,
-                &mut placer,
-            )?;
+            round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Receipt {

@@ -57,9 +57,6 @@ pub struct Head {
     pub position: Position,
     /// For all transactions up to `position`. Ordered, with one entry for each scope and writer.
     pub needs: Vec<Need>,
-    /// Where the links are that prove the moves which the writer made in merging (see `placer.rs`). They are waited for like
-    /// needs, but nothing is torn without them.
-    pub proofs: Vec<Need>,
     /// The times of the transactions that were still at the gate when a later one was committed
     /// (see `undecided.rs`). The head covers all other earlier ones that were ever committed.
     pub undecided: Vec<u64>,
@@ -75,7 +72,6 @@ impl Head {
         Self {
             position: 0,
             needs: Vec::new(),
-            proofs: Vec::new(),
             undecided: Vec::new(),
             horizon: Horizon::default(),
             origin,
@@ -114,7 +110,7 @@ impl Head {
     }
 
     fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
-        let conditions = (&self.needs, &self.proofs, &self.undecided);
+        let conditions = (&self.needs, &self.undecided);
         let content = postcard::to_stdvec(&(scope, self.origin, self.position, conditions));
         digest("head", &[&fleet.0, &content.expect("heads serialise")])
     }

@@ -35,17 +35,28 @@ impl TableId {
 /// A row's hidden identity. The primary key is only an index: two inserts of one key are two rows.
 ///
 /// ```text
-/// | start of the run, in seconds: 32 bits | writer and scope: 64 bits | counter: 32 bits |
+/// | start of the run, in seconds: 32 | nonce: 40 | counter: 32 | birthmark: 24 |     in bits
 /// ```
 ///
-/// The start comes first so that a lone node's rows of one scope sort as they were inserted. The middle is a secret of the
-/// scope in which the row was made, so nobody outside it can name a row before it exists. Catalog rows use hashes instead.
+/// The start comes first so that a lone node's rows of one scope sort as they were inserted. The
+/// nonce is drawn for each run and scope. The birthmark is a hash of those two and of the scope of
+/// the insert, so every node can tell where a row was born without having heard of it. It comes last
+/// so that it can be [replaced](Self::born_in) without changing the order of rows. Catalog rows use
+/// hashes instead.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowId(pub u128);
 
 impl RowId {
-    pub fn new(epoch: u32, writer: WriterId, counter: u32) -> Self {
-        Self(u128::from(epoch) << 96 | u128::from(writer.0) << 32 | u128::from(counter))
+    /// The difference between the ids of two rows that were inserted one after the other.
+    pub const STEP: u128 = 1 << Self::BIRTHMARK_BITS;
+    const BIRTHMARK_BITS: u32 = 24;
+    const BIRTHMARK_MASK: u128 = Self::STEP - 1;
+    pub(crate) const NONCE_BITS: u32 = 40;
+
+    pub(crate) fn new(epoch: u32, nonce: u64, counter: u32, scope: ScopeId) -> Self {
+        assert!(nonce >> Self::NONCE_BITS == 0, "the nonce fits its field");
+        let series = u128::from(epoch) << Self::NONCE_BITS | u128::from(nonce);
+        Self::from_parts(series << Self::BIRTHMARK_BITS, counter).born_in(scope)
     }
 
     /// An id that depends only on `parts`, so that two nodes that create the same thing create one row.
@@ -53,15 +64,50 @@ impl RowId {
         Self(u128::from_be_bytes(digest("row", parts)))
     }
 
-    /// The upper 96 bits, which all rows that one run inserted in one scope share.
+    /// The start and the nonce, which all rows that one run inserted in one scope share.
     pub fn series(self) -> u128 {
-        self.0 >> 32
+        self.0 >> (32 + Self::BIRTHMARK_BITS)
     }
 
-    /// The lower 32 bits, nearly dense among one table's rows of one series.
+    /// Nearly dense among one table's rows of one series.
     pub fn counter(self) -> u32 {
-        self.0 as u32
+        (self.0 >> Self::BIRTHMARK_BITS) as u32
     }
+
+    /// The 96 bits other than the counter, which many rows share, and the counter.
+    pub fn to_parts(self) -> (u128, u32) {
+        let shared = self.series() << Self::BIRTHMARK_BITS | self.0 & Self::BIRTHMARK_MASK;
+        (shared, self.counter())
+    }
+
+    /// The inverse of [`Self::to_parts`].
+    pub fn from_parts(shared: u128, counter: u32) -> Self {
+        let upper = (shared >> Self::BIRTHMARK_BITS) << 32 | u128::from(counter);
+        Self(upper << Self::BIRTHMARK_BITS | shared & Self::BIRTHMARK_MASK)
+    }
+
+    /// The id that this row must have if it is inserted in `scope`.
+    pub fn born_in(self, scope: ScopeId) -> Self {
+        // This runs for every row that is merged. It needs no cryptographic strength, since a thief
+        // chooses neither the ids of other scopes' rows nor the scopes that it holds.
+        let series = self.series();
+        let hash = mix(mix(mix(scope.0) ^ (series >> 64) as u64) ^ series as u64);
+        Self(self.0 & !Self::BIRTHMARK_MASK | u128::from(hash) & Self::BIRTHMARK_MASK)
+    }
+
+    /// Whether the row was inserted in `scope`. For any other scope, one series in 16 million says
+    /// yes by chance.
+    pub fn is_born_in(self, scope: ScopeId) -> bool {
+        self.born_in(scope) == self
+    }
+}
+
+/// One step of the SplitMix64 generator: each bit of the result depends on every bit of `value`.
+fn mix(value: u64) -> u64 {
+    let mut mixed = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ mixed >> 31
 }
 
 impl fmt::Debug for RowId {
@@ -128,7 +174,7 @@ impl ColumnId {
         self == Self::LOCATION || self == Self::RELOCATION
     }
 
-    /// Says that the row has also lived in `scope`; see `smuggling.rs`.
+    /// Says that the row was moved to `scope`; its value is a [`Link`](crate::Link).
     pub fn link(scope: ScopeId) -> Self {
         Self(Self::FIRST_LINK.0 | scope.0 as u32)
     }

@@ -86,7 +86,7 @@ pub(crate) fn row(space: u8, key: RowKey) -> [u8; 21] {
 
 /// The space in which `document` is stored, if it is stored at all.
 pub(crate) fn space_of(document: &Document) -> Option<u8> {
-    (!document.is_empty()).then(|| {
+    document.all_cells().next().map(|_| {
         if document.is_visible() {
             DOCUMENT
         } else {

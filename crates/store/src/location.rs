@@ -1,10 +1,10 @@
 //! Where a row lives, and how its cells and its children follow it when that changes.
 //!
 //! The location is a last-writer-wins cell like any other, and the insert's stands until there is one.
-//! A move writes it in the new scope and nothing else. The rest is [`forward`], which every node runs on every document
+//! A move writes it, with the [`Link`](crate::Link) that proves the move, and nothing else. The rest is [`forward`], which every node runs on every document
 //! that changes, for its own commits and for merges alike:
 //!
-//! - the winning location is copied into every fragment, so the old scope learns that the row has left;
+//! - the winning location is copied into each fragment that has yet to learn that the row has left;
 //! - every winning cell is copied into the fragment where the row lives, with its version and a new place.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
@@ -17,9 +17,11 @@
 
 use smallvec::SmallVec;
 
+use crate::provenance::{Link, Mover};
 use crate::rootless::word_on_root;
-use crate::smuggling::link;
-use crate::{Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeId, Version};
+use crate::{
+    Cell, CellValue, ColumnId, Document, Holdings, Place, RowKey, ScopeId, TableId, Version,
+};
 
 /// The value of the [`ColumnId::LOCATION`] and [`ColumnId::RELOCATION`] cells.
 ///
@@ -80,74 +82,81 @@ impl Location {
     }
 }
 
-/// The places that [`forward`] copied cells from. A pending one stands for a link or a drag.
+/// The places that [`forward`] copied cells from.
 pub(crate) type Sources = SmallVec<[(ScopeId, Place); 2]>;
 
 /// Brings a document's fragments into line with its location. The copies have no place yet.
-pub(crate) fn forward(document: &mut Document, holdings: &Holdings) -> Sources {
+///
+/// What a move writes does not grow with the number of scopes that the row has visited, since a
+/// scope that knows that the row has left is not told where it goes next.
+pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &Holdings) -> Sources {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
         return sources;
     };
-    if document
-        .fragments()
-        .all(|fragment| fragment[0].scope == home)
-    {
+    let is_at_home = !document.has_fragments() && document.cells()[0].scope == home;
+    if is_at_home || key.table < TableId::FIRST_USER {
         return sources;
     }
     if let Some(mark) = word_on_root(document) {
-        sources.push((mark.scope, Place::PENDING));
         document.join_cell(mark);
     }
+
+    // Each cell that belongs in another fragment too, with that fragment.
+    let mut wanted = Vec::<(&Cell, ScopeId)>::new();
+    let mut informed = Vec::new();
+    if holdings.contains(home) && document.may_enter(home) {
+        informed.push(home);
+        for cell in document.winners() {
+            // A copy must not stand in for a root that was collected.
+            let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
+            if !is_root {
+                wanted.push((cell, home));
+            }
+        }
+    }
+    if let Some(relocation) = document.cell(ColumnId::RELOCATION) {
+        for scope in document.fragments().map(|fragment| fragment[0].scope) {
+            let own_view = document.location_cell_in(scope);
+            if scope != home && own_view.is_none_or(|cell| is_location_in(cell, scope)) {
+                informed.push(scope);
+                wanted.push((relocation, scope));
+            }
+        }
+    }
+
     let mut copies = Vec::new();
-    for cell in document
-        .cells()
-        .iter()
-        .filter(|cell| !cell.column.is_link())
-    {
-        if !document
-            .cell(cell.column)
-            .is_some_and(|winner| std::ptr::eq(winner, cell))
-        {
+    for (cell, scope) in wanted {
+        let there = document.cell_in(scope, cell.column);
+        if there.is_some_and(|there| cell.compare_writes(there).is_le()) {
             continue;
         }
-        let fragments = document.fragments().map(|fragment| fragment[0].scope);
-        let informed =
-            fragments.filter(|scope| cell.column == ColumnId::RELOCATION && *scope != home);
-        // A copy must not stand in for a root that was collected.
-        let is_root = cell.column == ColumnId::LOCATION
-            && Location::decode(&cell.value).is_some_and(|at| at.scope == home);
-        for scope in informed.chain((holdings.contains(home) && !is_root).then_some(home)) {
-            if document
-                .cell_in(scope, cell.column)
-                .is_none_or(|there| cell.compare_writes(there).is_gt())
-            {
-                copies.push(Cell {
-                    scope,
-                    place: Place::PENDING,
-                    ..cell.clone()
-                });
-                let source = source_of(document, cell);
-                if !sources.contains(&source) {
-                    sources.push(source);
-                }
+        copies.push(Cell {
+            scope,
+            place: Place::PENDING,
+            ..cell.clone()
+        });
+        let source = source_of(document, cell);
+        if source.1 != Place::PENDING && !sources.contains(&source) {
+            sources.push(source);
+        }
+    }
+    // The proof goes wherever the location does, so that either half of a move can redo the other.
+    if let Some(link) = document.cell(ColumnId::link(home)).and_then(Link::of) {
+        for scope in informed {
+            let copy = link.to_cell(scope);
+            let there = document.cell_in(scope, copy.column);
+            if there.is_none_or(|there| there.version < copy.version) {
+                copies.push(copy);
             }
         }
     }
     document.join(Document::from_cells(copies));
-    let scopes: Vec<_> = document
-        .fragments()
-        .map(|fragment| fragment[0].scope)
-        .collect();
-    for (&scope, &other) in scopes
-        .iter()
-        .flat_map(|scope| scopes.iter().map(move |other| (scope, other)))
-    {
-        if scope != other && document.join_cell(link(scope, other)) {
-            sources.push((other, Place::PENDING));
-        }
-    }
     sources
+}
+
+fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
+    Location::decode(&cell.value).is_some_and(|location| location.scope == scope)
 }
 
 /// Where its author put the write, if that is here. A copy may be lost with the node that made it. A drag has no place
@@ -171,19 +180,20 @@ pub(crate) fn has_wandered(document: &Document) -> bool {
     document.has_fragments() || (!document.is_empty() && !document.is_here())
 }
 
-/// The location cell that takes `child` to the scope of `parent`, if it is elsewhere and this node holds both.
-pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
+/// The change that takes `child` to the scope of `parent`, if it is elsewhere and this node holds both.
+pub(crate) fn drag(
+    key: RowKey,
+    child: &Document,
+    parent: &Document,
+    mover: Mover<'_>,
+) -> Option<Document> {
     let (from, to) = (child.location()?, parent.location()?);
     if from.scope == to.scope || !child.is_here() || !parent.is_here() {
         return None;
     }
     // Otherwise naming any row as its parent would put a child into that row's scope.
-    if !child.fragments().any(|fragment| {
-        parent
-            .cells()
-            .iter()
-            .any(|cell| cell.scope == fragment[0].scope)
-    }) {
+    let is_shared = |fragment: &[Cell]| parent.has_fragment(fragment[0].scope);
+    if !child.fragments().any(is_shared) {
         return None;
     }
     let (current, leader) = (child.location_cell()?, parent.location_cell()?);
@@ -206,8 +216,11 @@ pub(crate) fn drag(child: &Document, parent: &Document) -> Option<Cell> {
         value,
         ..current.clone()
     };
-    (rank.len() <= RANK_STEPS_MAX * RANK_STEP_LEN && dragged.compare_writes(current).is_gt())
-        .then_some(dragged)
+    if rank.len() > RANK_STEPS_MAX * RANK_STEP_LEN || dragged.compare_writes(current).is_le() {
+        return None;
+    }
+    let link = mover.link(key, child, to.scope);
+    Some(Document::from_cells(vec![dragged, link]))
 }
 
 fn rank_step(version: Version) -> [u8; RANK_STEP_LEN] {

@@ -4,10 +4,10 @@
 //! have ids that lie close, and one short scan finds all of those, or shows that none is here yet.
 
 use crate::snapshot::row_key;
-use crate::{Document, Result, RowKey, Snapshot, keys};
+use crate::{Document, Result, RowId, RowKey, Snapshot, keys};
 
 /// How far apart two ids may be for stepping over the rows between them to be cheaper than a look-up.
-const NEAR: u128 = 8;
+const NEAR: u128 = 8 * RowId::STEP;
 /// A scan has to be placed in every file, which costs about as much as this many look-ups.
 const SCANNED_ROWS_MIN: usize = 48;
 /// Rows that come to more than this are large, and gain nothing by being read together.

@@ -5,8 +5,7 @@
 //! position without an item. Whoever covers that position has all that this node had in the scope at the time.
 //!
 //! What a merge forwards is no client's transaction, and must not hold anybody back if this node is lost with half of it. It
-//! needs only the places that it copied from, since any node that has those can forward the rest again. If it wrote links, its
-//! scopes name each other as *proofs*, which a peer can give up on.
+//! needs only the places that it copied from, since any node that has those can forward the rest again.
 //!
 //! A *wide* change would give each of thousands of heads thousands of needs. A wide transaction counts as writing to the global
 //! scope, which every node holds. That head alone needs all of the others, and each of them needs only it. In a wide merge, each
@@ -48,32 +47,8 @@ struct Transaction {
     undecided: Option<Vec<u64>>,
     /// Its scopes, and the first position that it has taken in each.
     touched: BTreeMap<ScopeId, Option<Position>>,
-    /// For each scope, of the rows that have a fragment there.
-    forwarded: BTreeMap<ScopeId, Forwarded>,
-}
-
-/// What forwarding some rows came to.
-#[derive(Default)]
-struct Forwarded {
-    fragments: BTreeSet<ScopeId>,
-    copied_from: Vec<Need>,
-    has_linked: bool,
-}
-
-impl Forwarded {
-    fn together(by_scope: &BTreeMap<ScopeId, Self>) -> Self {
-        let mut copied_from = Vec::new();
-        by_scope
-            .values()
-            .flat_map(|part| &part.copied_from)
-            .for_each(|need| require(&mut copied_from, *need));
-        let has_linked = by_scope.values().any(|part| part.has_linked);
-        Self {
-            fragments: by_scope.keys().copied().collect(),
-            copied_from,
-            has_linked,
-        }
-    }
+    /// For each scope that cells were forwarded to or from, the places that its rows' were copied from.
+    forwarded: BTreeMap<ScopeId, Vec<Need>>,
 }
 
 impl Placer {
@@ -105,8 +80,7 @@ impl Placer {
         // The item that is being filled, and its size. A row that grew by many writes may need several when it moves.
         let mut item: Option<(ScopeId, Position, usize)> = None;
         for cell in document
-            .cells_mut()
-            .iter_mut()
+            .all_cells_mut()
             .filter(|cell| cell.place == Place::PENDING)
         {
             let (position, bytes) = match item {
@@ -124,30 +98,30 @@ impl Placer {
     }
 
     fn note_forwarding(&mut self, document: &Document, sources: &Sources) {
-        let fragments = || document.fragments().map(|fragment| fragment[0].scope);
-        for fragment in fragments() {
-            let forwarded = self.open.forwarded.entry(fragment).or_default();
-            forwarded.fragments.extend(fragments());
-            for &(scope, place) in sources {
-                let first_own = self
-                    .open
-                    .touched
-                    .get(&scope)
-                    .copied()
-                    .flatten()
-                    .filter(|_| place.writer == self.writer);
-                if place == Place::PENDING {
-                    forwarded.has_linked = true;
-                } else if first_own.is_none_or(|first| place.position < first) {
-                    require(
-                        &mut forwarded.copied_from,
-                        Need {
-                            scope,
-                            writer: place.writer,
-                            position: place.position,
-                        },
-                    );
-                }
+        let mut scopes = BTreeSet::new();
+        for cell in document.cells() {
+            if cell.place == Place::PENDING {
+                scopes.insert(cell.scope);
+            }
+        }
+        let mut copied_from = Vec::new();
+        for &(scope, place) in sources {
+            scopes.insert(scope);
+            let first_own = self.open.touched.get(&scope).copied().flatten();
+            let is_of_this_change = place.writer == self.writer
+                && first_own.is_some_and(|first| place.position >= first);
+            if !is_of_this_change {
+                copied_from.push(Need {
+                    scope,
+                    writer: place.writer,
+                    position: place.position,
+                });
+            }
+        }
+        for scope in scopes {
+            let needs = self.open.forwarded.entry(scope).or_default();
+            for need in &copied_from {
+                require(needs, *need);
             }
         }
     }
@@ -180,17 +154,16 @@ impl Placer {
             mut touched,
             forwarded,
         } = std::mem::take(&mut self.open);
-        let all = Forwarded::together(&forwarded);
+        let mut copied_from = Vec::new();
+        for need in forwarded.values().flatten() {
+            require(&mut copied_from, *need);
+        }
         let is_wide = touched.len().max(forwarded.len()) > NARROW_SCOPES_MAX;
         let stands_alone = is_merge
-            && (all.copied_from.is_empty()
-                || self.has_room_for_sources(touched.keys(), holdings)?);
+            && (copied_from.is_empty() || self.has_room_for_sources(touched.keys(), holdings)?);
         let has_hub = is_wide && !stands_alone;
-        let fragments = all
-            .fragments
-            .iter()
-            .filter(|_| all.has_linked || !stands_alone);
-        for scope in fragments.chain(has_hub.then_some(&ScopeId::GLOBAL)) {
+        let involved = forwarded.keys().filter(|_| !stands_alone);
+        for scope in involved.chain(has_hub.then_some(&ScopeId::GLOBAL)) {
             touched.entry(*scope).or_default();
         }
         let mut reach = Vec::new();
@@ -210,15 +183,15 @@ impl Placer {
             });
         }
 
-        let inherited = self.inherited_needs(&all.copied_from, now, holdings)?;
+        let inherited = self.inherited_needs(&copied_from, now, holdings)?;
         for own in &reach {
             if !stands_alone {
                 self.require_transaction(own.scope, &reach, &inherited, has_hub)?;
             } else if !is_wide {
-                self.require_sources(own.scope, &reach, &all, &inherited)?;
-            } else if let Some(forwarded) = forwarded.get(&own.scope) {
-                let inherited = self.inherited_needs(&forwarded.copied_from, now, holdings)?;
-                self.require_sources(own.scope, &reach, forwarded, &inherited)?;
+                self.require_sources(own.scope, &copied_from, &inherited)?;
+            } else if let Some(copied_from) = forwarded.get(&own.scope) {
+                let inherited = self.inherited_needs(copied_from, now, holdings)?;
+                self.require_sources(own.scope, copied_from, &inherited)?;
             }
         }
         Ok(reach)
@@ -244,26 +217,15 @@ impl Placer {
         Ok(())
     }
 
-    /// Makes our head in `scope` name what a merge copied from, and where its links are.
+    /// Makes our head in `scope` name what a merge copied from.
     fn require_sources(
         &mut self,
         scope: ScopeId,
-        reach: &[Need],
-        forwarded: &Forwarded,
+        copied_from: &[Need],
         inherited: &[Need],
     ) -> Result<()> {
         let head = self.own_head(scope)?;
-        let linked = forwarded.fragments.iter().filter(|_| forwarded.has_linked);
-        require_elsewhere(
-            &mut head.proofs,
-            scope,
-            linked.filter_map(|other| reach_in(reach, *other)),
-        );
-        require_elsewhere(
-            &mut head.needs,
-            scope,
-            inherited.iter().chain(&forwarded.copied_from),
-        );
+        require_elsewhere(&mut head.needs, scope, inherited.iter().chain(copied_from));
         Ok(())
     }
 

@@ -38,7 +38,6 @@ use crate::placer::Placer;
 use crate::rewrite::{Rewriter, Totals};
 use crate::round::{Follow, Round, Waves};
 use crate::run::{Merge, Run};
-use crate::smuggling::confiscate;
 use crate::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
 use crate::store::{CommitLock, Shared, Size, Terms};
 use crate::{Document, Place, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
@@ -306,7 +305,7 @@ impl<'a> Publisher<'a> {
             while let Some(first) = rest.first() {
                 let wave;
                 (wave, rest) = rest.split_at(waves.next_len(first.table).min(rest.len()));
-                let mut round = Round::new(now, Some(&self.staged));
+                let mut round = Round::new(now, Some(&self.staged), &self.shared.key);
                 waves.note_read(round.catch_up(wave, placer)?);
                 self.to_follow.absorb(std::mem::take(&mut round.to_follow));
                 let rewritten = round.write(&mut out);
@@ -327,7 +326,7 @@ impl<'a> Publisher<'a> {
     fn move_children(&mut self) -> Result<()> {
         let placer = self.placer.as_mut().expect(UNFINISHED);
         while !self.to_follow.is_empty() {
-            let mut round = Round::new(&self.staged.basis, Some(&self.staged));
+            let mut round = Round::new(&self.staged.basis, Some(&self.staged), &self.shared.key);
             round.to_follow = std::mem::take(&mut self.to_follow);
             round.follow(placer, FOLLOW_BYTES_MAX)?;
             self.to_follow = std::mem::take(&mut round.to_follow);
@@ -497,12 +496,11 @@ fn merge_chunk(
     let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
         let old = old?;
-        confiscate(key, &old, &mut change, &plan.doubted, &plan.holdings);
         sieve.sift(key, &old, &mut change)?;
         let mut new = old.clone();
         if new.join(change) | plan.strip(key, &mut new) {
-            let sources = forward(&mut new, &plan.holdings);
-            if sources.is_empty() && new.cells().iter().all(|cell| cell.place != Place::PENDING) {
+            let sources = forward(key, &mut new, &plan.holdings);
+            if sources.is_empty() && new.all_cells().all(|cell| cell.place != Place::PENDING) {
                 // At once, while the row is in the processor's cache.
                 write(key, &old, &new)?;
             } else {

@@ -219,7 +219,7 @@ impl Items {
                 if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
                     continue;
                 }
-                let mut cells = document.into_cells();
+                let mut cells = document.into_all_cells();
                 cells.retain(|cell| cell.scope == self.scope && cell.place == place);
                 // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
                 if !cells.is_empty() {

@@ -8,8 +8,9 @@
 //! ```
 //!
 //! A stamp is a scope, place and version. A row that was inserted and never changed has one, and each later write that
-//! still owns a cell adds another. The flags say whether there are floors, and whether the author is another than the writer. Cells are
-//! in the document's order. Queries need no stamps, so a [`Record`] skips them and reads the values in place.
+//! still owns a cell adds another. The flags say whether there are floors, whether the author is
+//! another than the writer, and whether the fragment is unproven. Cells are in the document's order,
+//! the unproven last. Queries need no stamps, so a [`Record`] skips them and reads the values in place.
 
 use std::sync::Arc;
 
@@ -23,8 +24,9 @@ use crate::{Time, Version, WriterId};
 
 const HAS_FLOORS: u8 = 1;
 const HAS_AUTHOR: u8 = 2;
-/// On the first stamp only: the row has cells in more than one scope.
+/// On the first stamp only: the row has cells in more than one scope, or unproven ones.
 const HAS_FRAGMENTS: u8 = 4;
+const IS_UNPROVEN: u8 = 8;
 
 const ERASED: u64 = 1;
 const SEALED: u64 = 2;
@@ -37,28 +39,32 @@ impl Document {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let mut stamps = SmallVec::<[Stamp; 4]>::new();
         let mut indexes = SmallVec::<[u64; 32]>::new();
-        for cell in self.cells() {
-            let stamp = (cell.scope, cell.place, cell.version);
-            let index = stamps
-                .iter()
-                .position(|known| *known == stamp)
-                .unwrap_or_else(|| {
-                    stamps.push(stamp);
-                    stamps.len() - 1
-                });
-            indexes.push(index as u64);
-        }
         let mut table = SmallVec::<[u8; 128]>::new();
-        stamps
-            .iter()
-            .for_each(|stamp| encode_stamp(stamp, &mut table));
-        if self.has_fragments() {
+        // Only the stamps of the cell's own fragment can match.
+        let mut fragment_start = 0;
+        for (number, cell) in self.all_cells().enumerate() {
+            let stamp = (cell.scope, cell.place, cell.version);
+            if stamps.last().is_some_and(|last| last.0 != cell.scope) {
+                fragment_start = stamps.len();
+            }
+            let known = stamps[fragment_start..].iter().position(|it| *it == stamp);
+            indexes.push(known.map_or(stamps.len(), |offset| fragment_start + offset) as u64);
+            if known.is_none() {
+                let flags_at = table.len();
+                encode_stamp(&stamp, &mut table);
+                if number >= self.cells().len() {
+                    table[flags_at] |= IS_UNPROVEN;
+                }
+                stamps.push(stamp);
+            }
+        }
+        if self.has_fragments() || self.has_unproven_cells() {
             table[0] |= HAS_FRAGMENTS;
         }
         put_varint(out, stamps.len() as u64);
         put_varint(out, table.len() as u64);
         out.extend_from_slice(&table);
-        for (cell, index) in self.cells().iter().zip(indexes) {
+        for (cell, index) in self.all_cells().zip(indexes) {
             put_varint(out, cell.column.0.into());
             put_varint(
                 out,
@@ -74,9 +80,7 @@ impl Document {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_cells(bytes)
-            .map(Self::from_cells)
-            .ok_or_else(damaged)
+        decode_document(bytes).ok_or_else(damaged)
     }
 }
 
@@ -135,13 +139,9 @@ impl<'a> Record<'a> {
             .is_some_and(|flags| flags & HAS_FRAGMENTS != 0)
         {
             let document = self.document()?;
-            let mut columns: Vec<_> = document
+            return document
                 .columns()
                 .filter(|cell| cell.column <= last)
-                .collect();
-            columns.sort_unstable_by_key(|cell| cell.column);
-            return columns
-                .into_iter()
                 .try_for_each(|cell| visit(cell.column, &cell.value));
         }
         while !cells.is_empty() {
@@ -217,13 +217,17 @@ fn split(bytes: &[u8]) -> Option<(u64, &[u8], Reader<'_>)> {
     Some((reader.varint()?, reader.sized()?, reader))
 }
 
-fn decode_cells(bytes: &[u8]) -> Option<Vec<Cell>> {
+fn decode_document(bytes: &[u8]) -> Option<Document> {
     let (count, table, mut reader) = split(bytes)?;
     let mut table = Reader(table);
     let stamps = (0..count)
-        .map(|_| decode_stamp(&mut table))
-        .collect::<Option<SmallVec<[Stamp; 4]>>>()?;
-    let mut cells = Vec::with_capacity((reader.0.len() / 8).min(24));
+        .map(|_| {
+            let is_proven = table.0.first()? & IS_UNPROVEN == 0;
+            Some((decode_stamp(&mut table)?, is_proven))
+        })
+        .collect::<Option<SmallVec<[(Stamp, bool); 4]>>>()?;
+    let mut proven = Vec::with_capacity((reader.0.len() / 8).min(24));
+    let mut unproven = Vec::new();
     while !reader.is_empty() {
         let RawCell {
             column,
@@ -231,7 +235,12 @@ fn decode_cells(bytes: &[u8]) -> Option<Vec<Cell>> {
             value,
             seal,
         } = RawCell::read(&mut reader)?;
-        let &(scope, place, version) = stamps.get(usize::try_from(tag >> 2).ok()?)?;
+        let &((scope, place, version), is_proven) = stamps.get(usize::try_from(tag >> 2).ok()?)?;
+        let cells = if is_proven {
+            &mut proven
+        } else {
+            &mut unproven
+        };
         let (erased, value) = (tag & ERASED != 0, CellValue::from_slice(value));
         cells.push(Cell {
             scope,
@@ -243,7 +252,7 @@ fn decode_cells(bytes: &[u8]) -> Option<Vec<Cell>> {
             seal: decode_seal(seal),
         });
     }
-    Some(cells)
+    Some(Document::from_parts(proven, unproven))
 }
 
 fn decode_seal(bytes: &[u8]) -> Option<Arc<Seal>> {
@@ -318,7 +327,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_document_survives_its_encoding(document in documents()) {
+        fn a_document_survives_its_encoding(mut document in documents(), unproven in 0..4u64) {
+            document.partition(|scope| scope.0 != unproven);
             let mut bytes = Vec::new();
             document.encode(&mut bytes);
             prop_assert_eq!(&Document::decode(&bytes).unwrap(), &document);

@@ -155,13 +155,13 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         let (old_places, new_places) = (old.places(), new.places());
         for &(scope, place) in old_places
             .iter()
-            .filter(|place| !new_places.contains(place))
+            .filter(|place| new_places.binary_search(place).is_err())
         {
             self.sink.delete(&keys::item(scope, place));
         }
         for &(scope, place) in new_places
             .iter()
-            .filter(|place| !old_places.contains(place))
+            .filter(|place| old_places.binary_search(place).is_err())
         {
             assert_ne!(
                 place,

@@ -12,11 +12,11 @@ use crate::changes::value_bytes;
 use crate::keys::{self, Sink};
 use crate::location::{drag, forward, has_wandered};
 use crate::placer::Placer;
+use crate::provenance::Mover;
 use crate::rewrite::Rewriter;
-use crate::smuggling::confiscate;
 use crate::snapshot::row_key;
 use crate::staged::{Prepared, Staged};
-use crate::{Document, Holdings, Result, RowId, RowKey, ScopeId, Snapshot, TableId};
+use crate::{Document, Holdings, NodeKey, Result, RowId, RowKey, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -85,6 +85,8 @@ struct Row {
 pub(crate) struct Round<'a> {
     now: &'a Snapshot,
     staged: Option<&'a Staged>,
+    /// Signs the moves of children.
+    key: &'a NodeKey,
     rows: BTreeMap<RowKey, Row>,
     /// About what `rows` takes.
     bytes: usize,
@@ -97,12 +99,13 @@ pub(crate) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub(crate) fn new(now: &'a Snapshot, staged: Option<&'a Staged>) -> Self {
+    pub(crate) fn new(now: &'a Snapshot, staged: Option<&'a Staged>, key: &'a NodeKey) -> Self {
         let has_wanderers = now.facts().has_wanderers || staged.is_some_and(Staged::has_wanderers);
         let (rows, wave, new_children, to_follow) = Default::default();
         Self {
             now,
             staged,
+            key,
             rows,
             bytes: 0,
             wave,
@@ -112,17 +115,15 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Merges a change whose moves in the scopes `doubted` need proof.
+    /// Merges what `sieve` lets through of a change.
     pub(crate) fn admit(
         &mut self,
         key: RowKey,
         mut change: Document,
-        doubted: &BTreeSet<ScopeId>,
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
-        let (holdings, stored) = (self.holdings(), &self.load(key)?.new);
-        confiscate(key, stored, &mut change, doubted, holdings);
+        let stored = &self.load(key)?.new;
         sieve.sift(key, stored, &mut change)?;
         self.merge(key, change, placer)
     }
@@ -135,7 +136,8 @@ impl<'a> Round<'a> {
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
-        let sources = forward(document, holdings);
+        document.review_fragments(key);
+        let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
         if location
             != document
@@ -188,13 +190,18 @@ impl<'a> Round<'a> {
         bytes += self.read(Vec::from_iter(
             children.iter().filter_map(|key| parent_of(self.peek(*key))),
         ))?;
+        let mover = Mover {
+            key: self.key,
+            fleet: self.now.fleet(),
+            holdings: self.holdings(),
+        };
         for &key in children {
             let child = self.peek(key);
             let dragged = parent_of(child)
                 .filter(|_| child.is_visible())
-                .and_then(|parent| drag(child, self.peek(parent)));
-            if let Some(cell) = dragged {
-                self.merge(key, Document::from_cells(vec![cell]), placer)?;
+                .and_then(|parent| drag(key, child, self.peek(parent), mover));
+            if let Some(change) = dragged {
+                self.merge(key, change, placer)?;
                 // It is with its parent now, which looks for it again if it moves on.
                 self.to_follow.children.remove(&key);
             }

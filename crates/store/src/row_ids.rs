@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::ids::digest;
-use crate::{RowId, ScopeId, TableId, WriterId};
+use crate::{RowId, ScopeId, TableId};
 
 /// Tables take a scope's counters in blocks of this many.
 const BLOCK: u64 = 1024;
@@ -15,7 +15,7 @@ pub(crate) struct RowIds {
 }
 
 struct Series {
-    middle: WriterId,
+    nonce: u64,
     taken: u64,
     next: HashMap<TableId, u64>,
 }
@@ -32,10 +32,10 @@ impl RowIds {
 
     pub(crate) fn next(&mut self, table: TableId, scope: ScopeId) -> RowId {
         let series = self.scopes.entry(scope).or_insert_with(|| {
-            let middle =
+            let random =
                 u64::from_be_bytes(digest("series", &[&self.secret, &scope.0.to_be_bytes()]));
             Series {
-                middle: WriterId(middle),
+                nonce: random >> (u64::BITS - RowId::NONCE_BITS),
                 taken: 0,
                 next: HashMap::new(),
             }
@@ -49,8 +49,9 @@ impl RowIds {
         // A counter that overflows carries into the epoch.
         RowId::new(
             self.epoch.wrapping_add((number >> 32) as u32),
-            series.middle,
+            series.nonce,
             number as u32,
+            scope,
         )
     }
 }

@@ -222,18 +222,16 @@ impl Rescue<'_> {
     fn forgive_lost_needs(&mut self, node: NodeId) -> Result<()> {
         let mut heads = self.heads.clone();
         for head in heads.values_mut().filter(|head| head.origin.node == node) {
-            for needs in [&mut head.needs, &mut head.proofs] {
-                for need in std::mem::take(needs) {
-                    let salvaged = self
-                        .heads
-                        .get(&(need.scope, need.writer))
-                        .map_or(0, |head| head.position);
-                    match salvaged < need.position
-                        && self.is_news(need.scope, Place::new(need.writer, need.position))?
-                    {
-                        true => head.signature = None,
-                        false => needs.push(need),
-                    }
+            for need in std::mem::take(&mut head.needs) {
+                let salvaged = self
+                    .heads
+                    .get(&(need.scope, need.writer))
+                    .map_or(0, |head| head.position);
+                match salvaged < need.position
+                    && self.is_news(need.scope, Place::new(need.writer, need.position))?
+                {
+                    true => head.signature = None,
+                    false => head.needs.push(need),
                 }
             }
         }

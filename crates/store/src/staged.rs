@@ -14,7 +14,7 @@ use crate::run::{Entry, Merge, Run, split_keys};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Census, Document, Holdings, Result, RowKey, Schema, ScopeId, Snapshot, TableId};
+use crate::{Census, Document, Holdings, Result, RowKey, Schema, Snapshot, TableId};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 16 << 20;
@@ -28,10 +28,6 @@ pub(crate) struct Plan {
     pub(crate) holdings: Holdings,
     /// Rows that are taken away altogether.
     pub(crate) lost: BTreeSet<RowKey>,
-    /// Tables whose rows keep only the fragment where they live.
-    pub(crate) homebound: Vec<TableId>,
-    /// The scopes in which moves need proof.
-    pub(crate) doubted: BTreeSet<ScopeId>,
     /// As in a [`Publication`](crate::Publication).
     pub(crate) censuses: Vec<Census>,
     pub(crate) mends: Option<u64>,
@@ -47,35 +43,30 @@ impl Plan {
     /// The plan that changes nothing.
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
-        let (lost, homebound, doubted, censuses, mends) = Default::default();
+        let (lost, censuses, mends) = Default::default();
         Self {
             schema,
             stale: Stale::Tables(Vec::new()),
             holdings,
             lost,
-            homebound,
-            doubted,
             censuses,
             mends,
         }
     }
 
-    /// Takes from `document` what the node is not to keep, and tells whether there was any.
+    /// Takes from a row that has just been merged what the node is not to keep, and tells whether
+    /// there was any. It leaves the row's fragments [reviewed](Document::review_fragments).
     pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
-        let (len, is_lost) = (document.cells().len(), self.lost.contains(&key));
-        document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
-        if let Some(home) = self
-            .homebound
-            .contains(&key.table)
-            .then(|| document.location())
-            .flatten()
-        {
-            document.retain(|cell| cell.scope == home.scope && !cell.column.is_link());
+        let is_lost = self.lost.contains(&key);
+        let mut has_shrunk = document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
+        document.review_fragments(key);
+        for census in &self.censuses {
+            if census.apply(key, document, &*self.schema) {
+                has_shrunk = true;
+                document.review_fragments(key);
+            }
         }
-        let has_shrunk = document.cells().len() < len;
-        self.censuses.iter().fold(has_shrunk, |changed, census| {
-            census.apply(key, document, &*self.schema) | changed
-        })
+        has_shrunk
     }
 }
 

@@ -68,8 +68,6 @@ pub(crate) struct CommitLock {
 pub(crate) struct Terms {
     source: Source,
     pub(crate) scopes: BTreeSet<ScopeId>,
-    /// The scopes in which a [doubted](Batch::doubt) batch has items.
-    pub(crate) doubted: BTreeSet<ScopeId>,
     /// As in a [`Publication`].
     pub(crate) mends: Option<u64>,
     pub(crate) local: LocalWrites,
@@ -166,6 +164,7 @@ impl Writers {
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     pub(crate) options: Options,
+    pub(crate) key: NodeKey,
     pub(crate) writers: RwLock<Writers>,
     pub(crate) commit_lock: Mutex<CommitLock>,
     /// Held throughout a large change. Taken before the medium turn.
@@ -236,7 +235,6 @@ impl Shared {
 /// One node's documents. The folder stays open and locked until this and all of its snapshots are dropped.
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
-    key: NodeKey,
     queue: Queue,
     clock: Mutex<Clock>,
     undecided: Undecided,
@@ -282,6 +280,7 @@ impl Store {
             current: RwLock::new(snapshot),
             engine,
             options,
+            key,
             writers: RwLock::new(writers),
             commit_lock: Mutex::new(CommitLock {
                 written: Written::default(),
@@ -297,7 +296,6 @@ impl Store {
         let (queue, clock, gate, salvage_turn) = Default::default();
         Ok(Self {
             shared,
-            key,
             queue,
             clock,
             undecided: Undecided::default(),
@@ -345,11 +343,11 @@ impl Store {
     }
 
     pub fn key(&self) -> &NodeKey {
-        &self.key
+        &self.shared.key
     }
 
     pub fn node(&self) -> NodeId {
-        self.key.id()
+        self.shared.key.id()
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -421,11 +419,11 @@ impl Store {
     /// Readies a stored head to be offered, by signing it if it is this node's own.
     pub fn sign_head(&self, scope: ScopeId, head: &mut Head) {
         if head.signature.is_none() && head.origin.node == self.node() {
-            head.sign(self.fleet(), scope, &self.key);
+            head.sign(self.fleet(), scope, &self.shared.key);
         }
     }
 
-    /// An id that no row has had on any node, for a row that starts in `scope`. It is greater than those that this node gave
+    /// An id that no row has had on any node, for a row that is inserted in `scope`. It is greater than those that this node gave
     /// to earlier rows of the table and scope.
     pub fn new_row_id(&self, table: TableId, scope: ScopeId) -> RowId {
         self.row_ids.lock().next(table, scope)
@@ -489,7 +487,7 @@ impl Store {
                 .cells_mut()
                 .iter_mut()
                 .filter(|cell| cell.seal.is_none());
-            unsealed.for_each(|cell| cell.sign(self.fleet(), key, &self.key));
+            unsealed.for_each(|cell| cell.sign(self.fleet(), key, &self.shared.key));
             changes.add(key, change)?;
         }
 
@@ -551,7 +549,6 @@ impl Store {
         Batch {
             changes: Changes::new(&self.shared),
             scopes: BTreeSet::new(),
-            is_doubted: false,
             clock: self.shared.options.clock.clone(),
         }
     }
@@ -582,16 +579,9 @@ impl Store {
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
         scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
         let size = heads.len().max(batches.iter().map(Batch::len).sum());
-        let doubted = batches
-            .iter()
-            .filter(|batch| batch.is_doubted)
-            .flat_map(|batch| &batch.scopes)
-            .copied()
-            .collect();
         let terms = Terms {
             source: Source::Peer { heads },
             scopes,
-            doubted,
             mends,
             local,
         };
@@ -627,7 +617,6 @@ impl Store {
         for census in &censuses {
             runs.extend(census.absentees(&self.shared, &publisher.staged.basis)?);
         }
-        publisher.staged.plan.doubted.clone_from(&terms.doubted);
         (publisher.staged.plan.censuses, publisher.staged.plan.mends) = (censuses, mends);
         publisher.merge(&runs, Version::PENDING)?;
         drop(runs);

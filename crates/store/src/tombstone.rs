@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::document::find;
 use crate::engine::Writes;
 use crate::placer::Placer;
 use crate::rewrite::Rewriter;
@@ -64,13 +65,11 @@ pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) 
         // An update that lost to the delete is listed until it is dismissed.
         column => column.is_user() && !cell.erased,
     };
+    let fragment = document.fragment(scope);
     key.table >= TableId::FIRST_USER
-        && (document.cell_in(scope, ColumnId::DELETED).is_some()
-            || document.cell_in(scope, ColumnId::LOCATION).is_none())
-        && !document
-            .cells()
-            .iter()
-            .any(|cell| cell.scope == scope && must_stay(cell))
+        && (find(fragment, ColumnId::DELETED).is_some()
+            || find(fragment, ColumnId::LOCATION).is_none())
+        && !fragment.iter().any(must_stay)
 }
 
 impl Snapshot {
@@ -149,7 +148,7 @@ impl Store {
         for (key, document) in rows.iter().zip(now.documents(rows)?) {
             let document = document?;
             if is_due(cutoffs, *key, &document) {
-                out.row(&**now.schema(), *key, &document, Document::EMPTY);
+                out.row(&**now.schema(), *key, &document, &document.unproven_part());
                 for Cell {
                     scope,
                     column,

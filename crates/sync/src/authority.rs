@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Head, Holdings, Item, Need, NodeId, ScopeId};
+use siding_store::{Ceiling, Holdings, Item, Need, NodeId, ScopeId, SignedMove};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,11 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// The same for a move, if it is news to this node.
+    fn check_mover(&self, _peer: &NodeId, _step: &SignedMove) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
     fn members(&self) -> Vec<(NodeId, Holdings)>;
 
@@ -49,33 +54,23 @@ pub trait Review: Send + Sync {
     /// Whether those who sealed the cells of this catalog item may write it.
     fn check_item(&self, item: &Item) -> Result<(), String>;
 
-    /// Whether the head's origin is, or was, a member that may write in `scope`.
-    fn check_head(&self, scope: ScopeId, head: &Head) -> Result<(), String>;
-
-    /// Whether the node held everything and has been shut out, or this depot has joined under its name.
-    fn is_former_depot(&self, _node: &NodeId) -> bool {
-        false
-    }
+    /// Whether the node is, or was, a member that may write in `scope`.
+    fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or beyond.
     fn is_released(&self, need: &Need) -> bool;
-
-    /// Whether it did so for a batch of this peer's. Any peer can claim to wait for what was released for another.
-    fn is_released_for(&self, _need: &Need, _peer: &NodeId) -> bool {
-        false
-    }
 }
 
-/// Whether the peer's word alone moves a row between scopes. That takes a node that may write everywhere.
-pub(crate) fn is_believed(authority: &dyn Authority, peer: &NodeId) -> bool {
+/// Whether the peer may write everywhere.
+pub(crate) fn is_depot(authority: &dyn Authority, peer: &NodeId) -> bool {
     authority
         .rights(peer)
         .is_some_and(|rights| rights.write == Holdings::Everything)
 }
 
 /// The limit on the times that a peer sends.
-pub(crate) fn ceiling_for(is_believed: bool) -> Ceiling {
-    if is_believed {
+pub(crate) fn ceiling_for(is_depot: bool) -> Ceiling {
+    if is_depot {
         Ceiling::High
     } else {
         Ceiling::Low

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... | count | proof, like a need ... |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
 //!        | count | the time of an undecided transaction ... |
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
@@ -141,9 +141,7 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
             .as_ref()
             .map_or(&[0; 64], Signature::as_bytes),
     );
-    [&head.needs, &head.proofs]
-        .into_iter()
-        .for_each(|needs| put_needs(bytes, needs, head.origin));
+    put_needs(bytes, &head.needs, head.origin);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
         bytes.put_varint(*micros);
@@ -181,11 +179,10 @@ fn read_head(reader: &mut Reader) -> Result<Head> {
             position: position >> 1,
         })
     };
-    let (needs, proofs) = (reader.list(read_need)?, reader.list(read_need)?);
+    let needs = reader.list(read_need)?;
     Ok(Head {
         position: 0,
         needs,
-        proofs,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),
         origin,

@@ -9,7 +9,7 @@ use siding_store::{Holdings, Item, Need, NodeId, Snapshot};
 use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
-use crate::piece::{Addition, Fate, Piece, Proof};
+use crate::piece::{Addition, Fate, Piece};
 use crate::positions::Positions;
 use crate::relay::Relays;
 use crate::sets::is_within;
@@ -43,7 +43,6 @@ pub(crate) struct Entry {
     pub cursor: Cursor,
     /// Of the heads so far.
     pub needs: Vec<Need>,
-    pub proofs: Vec<Proof>,
     pub catalog: Vec<Arc<Item>>,
     /// Whether a publication has it.
     pub is_claimed: bool,
@@ -81,7 +80,6 @@ impl Entry {
             stage: Stage::Arriving,
             cursor: Cursor::default(),
             needs: Vec::new(),
-            proofs: Vec::new(),
             catalog: Vec::new(),
             is_claimed: false,
             has_census: false,
@@ -102,7 +100,6 @@ impl Entry {
         self.cursor = addition.cursor;
         self.has_census |= addition.has_census;
         self.needs.extend(addition.needs);
-        self.proofs.extend(addition.proofs);
         self.catalog.extend(addition.catalog);
         self.positions_done = self.positions_done.saturating_add(addition.positions);
         if self.piece.manifest.mends.is_some() {
@@ -121,7 +118,6 @@ impl Entry {
     pub fn is_plain(&self) -> bool {
         self.stage == Stage::Complete
             && self.catalog.is_empty()
-            && self.proofs.is_empty()
             && !self.has_census
             && self.piece.manifest.mends.is_none()
     }

@@ -44,6 +44,7 @@ mod backlog;
 mod cache;
 mod collector;
 mod inbox;
+mod moves;
 mod piece;
 mod positions;
 mod publication;

@@ -459,7 +459,7 @@ impl Outflow {
             {
                 let cells = snapshot
                     .document(key)?
-                    .into_cells()
+                    .into_all_cells()
                     .into_iter()
                     .filter(|cell| cell.scope == scope);
                 whole.extend(cells.map(|cell| Point {

@@ -7,13 +7,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use siding_store::{Batch, Ceiling, Census, Head, Heads, Item, Need, NodeId, Store};
+use siding_store::{Batch, Census, Head, Heads, Item, Need, NodeId, Store};
 
-use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_believed};
+use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::chunk;
 use crate::error::{Error, Result};
 use crate::frame::Frame;
 use crate::manifest::{Cursor, Manifest, Span};
+use crate::moves::{self, Signers};
 use crate::sets::position;
 use crate::staging::{Finding, StagingFile};
 
@@ -54,18 +55,11 @@ pub(crate) struct Contents {
     pub heads: Heads,
     pub catalog: Vec<Arc<Item>>,
     pub censuses: Vec<Census>,
+    /// Of the moves that have to be checked.
+    pub signers: Signers,
     /// `None` while the items are only in the file.
     items: Option<Batch>,
     pub file: Option<StagingFile>,
-}
-
-/// One of a head's [proofs](Head::proofs).
-#[derive(Clone, Copy)]
-pub(crate) struct Proof {
-    pub need: Need,
-    /// That head, and the node that wrote it.
-    pub named_by: Need,
-    pub origin: NodeId,
 }
 
 /// What one frame added to a piece.
@@ -77,7 +71,7 @@ pub(crate) struct Addition {
     pub items: u64,
     pub has_census: bool,
     pub needs: Vec<Need>,
-    pub proofs: Vec<Proof>,
+    pub has_moves: bool,
     pub catalog: Vec<Arc<Item>>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
@@ -90,9 +84,13 @@ impl Piece {
         matches!(self.fate.get(), Some(Fate::Shown))
     }
 
-    /// Whether its word is taken for a row's move.
-    pub fn is_believed(&self, authority: &dyn Authority) -> bool {
-        !self.manifest.is_relayed && is_believed(authority, &self.peer)
+    /// How far to trust a frame that has not been checked yet.
+    fn trust<'a>(&self, authority: &'a dyn Authority) -> Trust<'a> {
+        if !self.manifest.is_relayed && is_depot(authority, &self.peer) {
+            Trust::Depot
+        } else {
+            Trust::None(authority, self.peer)
+        }
     }
 
     /// The heads that must be covered for this piece to be shown, those that a broken transfer lacks coming first.
@@ -114,11 +112,11 @@ impl Piece {
         frame: Frame,
         bytes: &[u8],
     ) -> Result<Option<Addition>> {
-        let ceiling = ceiling_for(self.is_believed(authority));
+        let trust = self.trust(authority);
         let mut contents = self.contents.lock();
         let added = contents
             .as_mut()
-            .map(|contents| contents.receive(store, &self.manifest, ceiling, frame, bytes))
+            .map(|contents| contents.receive(store, &self.manifest, frame, trust, bytes))
             .transpose();
         if let Some(file) = contents
             .take_if(|_| added.is_err())
@@ -130,10 +128,12 @@ impl Piece {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Trust {
-    /// The frame is to be checked, and its times against this ceiling.
-    None(Ceiling),
+#[derive(Clone, Copy)]
+enum Trust<'a> {
+    /// With the sender, and who is to say what it may bring.
+    None(&'a dyn Authority, NodeId),
+    /// The frame is from a depot's own store, so its moves have been checked there.
+    Depot,
     /// The frame is from a staging file, and so has been checked before.
     Staged,
 }
@@ -151,17 +151,17 @@ impl Contents {
         &mut self,
         store: &Store,
         manifest: &Manifest,
-        ceiling: Ceiling,
         frame: Frame,
+        trust: Trust<'_>,
         bytes: &[u8],
     ) -> Result<Addition> {
         self.file
             .iter_mut()
             .try_for_each(|file| file.append(bytes))?;
-        let mut addition = self.add(store, manifest, frame, Trust::None(ceiling))?;
+        let mut addition = self.add(store, manifest, frame, trust)?;
         addition.bytes += bytes.len() as u64;
         if let Some(file) = &mut self.file {
-            file.approve(bytes, !addition.catalog.is_empty())?;
+            file.approve(bytes, addition.has_moves || !addition.catalog.is_empty())?;
             if addition.is_last {
                 file.close();
             }
@@ -169,11 +169,12 @@ impl Contents {
         Ok(addition)
     }
 
-    /// Takes in a frame from a staging file at the start, leaving its rows there unless they are the catalog's.
+    /// Takes in a frame from a staging file at the start, leaving its rows there unless they have signers.
     pub fn recover(
         &mut self,
         store: &Store,
-        manifest: &Manifest,
+        authority: &dyn Authority,
+        piece: &Piece,
         mut frame: Frame,
         finding: Finding,
     ) -> Result<Addition> {
@@ -182,10 +183,10 @@ impl Contents {
         }
         self.add(
             store,
-            manifest,
+            &piece.manifest,
             frame,
             if finding == Finding::Unchecked {
-                Trust::None(Ceiling::Low)
+                piece.trust(authority)
             } else {
                 Trust::Staged
             },
@@ -232,7 +233,7 @@ impl Contents {
         store: &Store,
         manifest: &Manifest,
         frame: Frame,
-        trust: Trust,
+        trust: Trust<'_>,
     ) -> Result<Addition> {
         let (start, end) = (self.cursor, frame.reach.unwrap_or(manifest.end()));
         if end < start
@@ -273,27 +274,12 @@ impl Contents {
                 position: span.to,
                 ..head
             };
-            if trust != Trust::Staged {
+            if !matches!(trust, Trust::Staged) {
                 check_head(store, span, &head)?;
             }
             addition.needs.extend(&head.needs);
-            let named_by = Need {
-                scope: span.lane.0,
-                writer: span.lane.1,
-                position: span.to,
-            };
-            addition
-                .proofs
-                .extend(head.proofs.iter().map(|&need| Proof {
-                    need,
-                    named_by,
-                    origin: head.origin.node,
-                }));
-            addition.memory += KEPT_BYTES
-                + size_of_val(&head.undecided[..])
-                + 2 * size_of_val(&head.needs[..])
-                + 2 * size_of::<Proof>() * head.proofs.len();
-
+            addition.memory +=
+                KEPT_BYTES + size_of_val(&head.undecided[..]) + 2 * size_of_val(&head.needs[..]);
             self.heads.insert(span.lane, head);
         }
         if !frame.chunk.is_empty() {
@@ -317,12 +303,11 @@ impl Contents {
         &mut self,
         store: &Store,
         item: Item,
-        trust: Trust,
+        trust: Trust<'_>,
         addition: &mut Addition,
     ) -> Result<()> {
-        if let Trust::None(ceiling) = trust
-            && !store.is_under(ceiling, item.key, &item.cells)?
-        {
+        let ceiling = ceiling_for(matches!(trust, Trust::Depot));
+        if !matches!(trust, Trust::Staged) && !store.is_under(ceiling, item.key, &item.cells)? {
             return Err(Error::Forbidden(IMPOSSIBLE_TIME.into()));
         }
         let bytes = 32
@@ -336,7 +321,7 @@ impl Contents {
         if item.key.table.is_catalog() {
             let is_sealed =
                 |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();
-            if trust != Trust::Staged && !item.cells.iter().all(is_sealed) {
+            if !matches!(trust, Trust::Staged) && !item.cells.iter().all(is_sealed) {
                 return Err(Error::Forbidden(
                     "a change to the schema or the membership has no good signature".into(),
                 ));
@@ -344,6 +329,14 @@ impl Contents {
             addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.catalog.push(Arc::new(item.clone()));
             self.catalog.extend(addition.catalog.last().cloned());
+        }
+        if let Trust::None(authority, sender) = trust {
+            moves::check_signatures(store, authority, &sender, &item)?;
+        }
+        if !matches!(trust, Trust::Depot) {
+            let memory_before = self.signers.memory();
+            addition.has_moves |= self.signers.add(&item);
+            addition.memory += self.signers.memory() - memory_before;
         }
         self.items
             .as_mut()

@@ -20,8 +20,6 @@ pub(crate) struct Merge {
     pub pieces: Vec<Arc<Piece>>,
     pub gained: Option<Holdings>,
     pub is_small: bool,
-    /// Whether a release lets pieces through without the proof of their moves.
-    pub is_excused: bool,
 }
 
 impl Task {
@@ -117,9 +115,10 @@ impl Publication {
             let heads = contents
                 .heads
                 .iter()
-                .map(|((scope, _), head)| review.check_head(*scope, head));
+                .map(|((scope, _), head)| review.check_writer(head.origin.node, *scope));
             items
                 .chain(heads)
+                .chain([contents.signers.check(&*review)])
                 .collect::<Result<(), _>>()
                 .map_err(|why| (vec![piece.number], Error::Forbidden(why)))?;
         }
@@ -130,12 +129,9 @@ impl Publication {
         // Each repair has been compared with a snapshot of its own, and no batch counts on one.
         let mut repairs = Vec::new();
         for (piece, contents) in &mut *taken {
-            let mut batch = contents
+            let batch = contents
                 .take_items(store, &piece.manifest)
                 .map_err(|error| (numbers.clone(), error))?;
-            if !piece.is_believed(&**authority) && !merge.is_excused {
-                batch.doubt();
-            }
             if piece.manifest.mends.is_some() {
                 let mut repair = siding_store::Publication::new(vec![batch], Heads::new());
                 repair.mends = piece.manifest.compared;

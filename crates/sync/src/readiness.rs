@@ -6,8 +6,6 @@
 //! 1. every head of every piece's snapshot is within reach, so that the result holds each of those snapshots whole; and
 //! 2. every need of those heads is within reach, unless it is in a scope that this node does not hold, or was released.
 //!
-//! The proofs of those heads count as needs if the sender could have invented a move, unless a depot has lost them.
-//!
 //! A complete batch meets the first by itself. A broken one meets it once another has brought the rest from a snapshot
 //! that covers its own. Two batches that each hold what the other needs meet the second together. A piece's conditions
 //! are fixed when it arrives, so later traffic cannot move them.
@@ -23,12 +21,10 @@ use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::inbox::{Entry, Inbox, Stage};
 use crate::manifest::Lane;
-use crate::piece::Proof;
 use crate::replica::Replica;
 use crate::sets::{ALL_WRITERS, is_within};
 
 pub(crate) struct Judge<'a> {
-    node: NodeId,
     inbox: &'a Inbox,
     snapshot: &'a Snapshot,
     authority: &'a dyn Authority,
@@ -39,9 +35,6 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Group<'a> {
     pub entries: Vec<&'a Entry>,
     pub holdings: Holdings,
-    /// The peers whose pieces are let through by a release, if it was made for them or they are believed anyway,
-    /// and those whose proofs are lost.
-    pub excused: Vec<NodeId>,
 }
 
 impl Group<'_> {
@@ -54,12 +47,10 @@ impl Group<'_> {
 
 impl<'a> Judge<'a> {
     pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, replica: &'a Replica) -> Self {
-        let (node, authority) = (replica.store.node(), &*replica.authority);
         Self {
-            node,
             inbox,
             snapshot,
-            authority,
+            authority: &*replica.authority,
             heeds_needs: true,
         }
     }
@@ -110,23 +101,6 @@ impl<'a> Judge<'a> {
         self.largest_group(all)
     }
 
-    /// A group with excused pieces is not checked for invented moves, so others are left for later if they can be.
-    pub fn without_stowaways(&mut self, group: Group<'a>) -> Result<Group<'a>> {
-        if group.excused.is_empty() || group.holdings != *self.snapshot.holdings() {
-            return Ok(group);
-        }
-        let belongs = |entry: &&Entry| {
-            group.excused.contains(&entry.piece.peer) || entry.piece.is_believed(self.authority)
-        };
-        let narrower =
-            self.largest_group(group.entries.iter().copied().filter(belongs).collect())?;
-        Ok(if narrower.excused.is_empty() {
-            group
-        } else {
-            narrower
-        })
-    }
-
     /// The needs that no piece meets, among those of the pieces of `peer` and of the pieces that they count on.
     pub fn awaited(mut self, peer: NodeId) -> Result<Vec<Need>> {
         // A broken piece that nothing completes will never meet a need.
@@ -143,7 +117,6 @@ impl<'a> Judge<'a> {
         let mut group = Group {
             entries: Vec::new(),
             holdings,
-            excused: Vec::new(),
         };
         let mut awaited = Vec::new();
         while !waiting.is_empty() {
@@ -154,12 +127,6 @@ impl<'a> Judge<'a> {
                 Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
             for entry in &group.entries {
                 conditions.extend(&entry.needs);
-                let proofs = self.proofs(entry, &whole.entries).into_iter();
-                conditions.extend(
-                    proofs
-                        .filter(|proof| !self.has_lost(&*review, &proof.origin))
-                        .map(|proof| proof.need),
-                );
             }
             for need in conditions
                 .into_iter()
@@ -191,7 +158,7 @@ impl<'a> Judge<'a> {
     ) -> Result<Group<'a>> {
         loop {
             let (holdings, mut reaches, mut review) = (holdings(&entries), HashMap::new(), None);
-            let (mut kept, mut excused) = (Vec::<&Entry>::new(), Vec::new());
+            let mut kept = Vec::<&Entry>::new();
             for entry in &entries {
                 let piece = &entry.piece;
                 let is_waiting = |earlier: u64| {
@@ -208,16 +175,9 @@ impl<'a> Judge<'a> {
                 {
                     continue;
                 }
-                let needs = entry.needs.iter().map(|need| (*need, None));
-                let conditions = needs.chain(
-                    self.proofs(entry, &entries)
-                        .into_iter()
-                        .map(|proof| (proof.need, Some(proof.origin))),
-                );
                 let (heeds_needs, mut is_ready) = (self.heeds_needs, true);
-                for (need, origin) in
-                    conditions.filter(|(need, _)| heeds_needs && holdings.contains(need.scope))
-                {
+                let needs = entry.needs.iter().copied();
+                for need in needs.filter(|need| heeds_needs && holdings.contains(need.scope)) {
                     if self
                         .first_unmet([need].into_iter(), &entries, &mut reaches)?
                         .is_none()
@@ -225,69 +185,18 @@ impl<'a> Judge<'a> {
                         continue;
                     }
                     let review = &**review.get_or_insert_with(|| self.review(&entries));
-                    let is_lost = origin.is_some_and(|origin| self.has_lost(review, &origin));
-                    is_ready = is_lost || review.is_released(&need);
+                    is_ready = review.is_released(&need);
                     if !is_ready {
                         break;
-                    }
-                    if is_lost
-                        || review.is_released_for(&need, &piece.peer)
-                        || piece.is_believed(self.authority)
-                    {
-                        excused.push(piece.peer);
                     }
                 }
                 kept.extend(is_ready.then_some(entry));
             }
             if kept.len() == entries.len() {
-                return Ok(Group {
-                    entries,
-                    holdings,
-                    excused,
-                });
+                return Ok(Group { entries, holdings });
             }
             entries = kept;
         }
-    }
-
-    /// A depot is believed about moves without them, and so is a head that this node shows, or a depot among `entries`.
-    /// That depot leaves out what `entry` has, so the two could otherwise wait together for ever.
-    fn proofs(&self, entry: &Entry, entries: &[&Entry]) -> Vec<Proof> {
-        let is_depots = |entry: &&&Entry| entry.piece.is_believed(self.authority);
-        if entry.proofs.is_empty() || is_depots(&&entry) {
-            return Vec::new();
-        }
-        let manifests = Vec::from_iter(
-            entries
-                .iter()
-                .filter(is_depots)
-                .map(|entry| &entry.piece.manifest),
-        );
-        let is_vouched_for = |Need {
-                                  scope,
-                                  writer,
-                                  position,
-                              }| {
-            manifests.iter().any(|it| {
-                it.find((scope, writer))
-                    .is_some_and(|index| it.spans[index].to >= position)
-            }) || self
-                .snapshot
-                .head(scope, writer)
-                .is_ok_and(|head| head.is_some_and(|head| head.position >= position))
-        };
-        entry
-            .proofs
-            .iter()
-            .copied()
-            .filter(|proof| !is_vouched_for(proof.named_by))
-            .collect()
-    }
-
-    /// Whether what `origin` wrote and has not sent will never come from it. A tablet could claim that to get its moves believed.
-    fn has_lost(&self, review: &dyn Review, origin: &NodeId) -> bool {
-        (*origin == self.node && *self.snapshot.holdings() == Holdings::Everything)
-            || review.is_former_depot(origin)
     }
 
     /// What is published was judged without the new scopes. These are its needs there that the group does not meet.

@@ -6,7 +6,7 @@
 //!
 //! That is safe because the depot's snapshot joined with the batch is a state that the depot could publish. The mate is
 //! sent all of that snapshot first, and then gets what it would have got by syncing with the tablet directly; it checks
-//! and doubts the batch just as it would then. It does not take the depot to have published those rows. So it offers them
+//! the batch just as it would then. It does not take the depot to have published those rows. So it offers them
 //! back, the depot trims them all, and the mate's own later commits wait there until they are published. For that reason
 //! only the *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting in any case.
 
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use siding_store::{Error as StoreError, Holdings, NodeId, Snapshot};
 
-use crate::authority::{Authority, is_believed};
+use crate::authority::{Authority, is_depot};
 use crate::error::Result;
 use crate::frame::Frame;
 use crate::inbox::{Entry, Inbox, Stage};
@@ -83,7 +83,7 @@ impl Relays {
         let from_tablets = Vec::from_iter(
             backlog
                 .into_iter()
-                .filter(|it| !is_believed(authority, &it.piece.peer)),
+                .filter(|it| !is_depot(authority, &it.piece.peer)),
         );
         self.crowd
             .extend(from_tablets.iter().map(|entry| entry.piece.peer));
@@ -102,7 +102,6 @@ impl Relays {
             }
             let alone = judge.largest_group(vec![entry])?;
             if alone.contains(entry)
-                && alone.excused.is_empty()
                 && let Some(relay) = Relay::new(self.made + 1, entry, snapshot, authority)
             {
                 self.made += 1;
@@ -144,10 +143,11 @@ impl Relay {
         authority.rights(&entry.piece.peer)?;
         for ((scope, _), head) in &contents.heads {
             review
-                .check_head(*scope, head)
+                .check_writer(head.origin.node, *scope)
                 .ok()
                 .filter(|()| head.origin.node == entry.piece.peer)?;
         }
+        contents.signers.check(&*review).ok()?;
         let spans = Vec::clone(&entry.piece.manifest.spans);
         Some(Self {
             number,

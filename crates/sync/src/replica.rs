@@ -120,9 +120,9 @@ impl Replica {
         };
         for (number, file) in StagingFile::list(&config.staging_folder)? {
             inbox.next_number = number + 1;
-            inbox
-                .entries
-                .extend(recover(&store, number, file, now).map(|entry| (number, entry)));
+            inbox.entries.extend(
+                recover(&store, &*authority, number, file, now).map(|entry| (number, entry)),
+            );
         }
         let (chunks, schedule) = (ChunkCache::new(config.chunk_cache_bytes), Mutex::default());
         let (quotas, inbox, is_alone) = (
@@ -247,9 +247,7 @@ impl Replica {
         let Some((group, is_small)) = self.choose(&mut judge, hopeful, &snapshot, schedule)? else {
             return Ok(None);
         };
-        let group = judge.without_stowaways(group)?;
         let gained = Some(group.holdings).filter(|holdings| holdings != snapshot.holdings());
-        let is_excused = !group.excused.is_empty();
         let pieces = Vec::from_iter(group.entries.iter().map(|entry| entry.piece.clone()));
         for piece in &pieces {
             inbox
@@ -261,7 +259,6 @@ impl Replica {
             pieces,
             gained,
             is_small,
-            is_excused,
         })))
     }
 
@@ -449,7 +446,13 @@ fn mark_held(inbox: &Inbox, hopeful: &Group) -> bool {
 }
 
 /// The piece that a staging file holds, up to its first damaged frame. A file that holds none is removed.
-fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Option<Entry> {
+fn recover(
+    store: &Store,
+    authority: &dyn Authority,
+    number: u64,
+    file: StagingFile,
+    now: Instant,
+) -> Option<Entry> {
     let read = || {
         let (peer, conditions, records) = file.read()?;
         let mut records = records.peekable();
@@ -474,7 +477,7 @@ fn recover(store: &Store, number: u64, file: StagingFile, now: Instant) -> Optio
                 break;
             };
             let mut addition = contents
-                .recover(store, &entry.piece.manifest, frame, record.finding)
+                .recover(store, authority, &entry.piece, frame, record.finding)
                 .ok()?;
             addition.bytes += record.frame.len() as u64;
             entry.add(addition, now);

@@ -36,7 +36,8 @@ pub(crate) struct StagingFile {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Finding {
     Plain = 0,
-    HasCatalog = 1,
+    /// It has catalog rows or signed moves, whose signers have yet to be reviewed.
+    HasSigners = 1,
     Unchecked = 2,
 }
 
@@ -114,12 +115,12 @@ impl StagingFile {
     }
 
     /// Records that `frame`, which was the last to be appended, has passed its checks.
-    pub fn approve(&mut self, frame: &[u8], has_catalog: bool) -> Result<()> {
+    pub fn approve(&mut self, frame: &[u8], has_signers: bool) -> Result<()> {
         let Some(file) = &mut self.appender else {
             return Ok(());
         };
-        let finding = if has_catalog {
-            Finding::HasCatalog
+        let finding = if has_signers {
+            Finding::HasSigners
         } else {
             Finding::Plain
         };
@@ -179,7 +180,7 @@ fn read_record(file: &mut impl Read) -> io::Result<Record> {
     if file.take(length as u64).read_to_end(&mut frame)? < length {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let finding = [Finding::Plain, Finding::HasCatalog]
+    let finding = [Finding::Plain, Finding::HasSigners]
         .get(usize::from(flag))
         .copied()
         .unwrap_or(Finding::Unchecked);

@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Location, RowId, ScopeId};
+use siding_store::{Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId};
 use siding_values::{Error, NoSession, Result, SqlState, Type, Value, bail, error};
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
-use crate::errors::concurrent;
+use crate::errors::{concurrent, from_store};
 use crate::keys::Reference;
 use crate::layout::{CellSource, Decoder, LazyRow};
 use crate::snapshot::Snapshot;
@@ -195,9 +195,14 @@ pub(crate) fn parent_gone(table: &Table) -> Error {
 pub(crate) struct Locator<'a> {
     catalog: &'a Catalog,
     snapshot: &'a Snapshot,
+    /// What the transaction's statements found. It may be out of date, so it is never forgotten: a
+    /// new row's id depends on its location, which must come out the same each time.
+    remembered: KnownParents,
     known: KnownParents,
     /// The tables whose rule, or an ancestor's, the commit changes. Where their rows have been says nothing.
     pub rescoped: Vec<Oid>,
+    /// Whether the node has never had a peer, so that no other knows those tables' rows by their ids.
+    pub is_alone: bool,
     decoder: Option<Decoder>,
     depth: usize,
 }
@@ -206,12 +211,21 @@ pub(crate) struct Locator<'a> {
 const DEPTH_MAX: usize = 32;
 
 impl<'a> Locator<'a> {
-    pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, known: KnownParents) -> Self {
+    pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, mut remembered: KnownParents) -> Self {
+        // A new parent that has a parent itself may have been given another id since.
+        remembered.retain(|_, location| {
+            let table = location.and_then(|it| catalog.table(it.parent?.table.0));
+            table.is_none_or(|it| {
+                parent_table(it).is_none() || !snapshot.writes.contains_key(&it.oid)
+            })
+        });
         Self {
             catalog,
             snapshot,
-            known,
+            remembered,
+            known: KnownParents::default(),
             rescoped: Vec::new(),
+            is_alone: false,
             decoder: None,
             depth: 0,
         }
@@ -290,8 +304,10 @@ impl<'a> Locator<'a> {
         };
         let (row, mut key) = (decoder.row(version)?, Vec::with_capacity(32));
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
-        if let Some(Some(location)) = self.known.get(&key) {
-            return Ok(Some(*location));
+        for parents in [&self.remembered, &self.known] {
+            if let Some(Some(location)) = parents.get(&key) {
+                return Ok(Some(*location));
+            }
         }
         let parent = if has_key && self.depth < DEPTH_MAX {
             self.snapshot.parent(&link, &key)?
@@ -315,12 +331,34 @@ impl<'a> Locator<'a> {
             .snapshot
             .version(table, row)?
             .ok_or_else(|| concurrent("delete"))?;
+        let seen = version.seen()?;
         self.depth += 1;
-        let own = self.locate(table, &version, &version.seen()?);
+        let own = self.locate(table, &version, &seen);
         self.depth -= 1;
+        let scope = own?.scope;
         Ok(Location {
-            scope: own?.scope,
-            parent: Some(table.key(row)),
+            scope,
+            parent: Some(self.key(table.key(row), &seen, scope)?),
         })
+    }
+
+    /// The key under which the commit writes the row that the transaction knows as `key`, if that
+    /// row ends up in `scope`.
+    ///
+    /// An id names the scope of its row's insert, and all who hold that scope may edit the row for
+    /// good. So a new row takes the id for the scope where it is committed. So does a row that a
+    /// lone node moves by a change of rule, since nobody has seen it in its old scope.
+    pub fn key(&self, key: RowKey, seen: &Document, scope: ScopeId) -> Result<RowKey> {
+        let reborn = RowKey::new(key.table, key.row.born_in(scope));
+        if seen.is_empty() {
+            return Ok(reborn);
+        }
+        let is_rescoped = self.is_alone && self.rescoped.contains(&key.table.0);
+        if !is_rescoped || seen.scope() == Some(scope) {
+            return Ok(key);
+        }
+        // A row that returns to where it once was may find its own grave there.
+        let earlier = self.snapshot.stored.document(reborn).map_err(from_store)?;
+        Ok(if earlier.is_empty() { reborn } else { key })
     }
 }

@@ -133,3 +133,72 @@ fn a_depot_that_is_lost_with_half_of_its_forwarding_holds_nobody_back() {
     assert_identical(&[&depot, &relay], &[ROWS]);
     depot.expect("SELECT kind FROM siding.conflicts", &[]);
 }
+
+/// A row's id names the scope of its insert, so these rows are committed under other ids than they began with.
+#[test]
+fn rows_that_change_scope_in_the_transaction_that_inserts_them_arrive_and_still_follow() {
+    let (depot, [(old, _first), (new, _second)]) = two_regions();
+    depot.run(
+        "BEGIN;
+        INSERT INTO defects (id, region, note) VALUES (7, 1, 'misfiled'), (8, 1, 'stays');
+        INSERT INTO readings (defect, value) VALUES (7, 70), (8, 80), (1, 11);
+        UPDATE defects SET region = 2 WHERE id = 7;
+        UPDATE readings SET defect = 7 WHERE value = 11;
+        COMMIT",
+    );
+    sync(&[&old, &new]);
+    old.expect(ROWS, &["1|crack|10", "1|stays|80"]);
+    new.expect(ROWS, &["2|misfiled|11", "2|misfiled|70"]);
+
+    depot.run("UPDATE defects SET region = 3 - region WHERE id > 1");
+    sync(&[&old, &new]);
+    old.expect(ROWS, &["1|crack|10", "1|misfiled|11", "1|misfiled|70"]);
+    new.expect(ROWS, &["2|stays|80"]);
+}
+
+#[test]
+fn rows_that_a_lone_node_gives_scopes_keep_their_order_and_still_follow_their_parents() {
+    const ORDER: &str = "SELECT id FROM sites UNION ALL SELECT id FROM visits";
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE sites (id int PRIMARY KEY, region int, line int);
+        CREATE TABLE visits (id int PRIMARY KEY, site int REFERENCES sites);
+        INSERT INTO sites VALUES (4, 1, 2), (2, 2, 2), (3, 1, 1), (1, 2, 1);
+        INSERT INTO visits VALUES (30, 3), (10, 1), (40, 4), (20, 2)",
+    );
+    depot.run("SELECT siding.set_scope_parent('visits', 'site')");
+    for column in ["region", "line", "region"] {
+        depot.run(&format!(
+            "UPDATE visits SET id = id + 1 WHERE site = 4; SELECT siding.set_scope_column('sites', '{column}')"
+        ));
+        depot.run("UPDATE visits SET id = 40 WHERE site = 4");
+        depot.expect(ORDER, &["4", "2", "3", "1", "30", "10", "40", "20"]);
+        assert_sound(&depot);
+    }
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.expect(ORDER, &["4", "3", "30", "40"]);
+    depot.run("UPDATE sites SET region = 3 - region");
+    sync(&[&tablet]);
+    tablet.expect(ORDER, &["2", "1", "10", "20"]);
+    depot.expect("TABLE siding.conflicts", &[]);
+}
+
+/// The second tablet lacks the scope of the insert, so its signature has to extend the first one's.
+#[test]
+fn a_row_that_tablets_hand_on_is_believed_by_all() {
+    let (depot, [(_old, _first), (_new, _second)]) = two_regions();
+    let fleet = fleet();
+    let (first, uplink) = enrol(&fleet, "first", &depot, &["1", "2"]);
+    let (second, _field) = enrol(&fleet, "second", &depot, &["2", "3"]);
+    let (third, _link) = enrol(&fleet, "third", &depot, &["3"]);
+    first.run("UPDATE defects SET region = 2");
+    second.eventually(ROWS, &["2|crack|10"]);
+    uplink.cut();
+    second.run("UPDATE defects SET region = 3");
+    first.run("UPDATE readings SET value = 11");
+    third.eventually(ROWS, &["3|crack|10"]);
+    uplink.heal();
+    third.eventually(ROWS, &["3|crack|11"]);
+    sync(&[&first, &second, &third, &depot]);
+}

@@ -22,8 +22,8 @@ const SKIPPED_MAX: u64 = 500;
 /// After so many misses that each follow the last, the next keys are taken to be wanted too.
 const STREAK: u8 = 4;
 /// How far ahead a row may be to count as following.
-const NEAR: u128 = 8;
-const ALIGNMENT: u128 = 32;
+const NEAR: u128 = 8 * RowId::STEP;
+const ALIGNMENT: u128 = 32 * RowId::STEP;
 
 /// It keeps its last page, so keys that are close are found without a look into the cache.
 pub struct Reader {

@@ -144,9 +144,7 @@ impl RowIds {
             .series
             .get(next_narrow::<usize>(&mut self.series)?)
             .ok_or(NONSENSE)?;
-        Ok(RowId(
-            series << 32 | u128::from(next_narrow::<u32>(&mut self.counters)?),
-        ))
+        Ok(RowId::from_parts(*series, next_narrow(&mut self.counters)?))
     }
 }
 

@@ -214,8 +214,9 @@ struct RowIds {
 
 impl RowIds {
     fn push(&mut self, row: RowId, names: &mut Names) {
-        self.series.push(names.series.number(row.series()) as i64);
-        self.counters.push(row.counter().into());
+        let (series, counter) = row.to_parts();
+        self.series.push(names.series.number(series) as i64);
+        self.counters.push(counter.into());
     }
 }
 

@@ -16,8 +16,9 @@ use siding_store::{
 use siding_store::{Time, Version, WriterId};
 
 use super::{Clerk, Rows, malformed};
-use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_believed};
+use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::Result;
+use crate::moves::{self, Signers};
 use crate::replica::Replica;
 
 const DOUBT: &[u8] = b"doubt/";
@@ -133,15 +134,16 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
 pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<()> {
+    let mut signers = Signers::default();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
     let rights = authority
         .rights(&writer)
         .ok_or_else(|| malformed("its writer is unknown"))?;
-    let ceiling = ceiling_for(is_believed(&**authority, &writer));
+    let ceiling = ceiling_for(is_depot(&**authority, &writer));
     for (key, encoded) in rows {
         let cells = Document::decode(encoded)
             .map_err(|_| malformed("a row cannot be read"))?
-            .into_cells();
+            .into_all_cells();
         for cell in &cells {
             if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
@@ -157,13 +159,15 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
         if !replica.store.is_under(ceiling, *key, &cells)? {
             return Err(malformed(IMPOSSIBLE_TIME));
         }
+        let item = Item {
+            key: *key,
+            scope: ScopeId::GLOBAL,
+            place: Place::MIN,
+            cells,
+        };
+        moves::check_signatures(&replica.store, &**authority, &writer, &item)?;
+        signers.add(&item);
         if key.table.is_catalog() {
-            let item = Item {
-                key: *key,
-                scope: ScopeId::GLOBAL,
-                place: Place::MIN,
-                cells,
-            };
             // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
             let verdict = authority
                 .review(&[])
@@ -172,11 +176,16 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             verdict.map_err(|why| malformed(&why))?;
         }
     }
+    if !signers.is_empty() {
+        signers
+            .check(&*authority.review(&[]))
+            .map_err(|why| malformed(&why))?;
+    }
     Ok(())
 }
 
-/// Whether a node with these scopes can have seen the row, and leaves it within them. A commit made here is believed
-/// everywhere, so it would get past the store's own guard against invented moves.
+/// Whether a node with these scopes can have seen the row, and leaves it within them. The store would
+/// ignore what does not, but the administrator should know that the copy is forged.
 fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool {
     let locations = change
         .cells()
@@ -250,7 +259,7 @@ impl Clerk {
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
             for (key, change) in decode::<Rows>(part)? {
-                let change = Document::decode(&change)?;
+                let change = Document::from_cells(Document::decode(&change)?.into_all_cells());
                 let stored = snapshot.document(key)?;
                 // It has come by sync after all, and so is here entirely.
                 if stored

@@ -11,6 +11,7 @@ use siding_store::{
 };
 use siding_values::Result;
 
+use super::rescoping::is_alone;
 use super::{Transaction, conversions};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::{Catalog, Column, Oid, Table, identity};
@@ -129,7 +130,7 @@ impl Transaction {
         database.sequences.settle(news, *is_committed);
         if *is_committed {
             database.touches.record(touched);
-            self.forget_stubs(&rescoped);
+            self.collect_old_ids(&rescoped);
         }
         let state = self.state.lock();
         if *is_committed && !state.definitions.is_empty() {
@@ -190,6 +191,7 @@ impl Transaction {
             },
         );
         locator.rescoped = rescoped.to_vec();
+        locator.is_alone = !rescoped.is_empty() && is_alone(&latest.stored);
         let mut writer = RowWriter {
             draft,
             locator,
@@ -378,15 +380,45 @@ impl RowWriter<'_> {
                     &seen,
                     seen.location().unwrap_or(Location::GLOBAL),
                 )?;
+                let is_copied = |cell| !erased.contains(&cell);
+                let new_key = self.locator.key(key, &seen, location.scope)?;
+                if new_key != key {
+                    self.carry_over(key, &seen, new_key, location.scope, is_copied)?;
+                    self.draft
+                        .insert::<&[u8]>(new_key, location, [])
+                        .map_err(from_store)?;
+                    continue;
+                }
                 self.draft
                     .update::<&[u8]>(key, &seen, location, [])
                     .map_err(from_store)?;
-                let withdrawal =
-                    scopes::withdrawal(&seen, location.scope, |cell| !erased.contains(&cell));
+                let withdrawal = scopes::withdrawal(&seen, location.scope, is_copied);
                 self.draft.adopt(key, withdrawal).map_err(from_store)?;
             }
         }
         Ok(())
+    }
+
+    /// Deletes the row `key`, and gives its values to the row `new_key`, which the caller inserts.
+    fn carry_over(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        new_key: RowKey,
+        scope: ScopeId,
+        is_copied: impl Fn(ColumnId) -> bool,
+    ) -> Result<()> {
+        let mut copies = Vec::new();
+        for cell in seen.columns().filter(|cell| is_copied(cell.column)) {
+            copies.push(Cell {
+                scope,
+                ..cell.clone()
+            });
+        }
+        self.draft.delete(key, seen, &[]).map_err(from_store)?;
+        self.draft
+            .adopt(new_key, Document::from_cells(copies))
+            .map_err(from_store)
     }
 
     fn write_row(
@@ -396,7 +428,7 @@ impl RowWriter<'_> {
         keep: &[ColumnId],
         erased: &[ColumnId],
     ) -> Result<()> {
-        let (key, seen) = (table.key(write.row), write.version.seen()?);
+        let (mut key, mut seen) = (table.key(write.row), write.version.seen()?);
         if write.deleted {
             return self.draft.delete(key, &seen, keep).map_err(from_store);
         }
@@ -408,6 +440,13 @@ impl RowWriter<'_> {
         self.scope = self.scope.max(Some(location.scope));
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
+        let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
+        let new_key = self.locator.key(key, &seen, location.scope)?;
+        if new_key != key && !seen.is_empty() {
+            self.carry_over(key, &seen, new_key, location.scope, is_copied)?;
+            seen = Document::default();
+        }
+        key = new_key;
         let is_written = |(cell, _): &(ColumnId, &[u8])| {
             cell.is_user()
                 && !erased.contains(cell)
@@ -422,7 +461,6 @@ impl RowWriter<'_> {
             )
             .map_err(from_store)?;
         if self.locator.rescoped.contains(&table.oid) {
-            let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
             converted.extend(scopes::withdrawal(&seen, location.scope, is_copied).into_cells());
         }
         if !converted.is_empty() {

@@ -4,17 +4,19 @@
 //! straight into its draft. Rows that other nodes have yet to deliver are moved by the depot that they reach.
 //!
 //! Every node has what was in an unscoped table, and must be told that it has left. So a stub with no values stays there
-//! for each row. A node that has never had a peer has nobody to tell, and forgets the stubs.
+//! for each row. A node that has never had a peer has nobody to tell. It deletes each row and inserts
+//! it again under [the id for its new scope](scopes::Locator::key), which leaves no stub, and gives no
+//! later member of the fleet a claim to the row.
 
 use std::sync::Arc;
 
 use siding_members::Roster;
-use siding_store::{Holdings, Snapshot, TableId};
+use siding_store::{Holdings, Snapshot};
 use siding_values::{Result, error};
 
 use super::Transaction;
 use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
-use crate::errors::{Violation, from_store, vanished};
+use crate::errors::{Violation, vanished};
 use crate::locks::{TableLock, Wait};
 use crate::scopes::{self, lineage};
 
@@ -93,21 +95,22 @@ impl Transaction {
         }
     }
 
-    /// After the commit. If this fails, the stubs only take space.
-    pub(super) fn forget_stubs(&self, tables: &[Oid]) {
-        let (store, is_alone) = (self.database().store(), |now: &Snapshot| {
-            !Roster::new(now).is_larger_than(1)
-        });
-        let tables = Vec::from_iter(tables.iter().copied().map(TableId));
+    /// After the commit, removes the tombstones that a lone node's rows have left under their old
+    /// ids, so that a node which joins at once is not sent them. If this fails, they are collected
+    /// later like any others.
+    pub(super) fn collect_old_ids(&self, tables: &[Oid]) {
+        let store = self.database().store();
+        let now = store.snapshot();
         if !tables.is_empty()
-            && is_alone(&store.snapshot())
-            && let Err(error) = store
-                .forget_former_scopes(&tables, is_alone)
-                .map_err(from_store)
+            && is_alone(&now)
+            && let Err(error) = now.cutoffs().and_then(|cutoffs| store.collect(&cutoffs))
         {
-            tracing::warn!(
-                "the rows that were given scopes will leave stubs on every node: {error}"
-            );
+            tracing::warn!("the rows that were given scopes have left tombstones: {error}");
         }
     }
+}
+
+/// Whether the node has never had a peer.
+pub(super) fn is_alone(snapshot: &Snapshot) -> bool {
+    !Roster::new(snapshot).is_larger_than(1)
 }

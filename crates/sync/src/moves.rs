@@ -1,0 +1,73 @@
+//! Checking the signed moves that a peer sends. The store believes every link that it is given.
+//!
+//! A link's signatures are checked as its frame arrives. Its signers' rights are checked when the
+//! piece is published, because the same batch may be what introduces them. A depot has done both
+//! for all that it sends from its own store, so that is not checked again.
+
+use std::collections::BTreeSet;
+
+use siding_store::{Item, Link, NodeId, ScopeId, Store};
+
+use crate::authority::{Authority, Review};
+use crate::error::{Error, Result};
+
+/// The rights that some links rest on: each signer, with a scope that it must be allowed to write in.
+#[derive(Default)]
+pub(crate) struct Signers(BTreeSet<(NodeId, ScopeId)>);
+
+impl Signers {
+    /// About what one entry takes in memory.
+    const ENTRY_BYTES: usize = 64;
+
+    /// Adds the signers of the links in `item`, and tells whether it has any.
+    pub fn add(&mut self, item: &Item) -> bool {
+        let mut has_moves = false;
+        for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
+            self.0.insert((step.signer, step.from));
+            self.0.insert((step.signer, step.to));
+            has_moves = true;
+        }
+        has_moves
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn memory(&self) -> usize {
+        self.0.len() * Self::ENTRY_BYTES
+    }
+
+    /// Fails unless each signer is, or was, a member that may write in its scopes.
+    pub fn check(&self, review: &dyn Review) -> Result<(), String> {
+        for (signer, scope) in &self.0 {
+            review
+                .check_writer(*signer, *scope)
+                .map_err(|why| format!("a row's move between scopes is refused: {why}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// Fails if a link in `item` has a bad signature, or is news that may not be taken from `sender`.
+pub(crate) fn check_signatures(
+    store: &Store,
+    authority: &dyn Authority,
+    sender: &NodeId,
+    item: &Item,
+) -> Result<()> {
+    for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
+        if !step.is_authentic(store.fleet(), item.key) {
+            return Err(Error::Forbidden(
+                "a row's move between scopes has no good signature".into(),
+            ));
+        }
+        if let Err(why) = authority.check_mover(sender, &step) {
+            let stored = store.snapshot().document(item.key)?;
+            if stored.proof_of(step.to).is_none() {
+                return Err(Error::Forbidden(why));
+            }
+        }
+    }
+    Ok(())
+}

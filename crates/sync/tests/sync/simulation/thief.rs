@@ -1,0 +1,287 @@
+//! A stolen tablet among the simulated nodes. It holds the global scope and `z`, where no honest row
+//! ever lives, and knows all that the others have: every id, past and future, and every link.
+//!
+//! Whatever it sends, no honest value may reach its scopes, and nothing of its own may reach theirs.
+//! The run's other checks then show that every honest row and edit is as it would have been.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use siding_store::{
+    Cell, CellValue, ColumnId, Document, Draft, Heads, Link, Location, Place, Publication, RowId,
+    RowKey, ScopeId, Snapshot, TableId, Time, Version, WriterId,
+};
+use siding_sync::Error;
+
+use super::{NODES, Simulation, run_seeds};
+use crate::fleet::{Node, TABLE, VALUE, holdings, scope};
+use crate::ledger::SCOPES;
+use crate::link::Step;
+
+const THIEF: usize = NODES.len();
+/// Where the thief keeps rows of its own, which the ledger knows nothing of.
+const OWN_TABLE: TableId = TableId(TABLE.0 + 1);
+/// The author of all that it forges.
+const FORGER: WriterId = WriterId(666);
+const GRAFFITI: &[u8] = b"graffiti by the thief";
+
+/// It is one of the fleet's nodes only while it acts, so that the run's checks leave it out.
+pub struct Thief(Node);
+
+fn is_thiefs(scope_id: ScopeId) -> bool {
+    holdings("z").contains(scope_id)
+}
+
+impl Simulation {
+    fn robbed(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = Self::mixed(seed, is_traced);
+        simulation.troubles.moves = true;
+        simulation.ledger.shuns_global_scope = true;
+        let fleet = &mut simulation.fleet;
+        // A mate, and two regional depots that each lack a scope.
+        for node in [2, 5, 6] {
+            fleet.set_scopes(node, &format!("{}z", NODES[node]));
+        }
+        fleet.enrol(THIEF, "z");
+        fleet.back_up(THIEF);
+        (0..=THIEF).for_each(|node| fleet.inform(node));
+        for node in [2, 5, 6] {
+            fleet.sync(node, 0);
+        }
+        simulation.thief = fleet.nodes.remove(&THIEF).map(Thief);
+        simulation
+    }
+
+    /// Now and then, lets the thief forge a few changes and take them to some node.
+    pub(super) fn steal(&mut self) {
+        let Some(Thief(thief)) = self.thief.take_if(|_| self.random.random_bool(0.04)) else {
+            return;
+        };
+        self.fleet.nodes.insert(THIEF, thief);
+        let mut forgeries = Vec::new();
+        for _ in 0..self.random.random_range(1..6) {
+            forgeries.push(self.forge());
+        }
+        let is_refusable = self.random.random_bool(0.2);
+        if is_refusable {
+            forgeries.extend(self.forge_link());
+        }
+        self.trace(|| format!("the thief forges {forgeries:?}"));
+        for (key, change) in forgeries {
+            self.commit_as_thief(|draft| draft.adopt(key, change).unwrap());
+        }
+        self.adopt_orphan();
+
+        let victim = self.random.random_range(0..NODES.len());
+        self.visit(victim);
+        assert_no_honest_value(&self.fleet.store(THIEF).snapshot());
+        // Nobody takes anything from a store that has a bad link.
+        if is_refusable {
+            self.fleet.restore(THIEF);
+        }
+        self.thief = self.fleet.nodes.remove(&THIEF).map(Thief);
+    }
+
+    fn commit_as_thief(&self, write: impl FnOnce(&mut Draft)) {
+        let store = self.fleet.store(THIEF);
+        let mut draft = store.draft(&store.snapshot());
+        write(&mut draft);
+        store.commit(draft).unwrap();
+    }
+
+    /// A row that some node has, has collected, or is yet to insert, and what that node has of it.
+    fn choose_target(&mut self) -> (RowKey, Document) {
+        let store = self.fleet.store(self.random.random_range(0..NODES.len()));
+        let known = self.ledger.keys().choose(&mut self.random);
+        let key = match known.filter(|_| self.random.random_bool(0.6)) {
+            Some(key) => key,
+            None => {
+                let ahead = self.random.random_range(1..4) * RowId::STEP;
+                let id = RowId(store.new_row_id(TABLE, ScopeId::GLOBAL).0 + ahead);
+                let birthplace = ['a', 'b', 'c'].choose(&mut self.random).unwrap();
+                RowKey::new(TABLE, id.born_in(scope(*birthplace)))
+            }
+        };
+        (key, store.snapshot().document(key).unwrap())
+    }
+
+    /// Cells for somebody else's row in one of the thief's scopes, which would all win.
+    fn forge(&mut self) -> (RowKey, Document) {
+        let ((key, real), (parent, _)) = (self.choose_target(), self.choose_target());
+        let random = &mut self.random;
+        let own = scope(*['*', 'z', 'z'].choose(random).unwrap());
+        let location = Location {
+            scope: scope("*abczzz".chars().choose(random).unwrap()),
+            parent: random.random_bool(0.3).then_some(parent),
+        };
+        let root = real.value(ColumnId::LOCATION).map(CellValue::from_slice);
+        let choices = [
+            (ColumnId::LOCATION, root.unwrap_or(location.encode())),
+            (ColumnId::RELOCATION, location.encode()),
+            (ColumnId::DELETED, CellValue::new()),
+            (ColumnId::ROOTLESS, CellValue::new()),
+            (VALUE, GRAFFITI.into()),
+        ];
+        let micros = 1_900_000_000_000_000 + random.random_range(0..1_000_000);
+        let mut cells = Vec::new();
+        for (column, value) in choices.into_iter().filter(|_| random.random_bool(0.5)) {
+            cells.push(Cell {
+                scope: own,
+                column,
+                version: Version {
+                    time: Time::at(micros),
+                    author: FORGER,
+                },
+                place: Place::MIN,
+                erased: false,
+                value,
+                seal: None,
+            });
+        }
+        // The row's real links are good anywhere, and prove nothing about the thief's scopes.
+        for link in real.cells().iter().filter(|cell| Link::of(cell).is_some()) {
+            cells.extend(random.random_bool(0.3).then(|| Cell {
+                scope: own,
+                ..link.clone()
+            }));
+        }
+        (key, Document::from_cells(cells))
+    }
+
+    /// A move to `z` that the thief has signed, for this row or for another, by pretending to have
+    /// more scopes. Its store is put back afterwards.
+    fn forge_link(&mut self) -> Option<(RowKey, Document)> {
+        let (key, _) = self.choose_target();
+        let mut birthplaces = SCOPES.chars().map(scope);
+        let birthplace = birthplaces.find(|scope| key.row.is_born_in(*scope))?;
+        let (signed, from) = if self.random.random_bool(0.5) {
+            (key, birthplace)
+        } else {
+            let id = self.fleet.store(THIEF).new_row_id(TABLE, ScopeId::GLOBAL);
+            (RowKey::new(TABLE, id), ScopeId::GLOBAL)
+        };
+        self.fleet.restore(THIEF);
+        let pretended = holdings(["all", "abcz"].choose(&mut self.random).unwrap());
+        let mut gain = Publication::new(Vec::new(), Heads::new());
+        gain.gained = Some(pretended.clone());
+        self.fleet.store(THIEF).publish(gain).unwrap();
+        self.fleet.store(THIEF).set_writable(pretended);
+        let seen = || self.fleet.store(THIEF).snapshot().document(signed).unwrap();
+        for to in [from, scope('z')] {
+            let location = Location::of(to);
+            self.commit_as_thief(|it| it.update::<&[u8]>(signed, &seen(), location, []).unwrap());
+        }
+        let mut cells = seen().into_cells();
+        cells.retain(|cell| cell.scope == scope('z') && cell.column != ColumnId::LOCATION);
+        for cell in cells.iter_mut().filter(|cell| Link::of(cell).is_none()) {
+            cell.version.author = FORGER;
+        }
+        self.fleet.restore(THIEF);
+        Some((key, Document::from_cells(cells)))
+    }
+
+    /// Inserts a row of its own that names an honest one as its parent, to be dragged there.
+    fn adopt_orphan(&mut self) {
+        let location = Location {
+            scope: scope('z'),
+            parent: Some(self.choose_target().0),
+        };
+        let id = self.fleet.store(THIEF).new_row_id(OWN_TABLE, scope('z'));
+        let key = RowKey::new(OWN_TABLE, id);
+        self.commit_as_thief(|draft| draft.insert(key, location, [(VALUE, GRAFFITI)]).unwrap());
+    }
+
+    /// Syncs with a node until there is nothing more to say or the node hangs up.
+    fn visit(&mut self, victim: usize) {
+        let link = self.fleet.connect(THIEF, victim);
+        for _ in 0..50 {
+            let now = self.fleet.now;
+            let mut has_moved = match self.fleet.link(link).exhaust(&Step::SYNC, now) {
+                Ok(has_moved) => has_moved,
+                Err(Error::Forbidden(_)) => break,
+                Err(error) => panic!("{error}"),
+            };
+            for node in [THIEF, victim] {
+                let publication = self.fleet.nodes[&node].replica.next_publication(now);
+                has_moved |= publication.map(|it| it.run()).is_some();
+            }
+            self.check_whole(victim);
+            if !has_moved {
+                break;
+            }
+        }
+        self.fleet.links.remove(&link);
+    }
+
+    /// The honest nodes agree even on what the thief has left in its scopes.
+    pub(super) fn assert_thefts_converged(&self) {
+        for node in 1..NODES.len() {
+            let holds_it = self
+                .fleet
+                .store(node)
+                .snapshot()
+                .holdings()
+                .contains(scope('z'));
+            assert!(!holds_it || self.fleet.agree(0, node, "z"), "node {node}");
+        }
+    }
+}
+
+fn all_cells(snapshot: &Snapshot) -> Vec<(RowKey, Cell)> {
+    let mut cells = Vec::new();
+    for row in snapshot.all_documents() {
+        let (key, document) = row.unwrap();
+        if key.table >= TABLE {
+            cells.extend(document.all_cells().map(|cell| (key, cell.clone())));
+        }
+    }
+    cells
+}
+
+fn is_forged(key: RowKey, cell: &Cell) -> bool {
+    key.table == OWN_TABLE || cell.version.author == FORGER
+}
+
+fn assert_no_honest_value(snapshot: &Snapshot) {
+    for (key, cell) in all_cells(snapshot) {
+        let is_harmless = is_forged(key, &cell) || Link::of(&cell).is_some();
+        assert!(
+            is_harmless || !is_thiefs(cell.scope),
+            "{key:?} has leaked: {cell:?}"
+        );
+    }
+}
+
+/// Nothing has crossed between the thief's scopes and the others, in either direction.
+pub(super) fn assert_unharmed(snapshot: &Snapshot) {
+    assert_no_honest_value(snapshot);
+    for (key, cell) in all_cells(snapshot) {
+        assert!(
+            is_thiefs(cell.scope) || !is_forged(key, &cell),
+            "{key:?} was changed by the thief: {cell:?}"
+        );
+    }
+}
+
+#[test]
+fn a_thief_gets_and_changes_no_row_of_another_scope() {
+    run_seeds(Simulation::robbed);
+}
+
+/// The thief's forgeries must reach the nodes and meet real rows, or the runs above show nothing.
+#[test]
+fn the_thiefs_forgeries_meet_real_rows() {
+    let mut met = BTreeSet::new();
+    for seed in 0..4 {
+        let mut simulation = Simulation::robbed(seed, false);
+        simulation.run();
+        for row in simulation.fleet.store(0).snapshot().rows(TABLE).documents() {
+            let (key, document) = row.unwrap();
+            if document.all_cells().any(|cell| is_forged(key, cell)) {
+                met.insert(key);
+            }
+        }
+    }
+    assert!(met.len() >= 20, "{}", met.len());
+}
