@@ -7,8 +7,8 @@ use std::time::Instant;
 use siding_members::{Caller, Invite, Membership, Scopes, Terms};
 use siding_net::greeting::{Hello, Notice, Rejection, Run, decode_opening, encode_opening};
 use siding_store::{
-    Document, Heads, Holdings, Item, Need, NodeId, Options, Place, Publication, RowId, RowKey,
-    ScopeId, Store, TableId, Unindexed, WriterId,
+    ColumnId, Document, Heads, Holdings, Item, Location, Need, NodeId, Options, Place, Publication,
+    RowId, RowKey, ScopeId, Store, TableId, Unindexed, WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, Replica, Review, Rights, Role, Session, inspect};
@@ -125,7 +125,13 @@ pub const ROWS: Target = Target {
         let Some((table, document)) = input.split_first_chunk() else {
             return false;
         };
-        let key = RowKey::new(TableId(u32::from_be_bytes(*table)), RowId(1));
+        // The store would ignore the root of a row whose id names another scope.
+        let root = Document::decode(document).ok().and_then(|row| {
+            let location = row.value(ColumnId::LOCATION)?;
+            Location::decode(location)
+        });
+        let row = RowId(1).born_in(root.unwrap_or(Location::GLOBAL).scope);
+        let key = RowKey::new(TableId(u32::from_be_bytes(*table)), row);
         let is_merged = !key.table.is_catalog() && merge(&specimen.store, key, document).is_ok();
         if is_merged {
             let read = "TABLE parent; TABLE child; SELECT n FROM child ORDER BY n DESC; TABLE siding.conflicts";

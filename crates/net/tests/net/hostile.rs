@@ -3,6 +3,7 @@
 //! The thief has the tablet's folder and key and speaks the real protocol, with every check on its own side taken out.
 //! Each test also shows that the depot goes on syncing with an honest tablet.
 
+mod claims;
 mod lapses;
 mod limits;
 
@@ -132,7 +133,7 @@ impl Review for Anarchy {
         Ok(())
     }
 
-    fn check_head(&self, _: ScopeId, _: &Head) -> Result<(), String> {
+    fn check_writer(&self, _: NodeId, _: ScopeId) -> Result<(), String> {
         Ok(())
     }
 
@@ -281,7 +282,7 @@ fn it_cannot_read_another_scope() {
     _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
     let snapshot = scene.stolen.snapshot();
     assert!(
-        snapshot.document(row(2)).unwrap().is_empty()
+        snapshot.document(row(2, "4")).unwrap().is_empty()
             && !snapshot.scopes().unwrap().contains(&scope("4"))
     );
     scene.assert_unharmed();
@@ -304,14 +305,14 @@ fn it_cannot_write_in_another_scope() {
 #[test]
 fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
     let scene = Scene::new();
-    write(&scene.stolen, &[(2, "3", "claimed")]).unwrap();
+    scene.claim(row(2, "4"));
     _ = scene.sync_own_scope();
     scene.assert_unharmed();
     assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
 }
 
-/// The thief's word that row `number` went from one scope to another, in a fragment of its own scope.
-fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
+/// The thief's word that a row went from one scope to another, in a fragment of its own scope.
+fn invented_move(to: &str) -> Document {
     let version = Version {
         time: Time::at(siding_store::system_clock()),
         author: WriterId(1),
@@ -327,20 +328,29 @@ fn invented_move(number: u32, to: &str) -> (RowKey, Document) {
     };
     let cells = vec![
         cell(ColumnId::LOCATION, Location::of(scope(to)).encode()),
+        cell(ColumnId::RELOCATION, Location::of(scope(to)).encode()),
         cell(TEXT, b"smuggled"[..].into()),
     ];
-    (row(number), Document::from_cells(cells))
+    Document::from_cells(cells)
 }
 
-/// It pushes a row of its own into scope 4, plants a new one there, and edits and fetches the secret from afar.
-const INVENTED_MOVES: [(u32, &str); 4] = [(1, "4"), (3, "4"), (2, "4"), (2, "3")];
+/// It pushes a row of its own into scope 4, plants a new one there under each kind of id, and edits
+/// and fetches the secret from afar. Each is the row's number, its scope of birth and where it is to go.
+const INVENTED_MOVES: [(u32, &str, &str); 6] = [
+    (1, "3", "4"),
+    (3, "", "4"),
+    (3, "3", "4"),
+    (3, "4", "4"),
+    (2, "4", "4"),
+    (2, "4", "3"),
+];
 
 #[test]
 fn it_cannot_reach_another_scope_by_inventing_a_move() {
     invent_moves(|_| {});
 }
 
-/// A released batch lacks the proof of its moves, and any head can claim to need what was released.
+/// Any head can claim to need what was released, so a release must excuse no move.
 #[test]
 fn it_cannot_pass_an_invented_move_off_as_released() {
     invent_moves(|scene| {
@@ -364,7 +374,6 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
         let mut head = Head {
             position: 1,
             needs: vec![need],
-            proofs: Vec::new(),
             undecided: Vec::new(),
             horizon: Default::default(),
             origin,
@@ -380,18 +389,24 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
 }
 
 fn invent_moves(prepare: impl Fn(&Scene)) {
-    for (number, to) in INVENTED_MOVES {
+    for (number, birthplace, to) in INVENTED_MOVES {
         let scene = Scene::new();
         prepare(&scene);
-        let (key, change) = invented_move(number, to);
+        let (key, change) = (row(number, birthplace), invented_move(to));
         // A head of its own first, behind which it can put any cells that it likes.
-        write(&scene.stolen, &[(number, "3", "cover")]).unwrap();
+        let cover = invented_move(to).into_cells().pop();
+        let mut draft = scene.stolen.draft(&scene.stolen.snapshot());
+        draft
+            .adopt(key, Document::from_cells(Vec::from_iter(cover)))
+            .unwrap();
+        scene.stolen.commit(draft).unwrap();
         let place = scene
             .stolen
             .snapshot()
             .document(key)
             .unwrap()
-            .cell(TEXT)
+            .all_cells()
+            .find(|cell| cell.column == TEXT)
             .unwrap()
             .place;
         let mut cells = change.into_cells();
@@ -444,8 +459,8 @@ fn invent_moves(prepare: impl Fn(&Scene)) {
 #[test]
 fn it_cannot_have_an_administrator_settle_an_invented_move() {
     let scene = Scene::new();
-    for (number, to) in INVENTED_MOVES {
-        let (key, change) = invented_move(number, to);
+    for (number, birthplace, to) in INVENTED_MOVES {
+        let (key, change) = (row(number, birthplace), invented_move(to));
         let (id, mut encoded) = (change.cells()[0].version, Vec::new());
         change.encode(&mut encoded);
         block_on(async {
@@ -624,7 +639,7 @@ fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
         author: WriterId(1),
     };
     for (key, scope) in [
-        (row(2), scope("4")),
+        (row(2, "4"), scope("4")),
         (RowKey::new(TableId(1), RowId(7)), ScopeId::GLOBAL),
     ] {
         let cell = Cell {

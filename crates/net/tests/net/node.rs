@@ -9,7 +9,8 @@ use siding_fleet::{Link, Port, Profile};
 use siding_members::{Scopes, Terms};
 use siding_net::{Config, Network, PeerReport};
 use siding_store::{
-    ColumnId, Location, Options, RowId, RowKey, ScopeId, Store, TableId, Unindexed,
+    ColumnId, Document, Location, Options, RowId, RowKey, ScopeId, Snapshot, Store, TableId,
+    Unindexed,
 };
 use tempfile::TempDir;
 
@@ -29,8 +30,18 @@ pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
     }
 }
 
-pub fn row(number: u32) -> RowKey {
-    RowKey::new(TableId::FIRST_USER, RowId(number.into()))
+/// The row with this number that is inserted in the scope `birthplace`.
+pub fn row(number: u32, birthplace: &str) -> RowKey {
+    let id = RowId::from_parts(0, number).born_in(scope(birthplace));
+    RowKey::new(TableId::FIRST_USER, id)
+}
+
+/// The row with this number, whichever of the tests' scopes it was inserted in.
+fn find(snapshot: &Snapshot, number: u32) -> Option<(RowKey, Document)> {
+    let keys = ["", "3", "4", "5"].map(|birthplace| row(number, birthplace));
+    keys.into_iter()
+        .map(|key| (key, snapshot.document(key).unwrap()))
+        .find(|(_, document)| !document.is_empty())
 }
 
 /// The empty name stands for the unscoped tables.
@@ -62,19 +73,15 @@ pub fn write(store: &Store, rows: &[(u32, &str, &str)]) -> siding_store::Result<
     let snapshot = store.snapshot();
     let mut draft = store.draft(&snapshot);
     for (number, scope_name, text) in rows {
-        let key = row(*number);
-        draft.update(
-            key,
-            &snapshot.document(key)?,
-            Location::of(scope(scope_name)),
-            [(TEXT, text)],
-        )?;
+        let new_row = (row(*number, scope_name), Document::default());
+        let (key, seen) = find(&snapshot, *number).unwrap_or(new_row);
+        draft.update(key, &seen, Location::of(scope(scope_name)), [(TEXT, text)])?;
     }
     store.commit(draft).map(drop)
 }
 
 pub fn read(store: &Store, number: u32) -> Option<String> {
-    let document = store.snapshot().document(row(number)).unwrap();
+    let (_, document) = find(&store.snapshot(), number)?;
     document
         .is_visible()
         .then(|| String::from_utf8(document.value(TEXT).unwrap().to_vec()).unwrap())

@@ -109,8 +109,11 @@ fn a_large_difference_crosses_a_lossy_link_both_ways_and_is_never_seen_in_part()
     link.set_profile(Profile::POOR);
     link.heal();
     eventually("both have all", || {
-        let counts = [&tablet, &depot]
-            .map(|node| node.store.snapshot().row_count(crate::node::row(0).table));
+        let counts = [&tablet, &depot].map(|node| {
+            node.store
+                .snapshot()
+                .row_count(crate::node::row(0, "").table)
+        });
         assert!(counts.iter().all(|count| [10_000, 20_000].contains(count)));
         counts == [20_000; 2]
     });

@@ -90,21 +90,13 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
 #[test]
 fn every_row_ends_in_one_scope_with_its_parent() {
     std::thread::scope(|threads| {
-        (0..12).for_each(|seed| {
-            threads.spawn(move || random_moves(seed, false));
-            threads.spawn(move || random_moves(seed, true));
-        })
+        for seed in 0..24 {
+            threads.spawn(move || random_moves(seed));
+        }
     });
 }
 
-fn pull_in_doubt(depot: &Node, tablet: &Node) {
-    let mut publication = depot.fetch(tablet);
-    publication.batches.iter_mut().for_each(Batch::doubt);
-    depot.store.publish(publication).unwrap();
-}
-
-/// With `doubt`, honest moves must all get past the check on invented ones.
-fn random_moves(seed: u64, doubt: bool) {
+fn random_moves(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]]
         .map(|scopes| Holdings::only(scopes.iter().copied()));
@@ -148,14 +140,8 @@ fn random_moves(seed: u64, doubt: bool) {
                 node.delete(key);
                 deleted.push(key);
             }
-            // Nothing here holds a batch back. A doubted one must have its needs met, so the depots meet first.
             _ => nodes[..2].choose(&mut random).map_or((), |depot| {
-                if doubt {
-                    nodes[..2].iter().for_each(|other| depot.pull(other));
-                    pull_in_doubt(depot, node);
-                } else {
-                    depot.pull(node);
-                }
+                depot.pull(node);
                 node.pull(depot);
             }),
         }
@@ -209,10 +195,10 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         let forged = [
             (theirs[0], LEFT, 9u64.to_be_bytes().as_slice().into()),
             (theirs[1], ColumnId::LOCATION, Location::of(A).encode()),
+            (theirs[1], ColumnId::RELOCATION, Location::of(A).encode()),
             (own, ColumnId::LOCATION, Location::of(B).encode()),
         ];
         let mut batch = depot.store.batch();
-        batch.doubt();
         for (position, (key, column, value)) in (2..).zip(forged) {
             let (version, place) = (
                 Version {
@@ -246,12 +232,12 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         assert_eq!(depot.rows(), before);
 
         let impostor = tablet.insert(child_of(theirs[2], A), 1)[0];
-        pull_in_doubt(&depot, &tablet);
+        depot.pull(&tablet);
         assert_eq!(depot.rows()[&impostor].0, A);
     }
 }
 
-/// Every fragment of a row that is not placed here is believed, so this tries to get somewhere by leaving one unplaced.
+/// The thief tries with a row that the depot has, and with one of its own that the depot lacks.
 #[test]
 fn a_row_without_a_location_is_no_way_into_another_scope() {
     for small_rows in [0, 512] {
@@ -269,10 +255,11 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 .unwrap()
         };
         let (before, writer) = (all_of_b(), tablet.store.writers()[0]);
-        let steps: [(ColumnId, CellValue); 3] = [
+        let steps: [(ColumnId, CellValue); 4] = [
             (ColumnId::link(B), B.0.to_be_bytes().as_slice().into()),
             (LEFT, 9u64.to_be_bytes().as_slice().into()),
             (ColumnId::LOCATION, Location::of(B).encode()),
+            (ColumnId::RELOCATION, Location::of(B).encode()),
         ];
         let forged = steps
             .into_iter()
@@ -286,7 +273,6 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 Place::new(writer, position),
             );
             let mut batch = depot.store.batch();
-            batch.doubt();
             let cell = Cell {
                 scope: A,
                 column,
@@ -399,4 +385,36 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
             / half.len()
     });
     assert_eq!(Vec::from_iter(sizes), [1, 1]);
+}
+
+#[test]
+fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
+    let depot = Node::depot();
+    let parent = depot.insert(Location::of(ScopeId(100)), 1)[0];
+    depot.insert(child_of(parent, ScopeId(100)), 10);
+    let mut costs = Vec::new();
+    for scope in (101..140).map(ScopeId) {
+        let before = depot.store.snapshot();
+        depot.relocate(parent, Location::of(scope));
+        let after = depot.store.snapshot();
+        let (mut heads, mut items, mut cells) = (0, 0, 0);
+        for scope in after.scopes().unwrap() {
+            for head in after.heads(scope, WriterId::MIN..=WriterId::MAX) {
+                let (writer, head) = head.unwrap();
+                let old = before.head(scope, writer).unwrap();
+                let first = old.map_or(0, |old| old.position) + 1;
+                if first > head.position {
+                    continue;
+                }
+                heads += 1;
+                let news = Place::new(writer, first)..=Place::new(writer, head.position);
+                for item in after.items(scope, news) {
+                    items += 1;
+                    cells += item.unwrap().cells.len();
+                }
+            }
+        }
+        costs.push((heads, items, cells));
+    }
+    assert_eq!(costs[38], costs[1], "{costs:?}");
 }

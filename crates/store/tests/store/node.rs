@@ -59,7 +59,7 @@ impl Schema for Indexed {
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
         let mut columns = self.0.clone();
         for (key, document) in changed {
-            let column = ColumnId(key.row.counter());
+            let column = ColumnId(key.row.0 as u32);
             _ = if document.is_visible() {
                 columns.insert(column)
             } else {

@@ -15,7 +15,6 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
         let head = Head {
             position: 1 + nonce % 900,
             needs: Vec::new(),
-            proofs: Vec::new(),
             undecided: Vec::new(),
             horizon: Default::default(),
             origin,

@@ -17,7 +17,7 @@ use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, S
 use tempfile::TempDir;
 
 use crate::link::{End, Link, Step};
-use crate::membership::{Membership, Roll};
+use crate::membership::{Grants, Membership, Roll};
 
 pub const FLEET: FleetId = FleetId([7; 32]);
 pub const TABLE: TableId = TableId::FIRST_USER;
@@ -98,6 +98,7 @@ pub struct Fleet {
     pub nodes: BTreeMap<usize, Node>,
     pub roll: Roll,
     pub now: Instant,
+    granted: Grants,
     tuning: Tuning,
     wall_clock: Arc<AtomicU64>,
     /// Counts links and starts.
@@ -122,24 +123,29 @@ impl Fleet {
             nodes,
             roll,
             now: Instant::now(),
+            granted: Grants::default(),
             tuning,
             wall_clock,
             serial: seed << 20,
             folder,
         };
         for (index, names) in scopes.iter().enumerate() {
-            fleet.start(index);
-            fleet.store(index).enrol(FLEET, holdings(names)).unwrap();
-            fleet.roll.insert(
-                fleet.id(index),
-                Rights {
-                    read: holdings(names),
-                    write: holdings(names),
-                },
-            );
+            fleet.enrol(index, names);
         }
         (0..scopes.len()).for_each(|index| fleet.inform(index));
         fleet
+    }
+
+    /// Starts a new node. Nobody knows of it until they are informed.
+    pub fn enrol(&mut self, node: usize, names: &str) {
+        self.start(node);
+        self.store(node).enrol(FLEET, holdings(names)).unwrap();
+        let rights = Rights {
+            read: holdings(names),
+            write: holdings(names),
+        };
+        self.roll.insert(self.id(node), rights);
+        self.granted.lock().insert(self.id(node), holdings(names));
     }
 
     pub fn store(&self, node: usize) -> &Store {
@@ -185,6 +191,7 @@ impl Fleet {
         let membership = Arc::new(Membership {
             store: Arc::downgrade(&store),
             roll: Mutex::new(self.roll.clone()),
+            granted: self.granted.clone(),
         });
         let staging_folder = self.folder(node).join("staging");
         let config = Config {
@@ -258,6 +265,8 @@ impl Fleet {
             read: holdings(names),
             write: rights.write.union(&holdings(names)),
         };
+        let granted = rights.write.clone();
+        self.granted.lock().insert(self.id(node), granted);
     }
 
     /// Tells a node everybody's present rights.

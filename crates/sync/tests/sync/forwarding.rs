@@ -65,7 +65,7 @@ fn a_forwarded_edit_waits_for_its_transaction_and_not_for_the_depot() {
 }
 
 #[test]
-fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
+fn an_edit_to_a_dragged_child_is_whole_without_the_other_half_of_the_drag() {
     let (mut fleet, keys) = fleet_with_a_move();
     let store = fleet.store(IN_A);
     let (child, mut draft) = (
@@ -96,7 +96,8 @@ fn an_edit_to_a_dragged_child_waits_for_the_links_that_prove_the_drag() {
                 shows(&fleet, SECOND, child, b"both")
             );
         }
-        assert_eq!(shows(&fleet, SECOND, child, b"both"), from == IN_A);
+        // It waits for the rest of the parent's move, which is a transaction. The drag proves itself.
+        assert_eq!(shows(&fleet, SECOND, child, b"both"), from != IN_B);
     }
 }
 

@@ -79,6 +79,8 @@ pub struct Ledger {
     erased: BTreeSet<(RowKey, ColumnId, Version)>,
     /// Whether a fifth of the writes are deletes, and deleted rows may be collected.
     pub is_collecting: bool,
+    /// Whether no row ever lives in the global scope, which a thief holds too.
+    pub shuns_global_scope: bool,
 }
 
 type Values = Vec<Option<Vec<u8>>>;
@@ -113,12 +115,7 @@ impl Ledger {
         let (snapshot, number) = (store.snapshot(), self.count);
         self.count += 1;
         let writable = snapshot.holdings().intersection(writable);
-        let scopes = Vec::from_iter(
-            SCOPES
-                .chars()
-                .map(scope)
-                .filter(|scope| writable.contains(*scope)),
-        );
+        let scopes = self.scopes(&writable);
         let mut rows = Vec::from_iter(visible_rows(&snapshot));
         rows.retain(|(key, row)| {
             writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key)
@@ -150,10 +147,10 @@ impl Ledger {
                     parent: Some(*key),
                     ..row.location().unwrap()
                 };
-                let (key, location) = (
-                    RowKey::new(TABLE, store.new_row_id(TABLE, ScopeId::GLOBAL)),
-                    parent.map_or(Location::of(elsewhere), child_of),
-                );
+                let location = parent.map_or(Location::of(elsewhere), child_of);
+                // One series for all scopes, so that the oldest rows, which get most writes, are in all.
+                let id = store.new_row_id(TABLE, ScopeId::GLOBAL);
+                let key = RowKey::new(TABLE, id.born_in(location.scope));
                 draft.insert(key, location, values(&COLUMNS)).unwrap();
                 record(key, location.scope, &COLUMNS);
                 continue;
@@ -216,6 +213,12 @@ impl Ledger {
         propose_draft(store, draft, number, writes)
     }
 
+    /// Where a node that may write in `writable` puts its rows.
+    pub fn scopes(&self, writable: &Holdings) -> Vec<ScopeId> {
+        let names = SCOPES.chars().skip(usize::from(self.shuns_global_scope));
+        Vec::from_iter(names.map(scope).filter(|scope| writable.contains(*scope)))
+    }
+
     /// Takes in that a transaction is committed.
     pub fn record(&mut self, version: Version, (number, writes): Transaction) {
         for write in writes
@@ -249,6 +252,12 @@ impl Ledger {
         let mut draft = store.draft(&snapshot);
         draft.delete(*key, seen, &COLUMNS[..1]).unwrap();
         store.commit(draft).unwrap();
+    }
+
+    /// The row of every write so far.
+    pub fn keys(&self) -> impl Iterator<Item = RowKey> {
+        let writes = self.transactions.values().flat_map(|(_, writes)| writes);
+        writes.map(|write| write.key)
     }
 
     pub fn was_deleted(&self, key: &RowKey) -> bool {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Head, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId,
+    ColumnId, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId,
 };
 use siding_sync::{Authority, Review, Rights};
 
@@ -14,13 +14,19 @@ pub const RELEASES: TableId = TableId(12);
 
 pub type Roll = BTreeMap<NodeId, Rights>;
 
+/// All the scopes that each node has ever been given. The whole fleet shares one, since in a real
+/// fleet the grant of a scope travels with whatever is written under it.
+pub type Grants = Arc<Mutex<BTreeMap<NodeId, Holdings>>>;
+
 pub struct Membership {
     pub store: Weak<Store>,
     pub roll: Mutex<Roll>,
+    pub granted: Grants,
 }
 
 struct View {
     roll: Roll,
+    granted: Grants,
     released: Vec<Need>,
 }
 
@@ -54,6 +60,7 @@ impl Authority for Membership {
             .collect();
         Arc::new(View {
             roll: self.roll.lock().clone(),
+            granted: self.granted.clone(),
             released,
         })
     }
@@ -77,11 +84,13 @@ impl Review for View {
         }
     }
 
-    fn check_head(&self, _: ScopeId, head: &Head) -> Result<(), String> {
-        if self.roll.contains_key(&head.origin.node) {
-            Ok(())
-        } else {
-            Err("the writer is a stranger".into())
+    fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
+        if !self.roll.contains_key(&node) {
+            return Err("the writer is a stranger".into());
+        }
+        match self.granted.lock().get(&node) {
+            Some(scopes) if !scopes.contains(scope) => Err("the writer lacks the scope".into()),
+            _ => Ok(()),
         }
     }
 
@@ -90,11 +99,6 @@ impl Review for View {
             (other.scope, other.writer) == (need.scope, need.writer) && other >= need
         };
         self.released.iter().any(covers)
-    }
-
-    /// The simulation releases all peers at once.
-    fn is_released_for(&self, need: &Need, _: &NodeId) -> bool {
-        self.is_released(need)
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod settling;
 mod strict;
+mod thief;
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -69,6 +70,7 @@ struct Simulation {
     questions: Vec<Question>,
     has_released: bool,
     undertaker: Option<Undertaker>,
+    thief: Option<thief::Thief>,
     is_traced: bool,
 }
 
@@ -126,6 +128,7 @@ impl Simulation {
             questions,
             has_released: false,
             undertaker: None,
+            thief: None,
             is_traced,
         }
     }
@@ -188,6 +191,7 @@ impl Simulation {
                 self.trouble_relay();
             }
             self.undertake();
+            self.steal();
         }
         self.finish();
     }
@@ -201,6 +205,7 @@ impl Simulation {
             self.collect_everything();
         }
         self.assert_converged();
+        self.assert_thefts_converged();
     }
 
     fn undertake(&mut self) {
@@ -268,6 +273,10 @@ impl Simulation {
         let writable = self.fleet.nodes[&node].membership.roll.lock()[&self.fleet.id(node)]
             .read
             .clone();
+        let held = self.fleet.store(node).snapshot().holdings().clone();
+        if self.ledger.scopes(&held.intersection(&writable)).is_empty() {
+            return false;
+        }
         let (proposal, transaction) = self.ledger.propose(
             self.fleet.store(node),
             &writable,
@@ -356,10 +365,12 @@ impl Simulation {
         node.publications
             .extend(node.replica.next_publication(self.fleet.now));
         if !node.publications.is_empty() && self.random.random_bool(0.7) {
-            node.publications
-                .swap_remove(self.random.random_range(0..node.publications.len()))
-                .run()
-                .unwrap();
+            let next = self.random.random_range(0..node.publications.len());
+            match node.publications.swap_remove(next).run() {
+                // The refusal of an honest piece would end its session, which fails the run.
+                Err(Error::Forbidden(_)) if self.thief.is_some() => {}
+                outcome => outcome.unwrap(),
+            }
             self.trace(|| format!("published on {index}"));
             self.check_whole(index);
         }
@@ -518,6 +529,9 @@ impl Simulation {
     }
 
     fn check_whole(&mut self, node: usize) {
+        if self.ledger.shuns_global_scope {
+            thief::assert_unharmed(&self.fleet.store(node).snapshot());
+        }
         if let Some(undertaker) = &mut self.undertaker {
             undertaker.check(node, &self.fleet.store(node).snapshot(), &self.ledger);
         }

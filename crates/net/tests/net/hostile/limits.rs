@@ -139,7 +139,7 @@ fn a_member_cannot_fill_the_disk_with_strict_copies() {
         stolen,
         folder,
     };
-    let (key, change) = invented_move(9, "3");
+    let (key, change) = (crate::node::row(9, "3"), invented_move("3"));
     let (mut id, mut encoded) = (change.cells()[0].version, Vec::new());
     change.encode(&mut encoded);
     // The limit is on the peer, so calling again gains it nothing.
