@@ -4,12 +4,14 @@
 //! stopped by a query, never by a node's own word, unless the figure's name says so.
 
 mod arrival;
+mod commit_sizes;
 mod enrol;
 mod fleet;
 mod group;
 mod hosts;
 mod idle;
 mod idle_session;
+mod large_writer;
 mod local;
 mod logical_replication;
 mod repair;
@@ -24,6 +26,7 @@ mod tablet_return;
 use std::path::PathBuf;
 use std::time::Duration;
 
+pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
 pub use fleet::{FleetOptions, fleet};
 pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end};

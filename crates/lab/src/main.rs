@@ -37,6 +37,8 @@ enum Command {
     },
     /// A tablet brings a week's work to its depot.
     Return(Scenario<ReturnOptions>),
+    /// A tablet commits transactions of every size, while it is idle and while it merges.
+    CommitSizes(Scenario<bench::CommitSizesOptions>),
     /// Two nodes with a long history reconnect.
     Idle(Options),
     /// A tablet finds and mends rows that it has lost.
@@ -114,6 +116,9 @@ fn main() -> Result<()> {
         }
         Command::Return(Scenario { options, own }) => {
             print!("{}", bench::tablet_return(&options, &own)?)
+        }
+        Command::CommitSizes(Scenario { options, own }) => {
+            print!("{}", bench::commit_sizes(&options, &own)?)
         }
         Command::Compare(options) => {
             let tally = compare::compare(&options)?;

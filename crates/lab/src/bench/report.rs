@@ -52,12 +52,22 @@ impl Report {
     }
 
     /// Adds the median, the 99th percentile and the maximum.
-    pub(super) fn latencies(&mut self, name: &str, mut times: Vec<Duration>) {
+    pub(super) fn latencies(&mut self, name: &str, times: Vec<Duration>) {
+        for percent in [50, 99, 100] {
+            self.percentile(name, times.clone(), percent);
+        }
+    }
+
+    /// Adds the time that `percent` of `times` are within, unless there are none.
+    pub(super) fn percentile(&mut self, name: &str, mut times: Vec<Duration>, percent: usize) {
         times.sort();
-        for (label, percent) in [("p50", 50), ("p99", 99), ("max", 100)] {
-            if let Some(time) = times.get((times.len() * percent).div_ceil(100).saturating_sub(1)) {
-                self.add(format!("{name} {label}"), time.as_secs_f64() * 1e3, "ms");
-            }
+        let label = if percent == 100 {
+            "max".to_owned()
+        } else {
+            format!("p{percent}")
+        };
+        if let Some(time) = times.get((times.len() * percent).div_ceil(100).saturating_sub(1)) {
+            self.add(format!("{name} {label}"), time.as_secs_f64() * 1e3, "ms");
         }
     }
 }

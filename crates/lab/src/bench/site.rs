@@ -331,7 +331,7 @@ pub(super) fn settle(node: &Node) -> Result<()> {
     })
 }
 
-fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
+pub(super) fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
     fleet
         .node(&depot_name(number))
         .arguments(["--cache-mb", "8192"])
@@ -367,7 +367,7 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -> NodeBuilder {
+pub(super) fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -> NodeBuilder {
     let own = position * DEPOT_CORES..(position + 1) * DEPOT_CORES;
     pin(options, node, own.end + TABLET_CORES, own)
 }

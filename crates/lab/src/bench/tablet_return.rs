@@ -7,6 +7,7 @@ use siding_fleet::{Direction, Node, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
 use super::idle_session::IdleSession;
+use super::large_writer::BothSides;
 use super::site::{self, CREWS, Site};
 use super::{Options, Report, WEEK, logical_replication, steady_writer};
 use crate::harrowgate::{Crew, Lane, Record, clashes};
@@ -18,7 +19,8 @@ pub struct ReturnOptions {
     /// The link: poor, awful, flapping, yard, backbone or perfect.
     #[arg(long, value_name = "PROFILE", default_value = "poor")]
     pub link: Profile,
-    /// Commit 50 small transactions a second on both sides throughout, and report their latency.
+    /// Commit 50 small transactions a second on both sides throughout, and some of 5,000 rows and of 2 MB, and
+    /// report their latency.
     #[arg(long)]
     pub stall: bool,
     /// Leave a session idle in a transaction on both sides throughout, holding a snapshot and rows that are merged.
@@ -51,6 +53,7 @@ impl ReturnOptions {
 
 /// What happened between link-up and the moment that both sides showed everything. Pairs are (tablet, depot).
 struct Resync {
+    link_up: Instant,
     times: Vec<Duration>,
     traffic: [Traffic; 2],
     before: [Usage; 2],
@@ -92,6 +95,9 @@ fn turns(options: &Options) -> [u64; 2] {
 
 fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let mut site = Site::start(options, 1, variant.link)?;
+    if variant.stall {
+        BothSides::create_tables(&site.tablets[0].node, &site.depot)?;
+    }
     site.go_offline()?;
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
@@ -128,6 +134,11 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     } else {
         Vec::new()
     };
+    let mut large_writers = if variant.stall {
+        BothSides::new(nodes)?
+    } else {
+        BothSides::default()
+    };
     let digest = dataset.digest(&record);
     let mut watchers = vec![
         Watcher::new(nodes[0], vec![region], &digest)?,
@@ -139,25 +150,30 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     let idle = parallel::map(idle, 2, |(node, coming)| {
         IdleSession::begin(node, dataset, coming)
     })?;
-    let (resync, meanwhile) = steady_writer::during(writers, &mut report, || {
+    let resync = || {
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
         tablet.link.reset_traffic();
         tablet.link.heal();
-        let times = arrival::wait_for_all(&mut watchers, Instant::now())?;
+        let link_up = Instant::now();
+        let times = arrival::wait_for_all(&mut watchers, link_up)?;
         let traffic =
             [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
         let control_bytes = control_bytes(nodes)
             .zip(control_before)
             .map(|(after, before)| after - before);
         Ok(Resync {
+            link_up,
             times,
             traffic,
             control_bytes,
             before,
             after: [nodes[0].usage()?, depot.usage()?],
         })
-    })?;
+    };
+    let (resync, meanwhile) =
+        large_writers.during(|| steady_writer::during(writers, &mut report, resync))?;
+    large_writers.report(resync.link_up, &mut report);
     resync.report(
         variant.link,
         owed_rows + brought_rows + meanwhile.changed_rows(&[region]),
@@ -171,6 +187,7 @@ fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
     arrival::verify_changes(watchers, dataset, &record, &meanwhile)?;
     record.add(meanwhile);
     tablet.node.wait_for_sync()?;
+    large_writers.verify(nodes)?;
     site.verify(&record)?;
     Ok(report)
 }

@@ -61,6 +61,15 @@ fn a_session_that_is_idle_in_a_transaction_holds_up_no_return_and_keeps_its_snap
 }
 
 #[test]
+fn commits_of_every_size_to_the_rows_that_are_being_merged_are_kept() {
+    let variant = bench::CommitSizesOptions {
+        pause_ms: 0,
+        same_rows: true,
+    };
+    bench::commit_sizes(&options(0.02, 0.02), &variant).unwrap();
+}
+
+#[test]
 fn nodes_that_agree_say_little() {
     let report = bench::idle(&options(0.001, 0.0002)).unwrap();
     assert_at_most(&report, "agreeing (by siding.peers): bytes", 10_000.0);
