@@ -26,6 +26,7 @@ mod node;
 mod port;
 mod postgresql;
 mod process;
+mod small_disk;
 mod virtual_machine;
 
 pub use link::{Direction, Link, Profile, Traffic};
@@ -33,4 +34,5 @@ pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
 pub use process::{Usage, raise_open_file_limit, wait_until};
+pub use small_disk::SmallDisk;
 pub use virtual_machine::VirtualMachine;

@@ -171,7 +171,11 @@ impl State {
     }
 
     /// Says how far catching up has come, or `None` if there is none to wait for.
-    fn follow_sources(&mut self, connections: &[Arc<Connection>]) -> Option<String> {
+    fn follow_sources(
+        &mut self,
+        connections: &[Arc<Connection>],
+        is_read_only: bool,
+    ) -> Option<String> {
         let sources = Vec::from_iter(
             connections
                 .iter()
@@ -200,7 +204,8 @@ impl State {
             self.advanced_at = Some(Instant::now());
         }
         self.rows_received = rows;
-        let patience = if sources.is_empty() {
+        // A node that started on a full disk can store nothing, and only looks old if its last start was like that too.
+        let patience = if sources.is_empty() || is_read_only {
             RETURN_PATIENCE
         } else {
             STALL_PATIENCE
@@ -243,7 +248,7 @@ impl Node {
             state.was_old |= self.listens && self.has_namesake()?;
             self.catch_up.joined.send_replace(true);
         }
-        let progress = state.follow_sources(&connections);
+        let progress = state.follow_sources(&connections, self.store.is_read_only());
         state.was_old |= was_behind || state.saved.behind;
         if state.saved.behind != was_behind {
             local::write_if_possible(&self.store, local::SELF, &state.saved)?;

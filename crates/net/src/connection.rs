@@ -210,7 +210,11 @@ impl Connection {
     }
 
     pub fn describe_progress(&self) -> String {
-        match self.status().receiving {
+        let status = self.status();
+        if status.out_of_room {
+            return format!("the disk has no room for what {} sends", self.name);
+        }
+        match status.receiving {
             Some(progress) => {
                 format!(
                     "{} of about {} rows have come from {}",
@@ -583,6 +587,8 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
             status.returns_own_writes,
             status.holding_back,
             status.peer_holds_back,
+            status.out_of_room,
+            status.peer_out_of_room,
         )
     };
     let has_new_stage = stage(&before) != stage(&after);

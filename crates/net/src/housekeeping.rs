@@ -75,7 +75,7 @@ async fn publish(node: Arc<Node>) {
         };
         tokio::task::spawn_blocking(move || {
             if let Err(error) = publication.run() {
-                tracing::warn!(%error, hint = "it is fetched again; if this goes on, check the disk's free space", "could not publish what a peer sent");
+                tracing::warn!(%error, hint = "it is fetched again; if this goes on, see siding.peers", "could not publish what a peer sent");
             }
         });
     }

@@ -98,6 +98,8 @@ impl Node {
             status.caught_up
                 && !status.holding_back
                 && !status.peer_holds_back
+                && !status.out_of_room
+                && !status.peer_out_of_room
                 && !connection.line.is_silent()
         };
         let hubs = connections

@@ -48,6 +48,10 @@ pub struct PeerReport {
 const HOLDING: &str = "a batch from this peer is held back until the rest of a transaction arrives from another node; \
                        if that is lost for good, see siding.release";
 const HELD: &str = "this peer holds a batch of ours back until the rest of a transaction arrives from another node";
+const NO_ROOM: &str =
+    "this node has no room for what this peer sends, and will fetch it once it has";
+const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, and will fetch it once it has: \
+                                its disk is full or failing; free some space there";
 const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
                         to let it, call siding.set_scopes for it again on a depot";
 const SHARED_NAME: &str = "another node that is in use has this peer's name; revoke one by its key in siding.nodes, \
@@ -150,6 +154,11 @@ impl Node {
             .then_some(HOLDING)
             .or(status.peer_holds_back.then_some(HELD));
         let waiting = waiting.or_else(|| self.has_stranded_scopes().then_some(STRANDED));
+        let shortage = live.and_then(|connection| self.replica.shortage(&connection.peer));
+        let shortage = match shortage {
+            Some(error) => Some(format!("{NO_ROOM}: {error}")),
+            None => status.peer_out_of_room.then(|| PEER_HAS_NO_ROOM.to_owned()),
+        };
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())
             .unwrap_or_default();
@@ -169,8 +178,8 @@ impl Node {
             control_bytes_received: totals.control_bytes_received,
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
-            last_error: waiting
-                .map(str::to_owned)
+            last_error: shortage
+                .or(waiting.map(str::to_owned))
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(shares_name.then(|| SHARED_NAME.to_owned())),
             sending,

@@ -11,7 +11,7 @@ use rocksdb::{
 use tempfile::TempPath;
 
 use crate::folder::Folder;
-use crate::health::{Health, check_room};
+use crate::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::keys::{self, Sink};
 use crate::pages::{ChangedKeys, ChangedRanges, Pages};
 use crate::runway::Runway;
@@ -146,6 +146,7 @@ impl Engine {
 
     /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
     pub(crate) fn flush(&self) -> Result<()> {
+        check_room_to_flush(self.db.path())?;
         self.change(DB::flush)?;
         *self.runway.lock() = Runway::default();
         Ok(())
@@ -206,6 +207,7 @@ impl Engine {
         writer.open(&path)?;
         Ok(SortedFile {
             writer,
+            added: 0,
             file: WrittenFile {
                 path,
                 changed: ChangedRanges::default(),
@@ -243,12 +245,17 @@ pub(crate) struct WrittenFile {
 /// One that is still being written.
 pub(crate) struct SortedFile<'a> {
     writer: SstFileWriter<'a>,
+    /// The bytes so far, before compression.
+    added: u64,
     file: WrittenFile,
 }
 
 impl SortedFile<'_> {
     /// Keys must ascend strictly. No value deletes the key.
     pub(crate) fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let bytes = key.len() + value.map_or(0, <[u8]>::len);
+        check_scratch_room(&self.file.path, self.added, bytes)?;
+        self.added += bytes as u64;
         self.file.changed.add(key);
         Ok(match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),

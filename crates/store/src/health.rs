@@ -20,6 +20,11 @@ use crate::{Direction, Error, Result, Store};
 /// Left free, for the list of files and the other small things that RocksDB writes by itself.
 const RESERVED_BYTES: u64 = 256 << 10;
 
+/// Left free by the files that a change is prepared in, so that small commits go on when a large one does not fit.
+const SCRATCH_RESERVED_BYTES: u64 = 2 << 20;
+/// A scratch file is checked against the room that is left each time that it has grown by this much.
+const SCRATCH_STEP_BYTES: u64 = 64 << 10;
+
 type Listener = Box<dyn Fn() + Send>;
 
 #[derive(Default)]
@@ -107,6 +112,21 @@ impl Store {
         Ok(file.sync_data()?)
     }
 
+    /// About how many more bytes could be written. It is 0 while the disk or the store takes no writes, for any reason.
+    pub fn room(&self) -> u64 {
+        let engine = &self.shared.engine;
+        let rows = engine.folder.rows();
+        // A quota that is used up shows only in a write.
+        let write_a_page = || tempfile::tempfile_in(engine.scratch())?.write_all(&[1; 4096]);
+        let has_write_failed = engine.health.0.lock().has_write_failed;
+        if has_write_failed || check_room(&rows, 0).is_err() || write_a_page().is_err() {
+            return 0;
+        }
+        let free = free_bytes(&rows).unwrap_or(u64::MAX);
+        let largest_file = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        free.saturating_sub(RESERVED_BYTES).min(largest_file)
+    }
+
     /// The size of the database's files.
     pub fn bytes_on_disk(&self) -> u64 {
         bytes_in(
@@ -147,16 +167,38 @@ impl Store {
 
 /// Fails unless `bytes` can be added to the log in `rows`.
 pub(crate) fn check_room(rows: &Path, bytes: u64) -> Result<()> {
-    let is_disk_full = free_bytes(rows).is_some_and(|free| free < bytes + RESERVED_BYTES);
+    check_free(rows, bytes + RESERVED_BYTES)?;
     let newest_log = || bytes_in(logs(rows).pop());
     let is_log_full = getrlimit(Resource::Fsize)
         .current
         .is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
-    if is_disk_full || is_log_full {
+    if is_log_full {
         Err(Error::DiskFull)
     } else {
         Ok(())
     }
+}
+
+/// Fails unless the logs in `rows` could be turned into a table. A flush that fails would stop all later writes.
+pub(crate) fn check_room_to_flush(rows: &Path) -> Result<()> {
+    check_free(rows, bytes_in(logs(rows)) + RESERVED_BYTES)
+}
+
+/// Fails if adding `bytes` to a scratch file of this `length` would take the room that is kept for small commits.
+/// `path` is the file's, or any other on its file system.
+pub fn check_scratch_room(path: &Path, length: u64, bytes: usize) -> Result<()> {
+    let end = length + bytes as u64;
+    if length > 0 && length / SCRATCH_STEP_BYTES == end / SCRATCH_STEP_BYTES {
+        return Ok(());
+    }
+    check_free(path, bytes as u64 + SCRATCH_RESERVED_BYTES)
+}
+
+fn check_free(path: &Path, bytes: u64) -> Result<()> {
+    if free_bytes(path).is_some_and(|free| free < bytes) {
+        return Err(Error::DiskFull);
+    }
+    Ok(())
 }
 
 /// Some file systems have no size, and say that they are full.

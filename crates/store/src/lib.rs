@@ -74,7 +74,7 @@ pub use error::{Error, Result};
 pub use folder::FORMAT;
 pub use gate::{Admission, Gate, Proposal, Receipt};
 pub use head::{Head, Heads, Horizon, Need};
-pub use health::Writing;
+pub use health::{Writing, check_scratch_room};
 pub use ids::{ColumnId, FleetId, Holdings, NodeId, RowId, RowKey, ScopeId, TableId, WriterId};
 pub use keys::prefix_end;
 pub use location::Location;

@@ -14,9 +14,11 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::bytes::{Reader, put_sized, put_varint};
+use crate::health::check_scratch_room;
 use crate::{Error, Result};
 
 const BLOCK_BYTES: usize = 16 << 10;
@@ -53,6 +55,17 @@ pub(crate) fn abbreviate(key: &[u8]) -> u128 {
 pub(crate) struct RunFile {
     pub(crate) file: Arc<File>,
     pub(crate) len: u64,
+    folder: PathBuf,
+}
+
+impl RunFile {
+    pub(crate) fn create_in(folder: &Path) -> Result<Self> {
+        Ok(Self {
+            file: Arc::new(tempfile::tempfile_in(folder)?),
+            len: 0,
+            folder: folder.to_owned(),
+        })
+    }
 }
 
 enum Content {
@@ -107,8 +120,9 @@ impl Run {
         };
         let content = match file {
             None => Content::Memory(block.to_vec()),
-            Some(RunFile { file, len }) => {
+            Some(RunFile { file, len, folder }) => {
                 let (packed, offset) = (lz4_flex::compress_prepend_size(block), *len);
+                check_scratch_room(folder, offset, packed.len())?;
                 file.write_all_at(&packed, offset)?;
                 *len += packed.len() as u64;
                 Content::Disk {
@@ -403,10 +417,7 @@ mod tests {
     fn looking_keys_up_does_not_read_a_huge_neighbour() {
         let huge = vec![0; 4 * BLOCK_BYTES];
         let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
-        let mut file = RunFile {
-            file: Arc::new(tempfile::tempfile().unwrap()),
-            len: 0,
-        };
+        let mut file = RunFile::create_in(&std::env::temp_dir()).unwrap();
         let mut run = Run::write(
             entries
                 .into_iter()

@@ -1,7 +1,6 @@
 //! Sorting more than fits in memory: fill a buffer, sort it, write it out as a [`Run`], and start again.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use crate::bytes::Reader;
 use crate::keys::Sink;
@@ -61,10 +60,7 @@ impl Sorter {
 
     fn spill(&mut self) -> Result<()> {
         if self.file.is_none() {
-            self.file = Some(RunFile {
-                file: Arc::new(tempfile::tempfile_in(&self.scratch)?),
-                len: 0,
-            });
+            self.file = Some(RunFile::create_in(&self.scratch)?);
         }
         self.write_run()
     }

@@ -29,6 +29,16 @@ pub enum Error {
     Store(#[from] siding_store::Error),
 }
 
+impl Error {
+    /// The store's error, if this node's disk is full or failing. That ends no session: see `shortage.rs`.
+    pub(crate) fn of_bad_disk(&self) -> Option<&siding_store::Error> {
+        match self {
+            Self::Store(error) if error.is_bad_disk() => Some(error),
+            _ => None,
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Store(error.into())

@@ -62,7 +62,7 @@ impl Block {
 /// How far a hand-over has come. The node keeps it, so that a link that keeps breaking still gets to the end.
 #[derive(Clone, Copy)]
 pub(crate) struct Bookmark {
-    peer: NodeId,
+    pub peer: NodeId,
     /// Of all that is being handed over. If that changes, the hand-over starts again.
     items: Summary,
     /// The peer has every item before this.

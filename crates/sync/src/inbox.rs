@@ -231,6 +231,21 @@ impl Inbox {
         self.discard(unwanted.map(|entry| entry.piece.number).collect());
     }
 
+    /// Discards the piece `number`, which the disk did not take, and all that `peer` has sent since or left unfinished.
+    /// Its earlier whole batches stay, since they may be held back. Says how many bytes went.
+    pub fn discard_unfitting(&mut self, peer: NodeId, number: Option<u64>) -> u64 {
+        let is_in_vain = |entry: &&Entry| {
+            entry.stage != Stage::Complete || number.is_some_and(|first| first < entry.piece.number)
+        };
+        let failed = number.and_then(|number| self.entries.get(&number));
+        let mut bytes = BTreeMap::new();
+        for entry in self.unclaimed_of(peer).filter(is_in_vain).chain(failed) {
+            bytes.insert(entry.piece.number, entry.bytes);
+        }
+        self.discard(bytes.keys().copied().collect());
+        bytes.values().sum()
+    }
+
     fn unclaimed_of(&self, peer: NodeId) -> impl Iterator<Item = &Entry> {
         self.entries
             .values()

@@ -14,7 +14,7 @@
 //!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
-//! close the connection, show the error and dial again.
+//! close the connection, show the error and dial again. A full disk is no error: see `shortage.rs`.
 
 // What is said.
 mod chunk;
@@ -54,6 +54,7 @@ mod relay;
 mod replica;
 mod roll_call;
 mod sharing;
+mod shortage;
 mod staging;
 
 // Holding commits back until peers have them.

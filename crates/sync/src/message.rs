@@ -81,6 +81,8 @@ pub(crate) struct Terms {
     pub follows: bool,
     /// Whether I have no other peer. Neither of us then gains by offering a batch before sending it.
     pub is_alone: bool,
+    /// Whether I can store batches. If not, you send none in this round, and I still send mine.
+    pub has_room: bool,
     pub staged: Vec<Staged>,
 }
 

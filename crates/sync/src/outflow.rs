@@ -46,6 +46,8 @@ pub(crate) struct Outflow {
     /// The scopes that the peer wants and may have.
     pub scopes: Holdings,
     is_followed: bool,
+    /// If not, this round sends it nothing.
+    pub has_peer_room: bool,
     /// The peer has, or has been sent, all of this but `owed`. `None` once no more will be sent.
     basis: Option<Snapshot>,
     /// The peer's positions where the comparison found it behind, and what it has staged.
@@ -87,6 +89,7 @@ pub(crate) struct Opening {
     pub scopes: Holdings,
     pub is_followed: bool,
     pub is_peer_alone: bool,
+    pub has_peer_room: bool,
     pub compared: Snapshot,
     pub owed: BTreeMap<Lane, Position>,
     pub staged: Vec<Staged>,
@@ -98,6 +101,7 @@ impl Outflow {
             scopes,
             is_followed,
             is_peer_alone,
+            has_peer_room,
             compared,
             owed,
             staged,
@@ -109,7 +113,8 @@ impl Outflow {
             rows_sent: setting.rows_sent.clone(),
             scopes,
             is_followed,
-            basis: Some(compared),
+            has_peer_room,
+            basis: has_peer_room.then_some(compared),
             owed,
             staged,
             is_peer_alone,
@@ -522,7 +527,8 @@ impl Outflow {
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.is_between_batches() && (self.shown_sequence.is_some() || self.is_held_back)
+        self.is_between_batches()
+            && (self.shown_sequence.is_some() || self.is_held_back || !self.has_peer_room)
     }
 
     pub fn progress(&self) -> Option<Progress> {

@@ -9,6 +9,7 @@ use crate::hand_over::HandOver;
 use crate::inbox::Stage;
 use crate::piece::{Contents, Fate, Piece};
 use crate::replica::Replica;
+use crate::shortage::Unfitting;
 use crate::staging::StagingFile;
 
 pub(crate) enum Task {
@@ -53,7 +54,8 @@ impl Publication {
         self.task.occupies() == (true, false)
     }
 
-    /// A failure also ends the sessions concerned, so the caller only has to log it.
+    /// A failure also ends the sessions concerned, so the caller only has to log it. A full or failing disk is no
+    /// failure: those sessions wait for room.
     pub fn run(self) -> Result<()> {
         match &self.task {
             Task::Merge(merge) => self.merge(merge),
@@ -76,6 +78,21 @@ impl Publication {
         };
         for (piece, contents) in taken {
             *piece.contents.lock() = Some(contents);
+        }
+        if let Err((_, error)) = &outcome
+            && let Some(error) = error.of_bad_disk()
+        {
+            let batches = Vec::from_iter(pieces.iter().map(|piece| Unfitting {
+                peer: piece.peer,
+                number: Some(piece.number),
+                frame_bytes: 0,
+            }));
+            self.replica.wait_for_room(&batches, error);
+            return Ok(());
+        }
+        if outcome.is_ok() {
+            self.replica
+                .note_fitted(pieces.iter().map(|piece| piece.peer));
         }
         let (resolved, fate) = match &outcome {
             Ok(shown) => (shown, Fate::Shown),
@@ -168,7 +185,10 @@ impl Publication {
     fn drop_scopes(
         &self,
         HandOver {
-            keep, delivered, ..
+            keep,
+            delivered,
+            bookmark,
+            ..
         }: &HandOver,
     ) -> Result<()> {
         let replica = &self.replica;
@@ -179,6 +199,15 @@ impl Publication {
         let dropped = StagingFile::remove_all(&replica.config().staging_folder)
             .and_then(|()| Ok(replica.store.drop_scopes(keep, delivered)?));
         replica.chunks.clear(replica.store.snapshot().sequence());
+        // Dropping scopes takes room too. Without a wait, each new round would hand them over and fail again.
+        if let Some(error) = dropped.as_ref().err().and_then(Error::of_bad_disk) {
+            let nothing = Unfitting {
+                peer: bookmark.peer,
+                number: None,
+                frame_bytes: 0,
+            };
+            replica.wait_for_room(&[nothing], error);
+        }
         let mut inbox = replica.inbox.lock();
         (inbox.is_dropping, inbox.epoch) = (false, inbox.epoch + 1);
         match dropped {

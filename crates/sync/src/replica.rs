@@ -24,6 +24,7 @@ use crate::publication::{Merge, Publication, Task};
 use crate::quota::Quotas;
 use crate::readiness::{Group, Judge};
 use crate::sharing::Setbacks;
+use crate::shortage::Shortages;
 use crate::staging::StagingFile;
 
 #[derive(Clone, Debug)]
@@ -78,6 +79,7 @@ pub struct Replica {
     pub(crate) authority: Arc<dyn Authority>,
     pub(crate) chunks: ChunkCache,
     pub(crate) quotas: Quotas,
+    pub(crate) shortages: Shortages,
     /// Taken after a session's lock, and before a piece's.
     pub(crate) inbox: Mutex<Inbox>,
     /// Taken before the inbox's.
@@ -136,6 +138,7 @@ impl Replica {
             authority,
             chunks,
             quotas,
+            shortages: Shortages::default(),
             inbox,
             schedule,
             collector,

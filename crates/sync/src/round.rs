@@ -74,6 +74,8 @@ pub(crate) struct Setting {
     pub view: View,
     pub follows: bool,
     pub is_alone: bool,
+    /// Whether the peer may send batches in this round.
+    pub has_room: bool,
     /// The newest question so far. The round's first batches answer it, even if there are no later ones.
     pub ticket: Ticket,
     pub rows_sent: Arc<AtomicU64>,
@@ -141,6 +143,7 @@ impl Round {
                 reads,
                 follows: *follows,
                 is_alone: *is_alone,
+                has_room: setting.has_room,
                 staged,
             }),
             peer_terms: None,
@@ -178,7 +181,8 @@ impl Round {
     /// Returns the reply, if there is one.
     pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
-        let is_handing_over = self.is_handing_over();
+        let may_repair =
+            !self.is_handing_over() && self.setting.has_room && !self.is_peer_out_of_room();
         match (body, &mut self.outflow) {
             (Body::Compare { terms, turn }, None) => {
                 return self.compare(terms, Turn::decode(&turn)?);
@@ -190,10 +194,11 @@ impl Round {
                     each,
                 },
                 Some(_),
-            ) if !is_handing_over => {
+            ) if may_repair => {
                 return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
             }
-            // The heads differ, or the comparison would be over; or the repairs are a hand-over's.
+            // The heads differ, or the comparison would be over; or the repairs are a hand-over's; or one side
+            // could not store them.
             (Body::Audit { .. }, _) => {}
             (Body::Repair { subject, turn }, Some(outflow)) => {
                 let is_still = subject.map_or(Ok(true), |subject| {
@@ -266,6 +271,7 @@ impl Round {
                 reads,
                 follows,
                 is_alone,
+                has_room,
                 staged,
                 ..
             } = self.peer_terms.take().expect("checked above");
@@ -276,6 +282,7 @@ impl Round {
                     .intersection(&self.scopes),
                 is_followed: follows,
                 is_peer_alone: is_alone,
+                has_peer_room: has_room,
                 compared: shown.snapshot,
                 owed: owed
                     .into_iter()
@@ -289,7 +296,7 @@ impl Round {
                 view,
                 ..
             } = &self.setting;
-            if view.may_hand_over {
+            if view.may_hand_over && has_room && self.setting.has_room {
                 let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(&opening, &view.reads, *peer, bookmark)?;
             }
@@ -383,6 +390,13 @@ impl Round {
         self.hand_over.is_some() || self.has_handed_over
     }
 
+    /// Whether the peer has asked to be sent nothing, because of its disk.
+    pub fn is_peer_out_of_room(&self) -> bool {
+        self.outflow
+            .as_ref()
+            .is_some_and(|outflow| !outflow.has_peer_room)
+    }
+
     /// Whether both sides send each change as it happens.
     pub fn is_live(&self) -> bool {
         self.setting.follows && self.outflow.as_ref().is_none_or(Outflow::is_live)
@@ -390,7 +404,7 @@ impl Round {
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.inflow.is_idle()
+        (self.inflow.is_idle() || !self.setting.has_room)
             && self.outflow.as_ref().is_some_and(Outflow::is_idle)
             && !self.audit.is_repairing()
     }

@@ -20,6 +20,7 @@ use crate::questions::Ticket;
 use crate::replica::Replica;
 use crate::round::{Round, Setting, View};
 use crate::sets::is_within;
+use crate::shortage::Unfitting;
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
@@ -50,6 +51,10 @@ pub struct Status {
     pub caught_up: bool,
     /// We hold a batch of the peer's back.
     pub holding_back: bool,
+    /// We take nothing from the peer until our disk has room.
+    pub out_of_room: bool,
+    /// The peer takes nothing from us until its disk has room.
+    pub peer_out_of_room: bool,
     pub rows_sent: u64,
     pub rows_received: u64,
     pub sending: Option<Progress>,
@@ -136,20 +141,30 @@ impl Session {
             let trimmed = frame.is_offer.then(|| Frame::offer(0, &piece.manifest));
             self.stage(&piece, frame, trimmed.as_deref().unwrap_or(bytes), now)
         });
-        staged.inspect_err(|error| {
-            if let Some(piece) = self
-                .state
-                .lock()
-                .round
-                .as_mut()
-                .and_then(|round| round.inflow.current.take())
-            {
-                self.replica
-                    .inbox
-                    .lock()
-                    .resolve(piece.number, Fate::Failed(error.clone()));
-            }
-        })
+        let Err(error) = staged else {
+            return Ok(());
+        };
+        let mut state = self.state.lock();
+        let piece = state
+            .round
+            .as_mut()
+            .and_then(|round| round.inflow.current.take());
+        let number = piece.map(|piece| piece.number);
+        if let Some(error) = error.of_bad_disk() {
+            let batch = Unfitting {
+                peer: state.peer,
+                number,
+                frame_bytes: bytes.len() as u64,
+            };
+            self.replica.wait_for_room(&[batch], error);
+            // At once, or the next batch could be taken in without this one.
+            return state.reopen(now);
+        }
+        if let Some(number) = number {
+            let mut inbox = self.replica.inbox.lock();
+            inbox.resolve(number, Fate::Failed(error.clone()));
+        }
+        Err(error)
     }
 
     fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
@@ -213,10 +228,15 @@ impl Session {
     /// When [`Session::next_control`] will have something to do although nothing has happened.
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
-        [state.round.as_ref()?.audit.due, state.challenge_due()]
-            .into_iter()
-            .flatten()
-            .min()
+        let next_look = self.replica.next_look_for_room(&state.peer);
+        [
+            state.round.as_ref()?.audit.due,
+            state.challenge_due(),
+            next_look,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
@@ -289,6 +309,8 @@ impl Session {
             peer_shows: outflow.as_ref().and_then(|outflow| outflow.shown_sequence),
             peer_holds_back: outflow.as_ref().is_some_and(|outflow| outflow.is_held_back),
             holding_back: inflow.is_holding_back(),
+            out_of_room: !round.setting.has_room,
+            peer_out_of_room: round.is_peer_out_of_room(),
             sending: outflow.as_ref().and_then(Outflow::progress),
             receiving: inflow.progress(),
             ..status
@@ -322,7 +344,9 @@ impl State {
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
+        let has_room = replica.has_room_for(&peer, now);
         let setting = Setting {
+            has_room,
             replica,
             peer,
             view,
@@ -493,7 +517,8 @@ impl State {
             || has_company
             || (has_new_question && !round.is_live());
         let challenges = may_challenge && round.inflow.challenge(now);
-        if is_broken || challenges || (is_outdated && round.is_idle()) {
+        let has_room_changed = round.setting.has_room != self.replica.has_room_for(&self.peer, now);
+        if is_broken || challenges || has_room_changed || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
         }
         Ok(())
@@ -506,6 +531,9 @@ impl State {
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else {
                 return Ok(None);
             };
+            if !round.setting.has_room {
+                return Err(Error::Malformed("it was asked to send nothing"));
+            }
             self.status
                 .returns_own_writes
                 .get_or_insert(manifest.returns_writes);

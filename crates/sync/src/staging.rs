@@ -16,7 +16,7 @@ use std::io::{self, BufReader, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use siding_store::{Need, NodeId};
+use siding_store::{Need, NodeId, check_scratch_room};
 
 use crate::codec::{MAX_FRAME_BYTES, seal, unseal};
 use crate::error::Result;
@@ -104,6 +104,7 @@ impl StagingFile {
         let Some(file) = &mut self.appender else {
             return Ok(());
         };
+        check_scratch_room(&self.path, file.stream_position()?, frame.len())?;
         file.write_all(
             &[
                 &(frame.len() as u32).to_le_bytes()[..],

@@ -1,9 +1,10 @@
-//! A node that cannot write. A limit on the size of its files stands in for a full disk, since that needs no privilege.
+//! A node that cannot write, because its file system is full or the size of its files is limited.
 
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
-use siding_fleet::{Fleet, Node};
+use siding_fleet::{Fleet, Link, Node, SmallDisk};
 
 use crate::support::*;
 
@@ -84,4 +85,207 @@ fn a_node_starts_on_a_full_disk_and_hands_over_its_commits() {
     });
     tablet.wait_for_sync().unwrap();
     assert_identical(&[&depot, &tablet], &["SELECT count(*), min(note) FROM t"]);
+}
+
+const DISK_MEGABYTES: u64 = 400;
+const PHOTOS: &str = "CREATE TABLE photos (id int, jpeg bytea)";
+const LAST_ERROR: &str = "SELECT coalesce(max(last_error), '') FROM siding.peers";
+
+/// Inserts about this much that does not compress, in values of `kilobytes` each.
+fn photos(megabytes: u64, kilobytes: u64) -> String {
+    format!(
+        "INSERT INTO photos
+         SELECT id, (SELECT string_agg(sha512((id || ' ' || part)::bytea), '') FROM generate_series(1, {kilobytes} * 16) part)
+         FROM generate_series(1, {megabytes} * 1024 / {kilobytes}) id"
+    )
+}
+
+/// A depot and a tablet, of which one has its folder on `disk`.
+struct Pair {
+    depot: Node,
+    tablet: Node,
+    link: Link,
+    disk: SmallDisk,
+    _fleet: Fleet,
+}
+
+impl Pair {
+    fn with_small_disk_for(owner: &str) -> Self {
+        let (fleet, disk) = (fleet(), SmallDisk::new(DISK_MEGABYTES).unwrap());
+        let node = |name| {
+            let node = fleet.node(name);
+            if name == owner {
+                node.data(disk.path(name))
+            } else {
+                node
+            }
+        };
+        let depot = node("depot").start().unwrap();
+        depot.run(&format!("{TABLE}; {PHOTOS}"));
+        let link = link_to(&depot);
+        let tablet = node("tablet")
+            .join(depot.invite(&["1"]).unwrap())
+            .peer(link.address())
+            .start()
+            .unwrap();
+        tablet.wait_for_sync().unwrap();
+        Self {
+            depot,
+            tablet,
+            link,
+            disk,
+            _fleet: fleet,
+        }
+    }
+
+    /// Waits until both say whose disk is full, and checks that they then stay connected and send no rows.
+    fn assert_waiting_for_room(&self, full: &Node, other: &Node) {
+        for (node, words) in [
+            (full, "this node has no room"),
+            (other, "this peer has no room"),
+        ] {
+            wait_until(|| node.value(LAST_ERROR).contains(words));
+        }
+        assert_says(&full.value(LAST_ERROR), "the disk is full");
+        let rows = "SELECT rows_received, connected, in_sync FROM siding.peers";
+        let before = full.value(rows);
+        assert_says(&before, "|t|f");
+        for node in [full, other] {
+            node.expect("SELECT siding.wait_for_sync('2 s')", &["f"]);
+        }
+        std::thread::sleep(Duration::from_secs(2));
+        full.expect(rows, &[&before]);
+    }
+
+    /// Makes room, and checks that nothing else is needed.
+    fn assert_recovers(&self) {
+        self.disk.make_room().unwrap();
+        // A node whose disk was full at its start restarts itself.
+        let is_synced = |node: &Node| {
+            node.try_rows("SELECT siding.wait_for_sync('5 s')")
+                .is_ok_and(|rows| rows == ["t"])
+        };
+        wait_until(|| is_synced(&self.tablet) && is_synced(&self.depot));
+        let queries = ["TABLE t", "SELECT count(*), sum(length(jpeg)) FROM photos"];
+        assert_identical(&[&self.depot, &self.tablet], &queries);
+        for node in [&self.depot, &self.tablet] {
+            assert!(!node.value(LAST_ERROR).contains("room"));
+        }
+    }
+}
+
+#[test]
+fn a_tablet_with_a_full_disk_delivers_its_commits_although_the_depot_has_a_row_for_it() {
+    for starts_full in [false, true] {
+        let mut pair = Pair::with_small_disk_for("tablet");
+        pair.link.cut();
+        pair.tablet.run(&photos(3, 1));
+        pair.depot.run(SMALL);
+        pair.disk.fill(0).unwrap();
+        // Its second start on a full disk looks to the depot like that of an old folder.
+        for _ in 0..if starts_full { 2 } else { 0 } {
+            pair.tablet.kill();
+            pair.disk.fill(0).unwrap();
+            pair.tablet.restart().unwrap();
+        }
+        pair.tablet.fails(SMALL, "53100");
+        pair.tablet.expect("SELECT siding.reached_depot()", &["f"]);
+
+        pair.link.set_profile(siding_fleet::Profile::YARD);
+        pair.link.heal();
+        pair.tablet
+            .eventually("SELECT siding.reached_depot()", &["t"]);
+        pair.depot.expect("SELECT count(*) FROM photos", &["3072"]);
+        // A commit that was refused has nothing to deliver.
+        pair.tablet.fails(SMALL, "53100");
+        pair.tablet.expect("SELECT siding.reached_depot()", &["t"]);
+        pair.assert_waiting_for_room(&pair.tablet, &pair.depot);
+
+        if starts_full {
+            pair.tablet.kill();
+            pair.tablet.restart().unwrap();
+            pair.tablet
+                .eventually("SELECT siding.reached_depot()", &["t"]);
+        }
+        pair.assert_recovers();
+    }
+}
+
+#[test]
+fn a_depot_with_a_full_disk_delivers_its_commits_and_does_not_claim_a_tablets() {
+    let pair = Pair::with_small_disk_for("depot");
+    pair.link.cut();
+    pair.depot.run(&photos(3, 1));
+    pair.tablet.run(SMALL);
+    pair.disk.fill(0).unwrap();
+    pair.link.set_profile(siding_fleet::Profile::YARD);
+    pair.link.heal();
+    pair.tablet
+        .eventually("SELECT count(*) FROM photos", &["3072"]);
+    pair.assert_waiting_for_room(&pair.depot, &pair.tablet);
+    pair.tablet.expect("SELECT siding.reached_depot()", &["f"]);
+    pair.assert_recovers();
+    pair.tablet
+        .eventually("SELECT siding.reached_depot()", &["t"]);
+}
+
+/// With `free_megabytes` left on the disk of `owner`, the other node writes photos of `kilobytes` each, which have this
+/// many `indexes`.
+fn download_without_room(owner: &str, free_megabytes: u64, kilobytes: u64, indexes: usize) {
+    const MEGABYTES: u64 = 20;
+    let pair = Pair::with_small_disk_for(owner);
+    pair.depot
+        .run(&"CREATE INDEX ON photos (jpeg);".repeat(indexes));
+    pair.tablet.wait_for_sync().unwrap();
+    let (full, other) = match owner {
+        "tablet" => (&pair.tablet, &pair.depot),
+        _ => (&pair.depot, &pair.tablet),
+    };
+    let client = session(full);
+    pair.disk.fill(free_megabytes << 20).unwrap();
+    pair.link.reset_traffic();
+
+    // The download never takes the last of the room, so commits go on, and are delivered.
+    let commit = |session: &Session, _| {
+        session.run(SMALL);
+        std::thread::sleep(Duration::from_millis(20));
+    };
+    meanwhile(&[(full, &commit)], || {
+        other.run(&photos(MEGABYTES, kilobytes));
+        pair.assert_waiting_for_room(full, other);
+    });
+    let count = "SELECT count(*) FROM t";
+    other.eventually(count, &[&client.value(count)]);
+
+    // A new connection does not bring it again.
+    pair.link.cut();
+    client.eventually("SELECT connected FROM siding.peers", &["f"]);
+    pair.link.heal();
+    pair.assert_waiting_for_room(full, other);
+    let once = (MEGABYTES << 20) * 3 / 2;
+    assert!(pair.link.bytes() < once, "{} bytes", pair.link.bytes());
+
+    pair.assert_recovers();
+    assert!(pair.link.bytes() < 2 * once, "{} bytes", pair.link.bytes());
+    client.run(SMALL);
+}
+
+#[test]
+fn a_download_that_does_not_fit_as_it_arrives_waits_for_room() {
+    download_without_room("tablet", 10, 1, 0);
+}
+
+#[test]
+fn a_download_that_arrives_and_does_not_fit_with_its_indexes_waits_for_room() {
+    download_without_room("tablet", 60, 1, 3);
+}
+
+#[test]
+fn a_download_of_a_few_large_rows_that_does_not_fit_waits_for_room() {
+    download_without_room("tablet", 10, 512, 0);
+}
+
+#[test]
+fn an_upload_that_does_not_fit_on_the_depot_waits_for_room() {
+    download_without_room("depot", 60, 1, 3);
 }

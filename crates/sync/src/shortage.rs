@@ -1,0 +1,213 @@
+//! What a node does when a peer's batch does not fit on its disk, or the disk fails.
+//!
+//! It throws the batch away, which leaves the room to its own commits, and opens a round in which
+//! it asks that peer to send nothing. The connection stays up, and the node goes on delivering.
+//! Other peers are not affected, since what they have to send may well fit.
+//!
+//! Nobody can tell how much room a batch will take until it has been merged. So the node remembers
+//! how much was too little, and asks again as soon as it has clearly more. It also asks again
+//! after a pause that grows each time, since free space is not all that can be short.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_store::NodeId;
+
+use crate::replica::Replica;
+
+/// How often a node that waits for room looks at its disk.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// Room has clearly grown once it is an eighth larger, and this much more.
+const GROWTH_BYTES: u64 = 64 << 10;
+/// Receiving and merging a batch is taken to need at most this many times the bytes that were
+/// staged, and this much more. If there was more room than that, free space was not the trouble.
+const NEED_FACTOR: u64 = 32;
+const NEED_BYTES: u64 = 8 << 20;
+/// The first pause if free space was the trouble.
+const LONG_PAUSE: Duration = Duration::from_secs(600);
+/// The first if it was not. A quota may be used up, or another program's files were soon gone.
+const SHORT_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_GROWTH: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+/// The peers whose batches have not fitted since one of theirs was last published. The lock is
+/// taken after a session's, and before the inbox's.
+#[derive(Default)]
+pub(crate) struct Shortages(Mutex<HashMap<NodeId, Shortage>>);
+
+#[derive(Default)]
+struct Shortage {
+    /// `None` while the peer is being asked again.
+    wait: Option<Wait>,
+    /// How often it was asked again although the room had not grown.
+    blind_retries: u32,
+    /// The room that there was when the peer was last asked again.
+    room_at_retry: u64,
+}
+
+struct Wait {
+    error: siding_store::Error,
+    too_little_room: u64,
+    pause: Duration,
+    /// When a session first looked, and when one is to look next.
+    looks: Option<(Instant, Instant)>,
+}
+
+impl Shortage {
+    /// Takes in that a batch failed after `staged_bytes`, and that `room` is left without it.
+    fn note_failure(&mut self, error: siding_store::Error, staged_bytes: u64, room: u64) {
+        if self.wait.is_some() {
+            return;
+        }
+        let most_needed = staged_bytes
+            .saturating_mul(NEED_FACTOR)
+            .saturating_add(NEED_BYTES);
+        // Some file systems take a moment to give room back. What the retry began with says more.
+        let mut too_little_room = room;
+        if self.room_at_retry <= most_needed {
+            too_little_room = room.max(self.room_at_retry);
+        }
+        let first_pause = if room <= most_needed {
+            LONG_PAUSE
+        } else {
+            SHORT_PAUSE
+        };
+        let pause = first_pause.saturating_mul(PAUSE_GROWTH.saturating_pow(self.blind_retries));
+        self.wait = Some(Wait {
+            error,
+            too_little_room,
+            pause: pause.min(LONGEST_PAUSE),
+            looks: None,
+        });
+    }
+
+    /// Whether the peer may send. `room` is called only if it is time to look at the disk.
+    fn has_passed(&mut self, now: Instant, room: impl FnOnce() -> u64) -> bool {
+        let Some(wait) = &mut self.wait else {
+            return true;
+        };
+        let (since, next_look) = wait.looks.get_or_insert((now, now + LOOK_INTERVAL));
+        if now < *next_look {
+            return false;
+        }
+        *next_look = now + LOOK_INTERVAL;
+        let room = room();
+        let growth = room.saturating_sub(wait.too_little_room);
+        let has_grown = growth > wait.too_little_room / 8 + GROWTH_BYTES;
+        if has_grown || (room > 0 && now >= *since + wait.pause) {
+            self.wait = None;
+            self.room_at_retry = room;
+            self.blind_retries += u32::from(!has_grown);
+        }
+        self.wait.is_none()
+    }
+}
+
+/// A batch that the disk did not take.
+pub(crate) struct Unfitting {
+    pub peer: NodeId,
+    /// Its piece, if it got as far as having one.
+    pub number: Option<u64>,
+    /// The size of the frame that could not be staged, if it was that.
+    pub frame_bytes: u64,
+}
+
+impl Replica {
+    /// Why nothing is being taken from `peer`, if that is because of this node's disk.
+    pub fn shortage(&self, peer: &NodeId) -> Option<siding_store::Error> {
+        let shortages = self.shortages.0.lock();
+        Some(shortages.get(peer)?.wait.as_ref()?.error.clone())
+    }
+
+    /// Throws `batches` away, and takes nothing more from their peers until there is room.
+    pub(crate) fn wait_for_room(&self, batches: &[Unfitting], error: &siding_store::Error) {
+        // Held throughout, so that no session asks for a batch again as soon as it is gone.
+        let mut shortages = self.shortages.0.lock();
+        let mut staged_bytes = BTreeMap::<NodeId, u64>::new();
+        let mut inbox = self.inbox.lock();
+        for batch in batches {
+            let discarded = inbox.discard_unfitting(batch.peer, batch.number);
+            *staged_bytes.entry(batch.peer).or_default() += discarded + batch.frame_bytes;
+        }
+        drop(inbox);
+        let room = self.store.room();
+        for (peer, bytes) in staged_bytes {
+            tracing::warn!(%peer, %error, room, hint = "free some space; sync then goes on by itself", "could not store what a peer sent");
+            let shortage = shortages.entry(peer).or_default();
+            shortage.note_failure(error.clone(), bytes, room);
+        }
+        drop(shortages);
+        (self.wake)();
+    }
+
+    /// Whether `peer` may send batches.
+    pub(crate) fn has_room_for(&self, peer: &NodeId, now: Instant) -> bool {
+        let mut shortages = self.shortages.0.lock();
+        shortages
+            .get_mut(peer)
+            .is_none_or(|shortage| shortage.has_passed(now, || self.store.room()))
+    }
+
+    /// When the answer of [`Replica::has_room_for`] may next change from no to yes.
+    pub(crate) fn next_look_for_room(&self, peer: &NodeId) -> Option<Instant> {
+        let shortages = self.shortages.0.lock();
+        let (_, next_look) = shortages.get(peer)?.wait.as_ref()?.looks?;
+        Some(next_look)
+    }
+
+    /// Forgets the failures of `peers`, since batches of theirs have been published.
+    pub(crate) fn note_fitted(&self, peers: impl Iterator<Item = NodeId>) {
+        let mut shortages = self.shortages.0.lock();
+        for peer in peers {
+            if shortages.get(&peer).is_some_and(|it| it.wait.is_none()) {
+                shortages.remove(&peer);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use siding_store::Error::DiskFull;
+
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    /// The seconds at which a download of 20 MB that always fails is tried, in the first hour. Just
+    /// after a failure there is `room_after`, and at any second there is what `room` says.
+    fn attempts(room_after: u64, room: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (mut shortage, start, mut attempts) = (Shortage::default(), Instant::now(), Vec::new());
+        for second in 0..3600 {
+            if shortage.has_passed(start + Duration::from_secs(second), || room(second)) {
+                attempts.push(second);
+                shortage.note_failure(DiskFull, 20 * MB, room_after);
+            }
+        }
+        attempts
+    }
+
+    #[test]
+    fn a_disk_that_takes_nothing_is_never_tried_again() {
+        assert_eq!(attempts(0, |_| 0), [0]);
+    }
+
+    #[test]
+    fn the_same_room_is_tried_again_seldom_and_more_room_at_once() {
+        assert_eq!(attempts(30 * MB, |_| 30 * MB), [0, 601, 3002]);
+        let grows = |second| if second < 100 { 31 * MB } else { 40 * MB };
+        assert_eq!(attempts(30 * MB, grows), [0, 100, 701, 3102]);
+    }
+
+    #[test]
+    fn room_that_comes_back_late_counts_as_new_only_once() {
+        assert_eq!(attempts(MB, |_| 30 * MB), [0, 2, 603, 3004]);
+    }
+
+    #[test]
+    fn a_failure_that_free_space_does_not_explain_is_tried_again_soon_and_ever_less_often() {
+        let plenty = 100_000 * MB;
+        assert_eq!(attempts(plenty, |_| plenty), [0, 3, 12, 45, 174, 687, 2736]);
+    }
+}
