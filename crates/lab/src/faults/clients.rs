@@ -1,4 +1,4 @@
-//! The clients of a run: two writers and a reader for each node, and one that brings large loads and schema changes.
+//! The clients of a run: two writers and a reader for each node, and some that bring large loads and schema changes.
 //!
 //! They know nothing of the faults. One that loses its connection makes another.
 
@@ -20,6 +20,14 @@ use crate::parallel;
 
 /// Large enough that a node merges it as sorted files, and not in a group commit.
 const LOAD_ROWS: [u32; 4] = [6_000, 12_000, 12_000, 40_000];
+/// The rows, and the bytes in each, of commits that are too large for a group commit and must pass a merge.
+const EXTRA_LOADS: [(u32, u32); 5] = [
+    (513, 32),
+    (2000, 32),
+    (5000, 32),
+    (1, 2 << 20),
+    (16, 1 << 20),
+];
 /// Pauses grow with the fleet, so that the whole of it sends about 200 transactions and 25 reads a second.
 const WRITER_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const READER_PAUSE_PER_NODE: Duration = Duration::from_millis(40);
@@ -87,6 +95,7 @@ impl Clients {
         }
         repeat(HEAVY_PAUSE, Box::new(Self::load));
         repeat(HEAVY_PAUSE, Box::new(Self::change_schema));
+        repeat(HEAVY_PAUSE / 2, Box::new(Self::add_extra_load));
         threads
     }
 
@@ -99,6 +108,12 @@ impl Clients {
             random,
             Work::Load(rows),
         );
+    }
+
+    fn add_extra_load(&self, random: &mut StdRng) {
+        let (rows, row_bytes) = EXTRA_LOADS[random.random_range(0..EXTRA_LOADS.len())];
+        let node = random.random_range(0..self.members.len());
+        self.write(node, &mut None, random, Work::Extra { rows, row_bytes });
     }
 
     /// Keeps the node's writers waiting, if those at work finish soon.

@@ -79,6 +79,8 @@ pub enum Fault {
     CrewReturns,
     /// A tablet is lost when only its mate has half of a transaction. That is released at the end of the run.
     LostHalf,
+    /// A tablet returns with a backlog and a full disk, perhaps started on it. It must deliver, and say why it takes nothing.
+    FullWithBacklog,
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
@@ -182,6 +184,7 @@ fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool
             !machine.is_damaged && fleet.has_safe_peers(node)
         }
         Fault::FullAtStart => !machine.is_damaged && node != STRICT,
+        Fault::FullWithBacklog => suits(Fault::Revoke, fleet, node, machine) && !machine.is_damaged,
         Fault::CrewReturns => node >= ORIGINAL,
         Fault::LostHalf => {
             has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node)
@@ -239,6 +242,7 @@ impl Victim<'_> {
             Fault::Rescope => self.rescope(),
             Fault::CrewReturns => self.return_with_crew()?,
             Fault::LostHalf => self.lose_half()?,
+            Fault::FullWithBacklog => self.return_with_full_disk()?,
         };
         if let Some(name) = fault.to_possible_value().filter(|_| has_happened) {
             self.record(Event::Fault {

@@ -28,6 +28,11 @@ pub enum Work {
     /// The same in this region alone.
     Backlog(Region, u32),
     SchemaChange,
+    /// Add a load of this many rows to one region, with about this many bytes in each.
+    Extra {
+        rows: u32,
+        row_bytes: u32,
+    },
 }
 
 /// Makes the tables and their first rows.
@@ -68,6 +73,7 @@ impl Transaction<'_> {
                 self.load(rows)?;
             }
             Work::SchemaChange => self.change_schema()?,
+            Work::Extra { rows, row_bytes } => self.add_load(rows, row_bytes)?,
         }
         self.mark()?;
         let is_too_wide = self.member.keeps_to_one_region && self.write.marks.len() > 1;
@@ -298,6 +304,21 @@ impl Transaction<'_> {
             self.write.marks.push(region);
         }
         Ok(())
+    }
+
+    /// It overwrites cells too, which merges and small commits keep writing meanwhile.
+    fn add_load(&mut self, rows: u32, row_bytes: u32) -> Outcome {
+        let (made, region) = (self.write.id, self.any_region());
+        self.send(format!(
+            "INSERT INTO loads SELECT {made}, {region}, number, repeat(md5({made} || ' ' || number), {row_bytes} / 32)
+             FROM generate_series(1, {rows}) AS number"
+        ))?;
+        self.write.inserted.push(Thing::Load { made, region, rows });
+        self.write.marks.push(region);
+        self.overwrite(
+            region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION,
+            50,
+        )
     }
 
     /// The schema is on every node, so this leaves its mark in every region.

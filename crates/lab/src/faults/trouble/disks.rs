@@ -12,6 +12,7 @@ use siding_fleet::wait_until;
 use super::Victim;
 use crate::faults::Fault;
 use crate::faults::hardware::Switch;
+use crate::faults::machines::DEPOTS;
 use crate::faults::record::{Event, Micros};
 use crate::faults::writer::Work;
 
@@ -21,6 +22,8 @@ const LOG: &str = ".log";
 /// After this, a node whose disk works again may no longer blame it.
 const RECOVERY_TIME: Duration = Duration::from_secs(30);
 const SPOILT_BYTES: usize = 8;
+/// So many that the depot's rows arrive first.
+const BACKLOG_ROWS: u32 = 8_000;
 
 impl Victim<'_> {
     pub(super) fn fill_disk(&mut self) -> Result<()> {
@@ -83,6 +86,49 @@ impl Victim<'_> {
             .hardware
             .set(Switch::DiskFull, 0)
             .map(|()| true)
+    }
+
+    /// One of the tablet's depots is spared meanwhile, so that nothing else can keep the backlog from it.
+    pub(super) fn return_with_full_disk(&mut self) -> Result<bool> {
+        let (fleet, clients, node) = (self.fleet, self.clients, self.node);
+        let mut depots = fleet.routes_of(node).filter(|route| route.to < DEPOTS);
+        let spared = depots.find_map(|route| {
+            let machine = fleet.machines[route.to].try_lock()?;
+            (!machine.is_damaged).then_some((route.to, machine))
+        });
+        let Some((depot, _machine)) = spared.filter(|_| clients.syncs(node)) else {
+            return Ok(false);
+        };
+        fleet.routes_of(node).for_each(|route| route.bar());
+        let region = fleet.members[node].regions[0];
+        clients.write(
+            node,
+            &mut None,
+            self.random,
+            Work::Backlog(region, BACKLOG_ROWS),
+        );
+        self.machine.hardware.set(Switch::DiskFull, 1)?;
+        if self.random.random() {
+            self.crash(false)?;
+        }
+        fleet.routes_of(node).for_each(|route| route.unbar());
+
+        // The batch may have what a mate brought, and the rest of that may be on a node that is being hurt.
+        let is_held_back = format!(
+            "SELECT count(*) > 0 FROM siding.peers WHERE name = '{}' AND held_back",
+            fleet.members[node].name
+        );
+        self.insist("delivers its commits from a full disk", || {
+            clients.confirms(node, "SELECT siding.reached_depot()")
+                || clients.confirms(depot, &is_held_back)
+        });
+        // The clients of the depot keep writing, so it soon has something for the tablet.
+        let waits = "SELECT count(*) > 0 FROM siding.peers WHERE connected AND last_error LIKE 'this node has no room%'";
+        self.insist("stays connected and waits for room", || {
+            clients.confirms(node, waits)
+        });
+        self.machine.hardware.set(Switch::DiskFull, 0)?;
+        Ok(true)
     }
 
     fn is_serving(&self) -> bool {
