@@ -415,7 +415,8 @@ impl Output {
         self.catch_up(publisher, terms, last_rows)
     }
 
-    /// Catches up in rounds, until no more than `rows_left` were written during one.
+    /// Catches up in rounds, until no more than `rows_left` were written during one. There is a first round
+    /// however few there are, since a single row can be huge, or be the parent of much that has been staged.
     fn catch_up(
         &mut self,
         publisher: &mut Publisher<'_>,
@@ -423,9 +424,10 @@ impl Output {
         rows_left: usize,
     ) -> Result<()> {
         let (shared, size) = (publisher.shared, publisher.size);
-        for _ in 0..ROUNDS_MAX {
+        for round in 0..ROUNDS_MAX {
             let mut lock = shared.commit_lock.lock();
-            if lock.written.of(size).as_ref().map_or(0, Vec::len) <= rows_left {
+            let rows = lock.written.of(size).as_ref().map_or(0, Vec::len);
+            if rows == 0 || (round > 0 && rows <= rows_left) {
                 break;
             }
             let (now, written) = take_written(shared, size, &mut lock);
