@@ -20,6 +20,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A row that changes scope](moves.md)
 - [Collecting tombstones](collection.md)
 - [A damaged file](damage.md)
+- [Syncing with a full disk](full-disk.md)
 
 ## Sync
 
