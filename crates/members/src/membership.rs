@@ -3,7 +3,7 @@
 //! None of them waits for strict mode's peers: a peer has to be invited before it can acknowledge anything, and a stolen
 //! tablet has to be revoked even while a depot is down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -308,7 +308,8 @@ impl Membership {
 
     /// Shuts out the node that has this name or key, with the keys that it had before it was emptied.
     /// Like the calls below, it fails if two nodes that are in use have the name.
-    pub fn revoke(&self, name: &str) -> Result<()> {
+    /// Returns the keys that were in good standing until now.
+    pub fn revoke(&self, name: &str) -> Result<BTreeSet<NodeId>> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         let mut nodes = roster.named(name)?;
@@ -319,15 +320,18 @@ impl Membership {
             ));
         }
         let mut change = Change::default();
+        let mut revoked = BTreeSet::new();
         for node in nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
                 // An invite that this node lost to another is that node's now.
                 if roster.objection(claim.invite, node)?.is_none() {
                     change.state(invite_row(claim.invite), layout::REVOKED, &());
+                    revoked.insert(node);
                 }
             }
         }
-        self.commit(change)
+        self.commit(change)?;
+        Ok(revoked)
     }
 
     /// Changes the scopes of every node that has this name. The node gains and drops them when it hears of it.

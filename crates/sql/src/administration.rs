@@ -181,14 +181,21 @@ fn invites(call: &Call, count: i64, first: usize) -> Result<Vec<String>> {
 }
 
 fn revoke(call: &Call) -> Result<Value> {
-    void(
-        administrator(call)?
-            .engine()
-            .network
-            .membership()
-            .revoke(call.text(0))
-            .map_err(from_members),
-    )
+    let (runner, name) = (administrator(call)?, call.text(0));
+    let membership = runner.engine().network.membership();
+    let revoked = membership.revoke(name).map_err(from_members)?;
+    // A second device that has been offline ever since looks just like an emptied one.
+    if revoked.len() > 1 {
+        let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");
+        let warning = error!(
+            WARNING,
+            "revoked every key that has had the name \"{name}\": {keys}"
+        );
+        runner.warn(warning.with_hint(
+            "That is right for a node that was emptied and joined again. If one of them is another device, start it with its own --name and a new invite.",
+        ));
+    }
+    void(Ok(()))
 }
 
 fn distrust(call: &Call) -> Result<Value> {

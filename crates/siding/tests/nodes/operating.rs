@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
-use siding_fleet::{Fleet, Link, Node, PASSWORD};
+use siding_fleet::{Fleet, Link, Node, PASSWORD, Postgres};
 
 use crate::http::{self, get};
 use crate::support::*;
@@ -246,7 +246,9 @@ fn an_emptied_node_shares_its_name_with_nobody() {
     for node in [&depot, &again] {
         assert!(!status(node).contains("WARNING"));
     }
-    depot.run("SELECT siding.revoke('tablet')");
+    let mut psql = Command::new(Postgres::program("psql"));
+    psql.args([&depot.url(), "-c", "SELECT siding.revoke('tablet')"]);
+    assert_says(&succeeds(&mut psql), "revoked every key");
     let standing = "SELECT name FROM siding.nodes WHERE shut_out IS NULL";
     depot.expect(standing, &["depot"]);
 }
