@@ -10,7 +10,7 @@
 //!                            rescoping(hash)      Rescoping     a node with the `members` right
 //!                            distrusted(terms)    -             the same
 //!                            relinquished(terms)  -             the node itself
-//!                            outlived(node)       NodeId        the node itself
+//!                            namesake(node)       NodeId        the node itself
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
@@ -57,7 +57,7 @@ pub(crate) enum Kind {
     Release,
     Relinquished,
     Distrusted,
-    Outlived,
+    Namesake,
 }
 
 impl Kind {
@@ -72,7 +72,7 @@ impl Kind {
 
     /// Whether the column is one that a node writes about itself, which takes no right.
     pub fn is_own_word(column: ColumnId) -> bool {
-        Self::Relinquished.has(column) || Self::Outlived.has(column)
+        Self::Relinquished.has(column) || Self::Namesake.has(column)
     }
 
     /// The statements of this kind in a row, with their cells.

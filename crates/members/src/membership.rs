@@ -15,6 +15,7 @@ use siding_store::{ColumnId, Holdings, Location, Need, NodeId, RowKey, Store};
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_row};
+use crate::roster::NAMESAKES_MAX;
 use crate::slots::{Slot, Slots, Use};
 use crate::{
     Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms,
@@ -28,6 +29,15 @@ const SPARE_ENROLMENT: &str = "enrolment";
 const SMALL_FLEET_NODES: u64 = 100;
 const NAMESAKE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
 
+/// The latest search for this node's namesakes.
+struct NamesakeSearch {
+    at: Instant,
+    /// How many nodes there were.
+    nodes: u64,
+    /// False if some were left unstated. They matter once the pair that marks the name is revoked.
+    is_complete: bool,
+}
+
 /// Who made a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -40,8 +50,7 @@ pub struct Membership {
     store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
-    /// How many nodes there were when namesakes were last looked for, and when that was.
-    namesake_search: Mutex<Option<(u64, Instant)>>,
+    namesake_search: Mutex<Option<NamesakeSearch>>,
     /// How many invites there were when wishes for slots were last looked at.
     invites_seen: AtomicU64,
 }
@@ -277,32 +286,38 @@ impl Membership {
         Ok(())
     }
 
-    /// States that this node is still in use, if a later node has taken its name and that is news.
-    /// It costs little unless there are new nodes.
+    /// States which other nodes of its name this node has heard of, unless the name is known to be
+    /// shared anyway. It costs little unless there are new nodes.
     pub fn note_namesakes(&self) -> Result<()> {
         let mut last_search = self.namesake_search.lock();
         let roster = self.roster();
-        let Some(own) = roster.member(self.store.node())? else {
-            return Ok(());
-        };
-        if roster.has_later_namesake(&own)? {
-            // Once that one is revoked, there may be another.
-            *last_search = None;
-            return Ok(());
-        }
         let nodes = roster.snapshot.row_count(layout::NODES);
-        if let Some((nodes_seen, at)) = *last_search {
-            let is_too_soon = nodes > SMALL_FLEET_NODES && at.elapsed() < NAMESAKE_SEARCH_PAUSE;
-            if nodes == nodes_seen || is_too_soon {
+        if let Some(last) = &*last_search {
+            let is_too_soon =
+                nodes > SMALL_FLEET_NODES && last.at.elapsed() < NAMESAKE_SEARCH_PAUSE;
+            if (last.is_complete && last.nodes == nodes) || is_too_soon {
                 return Ok(());
             }
         }
-        if let Some(node) = roster.find_later_namesake(&own)? {
+        let Some(own) = roster.member(self.store.node())? else {
+            return Ok(());
+        };
+        let mut unstated = roster.namesakes_of(&own)?;
+        let is_known = !roster.shared_names(&unstated)?.is_empty();
+        unstated.retain(|other| !own.namesakes.contains(&other.node));
+        unstated.truncate(NAMESAKES_MAX - own.namesakes.len());
+        if !is_known && !unstated.is_empty() {
             let mut change = Change::default();
-            change.state(node_row(own.node), Kind::Outlived.column(&node), &node);
+            for Member { node, .. } in &unstated {
+                change.state(node_row(own.node), Kind::Namesake.column(node), node);
+            }
             self.commit(change)?;
         }
-        *last_search = Some((nodes, Instant::now()));
+        *last_search = Some(NamesakeSearch {
+            at: Instant::now(),
+            nodes,
+            is_complete: !is_known || unstated.is_empty(),
+        });
         Ok(())
     }
 

@@ -4,27 +4,26 @@
 //! is one device, and its name stands for both keys. But two devices that were set up from one image
 //! have the same name too, and then the name must not stand for either.
 //!
-//! Only the earlier node can tell the two cases apart: if it ever hears of the later one, it was not
-//! emptied. So it states in its own row that it has *outlived* the other's joining. One such
-//! statement is enough, however many nodes have the name.
+//! An emptied node never hears of the one that took its place. So each node states, in its own row,
+//! which namesakes it has heard of, and two that have heard of each other were both in use. No clock
+//! comes into it. One such pair is enough to mark the name, however many nodes have it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{NodeId, Version};
+use siding_store::NodeId;
 
-use crate::layout::{Kind, node_row};
 use crate::{Error, Member, Result, Roster};
 
 /// An error lists no more keys than this.
 const KEYS_MAX: usize = 10;
 
 impl Roster {
-    /// Whether `member` has been running beside a later node of its name, and neither is shut out.
-    pub fn has_later_namesake(&self, member: &Member) -> Result<bool> {
-        for node in &member.outlived {
-            if self
-                .member(*node)?
-                .is_some_and(|other| are_namesakes(member, &other))
+    /// Whether `member` and another node of its name have heard of each other, and neither is shut out.
+    pub fn has_live_namesake(&self, member: &Member) -> Result<bool> {
+        for node in &member.namesakes {
+            if let Some(other) = self.member(*node)?
+                && are_namesakes(member, &other)
+                && other.namesakes.contains(&member.node)
             {
                 return Ok(true);
             }
@@ -36,7 +35,7 @@ impl Roster {
     pub fn shared_names(&self, members: &[Member]) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
         let mut names = BTreeMap::new();
         for member in members {
-            if self.has_later_namesake(member)? {
+            if self.has_live_namesake(member)? {
                 names.insert(member.name.clone(), BTreeSet::new());
             }
         }
@@ -48,11 +47,9 @@ impl Roster {
         Ok(names)
     }
 
-    /// A node that has joined under the name of `own` since it did itself, if there is one.
-    pub(crate) fn find_later_namesake(&self, own: &Member) -> Result<Option<NodeId>> {
-        let Some(own_time) = self.joined_at(own.node)? else {
-            return Ok(None);
-        };
+    /// The other nodes that have the name of `own`, unless they or it are shut out.
+    pub(crate) fn namesakes_of(&self, own: &Member) -> Result<Vec<Member>> {
+        let mut namesakes = Vec::new();
         for history in self.histories() {
             let history = history?;
             if history
@@ -61,25 +58,11 @@ impl Roster {
                 .any(|it| it.claim.name == own.name)
                 && let Some(other) = self.resolve(history)?
                 && are_namesakes(own, &other)
-                && self.joined_at(other.node)? > Some(own_time)
             {
-                return Ok(Some(other.node));
+                namesakes.push(other);
             }
         }
-        Ok(None)
-    }
-
-    /// When the enrolment that counts for `node` was first written down.
-    fn joined_at(&self, node: NodeId) -> Result<Option<Version>> {
-        let history = self.history(node)?;
-        let Some((certificate, _)) = self.current(&history)? else {
-            return Ok(None);
-        };
-        let document = self.document(node_row(node))?;
-        let columns =
-            [Kind::Vouched, Kind::Witnessed].map(|kind| kind.column(&certificate.claim.invite));
-        let cells = columns.iter().filter_map(|column| document.cell(*column));
-        Ok(cells.map(|cell| cell.version).min())
+        Ok(namesakes)
     }
 
     /// The nodes that an administrator means by `name`: the one whose key starts with these 16

@@ -14,7 +14,7 @@ use crate::slots::{SLOTS, Slot};
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
-const OUTLIVED_MAX: usize = 64;
+pub(crate) const NAMESAKES_MAX: usize = 64;
 
 /// A node of the fleet, or one that was.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,8 +39,8 @@ pub struct Member {
     pub rights: Rights,
     /// Why the node is no longer let in, if it is not.
     pub shut_out: Option<Refusal>,
-    /// Nodes that it has seen join under its own name.
-    pub outlived: Vec<NodeId>,
+    /// Other nodes of its name that it has heard of. They may be its own former selves.
+    pub namesakes: Vec<NodeId>,
 }
 
 /// A decision to stop waiting for the rest of a transaction.
@@ -229,7 +229,7 @@ impl Roster {
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
             rights: offer.rights.with(scopes),
             shut_out,
-            outlived: history.outlived.clone(),
+            namesakes: history.namesakes.clone(),
         }))
     }
 }
@@ -248,7 +248,7 @@ pub(crate) struct History {
     /// One for each invite that the node used.
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
-    outlived: Vec<NodeId>,
+    namesakes: Vec<NodeId>,
     /// When each statement was made, in seconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -260,9 +260,9 @@ impl History {
             .read(document)
             .map(|(change, _)| change)
             .collect();
-        let outlived = Kind::Outlived
+        let namesakes = Kind::Namesake
             .read(document)
-            .take(OUTLIVED_MAX)
+            .take(NAMESAKES_MAX)
             .map(|(node, _)| node)
             .collect();
         let certificates = Kind::Vouched
@@ -277,7 +277,7 @@ impl History {
             Self {
                 certificates: Vec::new(),
                 changes,
-                outlived,
+                namesakes,
                 times,
             },
             |history, (next, _)| history.with(next),

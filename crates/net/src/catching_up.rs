@@ -243,6 +243,8 @@ impl Node {
                 // Logins are turned away meanwhile, and should not have to wait to be told.
                 MutexGuard::unlocked(&mut state, || self.store.salvage())?;
             }
+            // Before any client is let in, so that the first wait for sync covers it.
+            self.membership.note_namesakes()?;
             local::write(&self.store, local::JOINING, &false)?;
             state.has_first_copy = true;
             state.was_old |= self.listens && self.has_namesake()?;

@@ -149,7 +149,7 @@ impl Node {
             (None, absence) => failure.or(absence),
         };
         let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
-        let shares_name = node.is_some_and(|node| self.has_later_namesake(node));
+        let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
         let waiting = held_back
             .then_some(HOLDING)
             .or(status.peer_holds_back.then_some(HELD));

@@ -118,20 +118,20 @@ impl Node {
         refusal
     }
 
-    /// Whether `node` has found that a later node is running under its name.
-    pub fn has_later_namesake(&self, node: NodeId) -> bool {
+    /// Whether another node is known to have been running under the name of `node`, beside it.
+    pub fn has_live_namesake(&self, node: NodeId) -> bool {
         let Some(member) = self.authority.member(node) else {
             return false;
         };
         self.membership
             .roster()
-            .has_later_namesake(&member)
+            .has_live_namesake(&member)
             .unwrap_or(false)
     }
 
     /// Warns, once in a run, if `node` shares its name.
     pub fn log_shared_name(&self, node: NodeId) {
-        if self.has_later_namesake(node) && self.standing.logged_namesakes.lock().insert(node) {
+        if self.has_live_namesake(node) && self.standing.logged_namesakes.lock().insert(node) {
             tracing::warn!(
                 name = self.authority.member(node).map(|it| it.name.clone()),
                 key = %node,
