@@ -93,7 +93,8 @@ all of its tablets.
 **One name.** An emptied node and a second device look the same at the moment when they join. Always refusing a name with two keys would break
 `revoke('tablet-17')` for every tablet that was ever emptied. Taking the newest key would spare a stolen tablet once it had been replaced. Comparing when the earlier one was
 last seen with when the later one joined rests on two depots' clocks, and on news that can be five minutes old. So the nodes themselves state what they have heard,
-which an emptied node never can. At first only the earlier of two stated it, going by the times of their enrolments. That passed the tests, and failed
-one of six fault runs with emptied folders and stepped clocks: a name was marked as shared though its earlier node was gone. Now both must have heard of each other, which needs no clock. One pair marks
+which an emptied node never can. At first only the earlier of two stated it, going by the times of their enrolments. A new check in the fault run then found a name marked as shared
+in one run of six, and we blamed the stepped clocks. That guess was wrong: the mark was right, since the run had cloned that tablet before emptying it, and the clone was running
+under the old key. But a clock that is set back could have reversed that order, so the change stayed: both must have heard of each other, which needs no clock. One pair marks
 the name, or 3,000 tablets from one image would write millions of cells.
 Collection had made the same guess from names, and now waits for both.
