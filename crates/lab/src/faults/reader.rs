@@ -165,6 +165,9 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     let mut lines =
         |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
+    let shared_names = lines("SELECT DISTINCT name FROM siding.nodes WHERE shares_name")?;
+    let shut_out =
+        lines("SELECT shut_out FROM siding.nodes WHERE is_local AND shut_out IS NOT NULL")?;
     let state = lines(STATE)?;
     let lost_notes = small_numbers(client, LOST_NOTES)?
         .iter()
@@ -173,6 +176,8 @@ fn closing(client: &mut Client) -> Result<Closing, Failure> {
     Ok(Closing {
         digests,
         disagreements,
+        shared_names,
+        shut_out: shut_out.into_iter().next(),
         lost_notes,
         state,
     })

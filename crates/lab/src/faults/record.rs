@@ -245,6 +245,10 @@ pub struct Closing {
     pub digests: Vec<(String, u64)>,
     /// The rows of `siding.check()`.
     pub disagreements: Vec<String>,
+    /// The names that `siding.nodes` says are shared.
+    pub shared_names: Vec<String>,
+    /// Why the node says that it is shut out, if it does.
+    pub shut_out: Option<String>,
     /// The key and the note of each site that is listed as `update_delete`. The key is 0 if the entry has none.
     pub lost_notes: Vec<(Id, Id)>,
     /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.

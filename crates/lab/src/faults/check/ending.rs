@@ -31,6 +31,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
         }
     }
     for read in &reads {
+        check_alarms(history, read, verdict);
         for row in read
             .closing
             .iter()
@@ -63,6 +64,47 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
             .iter()
             .for_each(|conflict| verdict.tally(format!("conflict-{}", conflict.kind), 1));
     }
+}
+
+/// By the end every revoked node has joined again, and an emptied node's former self is gone.
+fn check_alarms(history: &History<'_>, read: &Read, verdict: &mut Verdict) {
+    let Some(closing) = &read.closing else {
+        return;
+    };
+    let reader = &history.members[read.node].name;
+    if let Some(reason) = &closing.shut_out {
+        verdict.violate(
+            Promise::Convergence,
+            format!("{reader} is still shut out: {reason}"),
+        );
+    }
+    for name in &closing.shared_names {
+        if !lives_on_as_clone(history, name) {
+            verdict.violate(
+                Promise::Convergence,
+                format!("{reader} takes the name {name} for shared"),
+            );
+        }
+    }
+}
+
+/// Whether the node with this name was cloned and emptied, so that two keys really do run under it.
+fn lives_on_as_clone(history: &History<'_>, name: &str) -> bool {
+    let is_meant = |node: usize| history.members[node].name == name;
+    let mut was_cloned = false;
+    let mut was_emptied = false;
+    for event in history.events {
+        match event {
+            Event::Clone { original, .. } => was_cloned |= is_meant(*original),
+            Event::Rewind {
+                node,
+                is_copy: false,
+                ..
+            } => was_emptied |= is_meant(*node),
+            _ => {}
+        }
+    }
+    was_cloned && was_emptied
 }
 
 /// How the nodes' last reads differ, if they do. The first node is a depot.
