@@ -2,6 +2,8 @@
 //!
 //! A [`Fleet`] is a folder in which [`Node`]s keep their data and logs. A [`Link`] stands between a node and its
 //! peer, and is as slow and lossy as its [`Profile`] says. [`Postgres`] is a throw-away PostgreSQL to compare with.
+//! For what the emulator cannot show, a [`RoutedPath`] has the real kernel carry the packets, and a
+//! [`VirtualMachine`] runs a node on another kernel.
 //!
 //! ```no_run
 //! use siding_fleet::{Fleet, Link, Profile};
@@ -22,6 +24,7 @@
 //! This crate knows nodes only from the outside, through their command line and SQL. It needs Linux.
 
 mod link;
+mod namespace;
 mod node;
 mod port;
 mod postgresql;
@@ -30,6 +33,7 @@ mod small_disk;
 mod virtual_machine;
 
 pub use link::{Direction, Link, Profile, Traffic};
+pub use namespace::{Family, Hop, Host, RoutedPath};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;

@@ -103,6 +103,12 @@ impl Link {
             .set_profile(self.shared.started.elapsed(), profile);
     }
 
+    /// Drops larger IP packets that go this way, without a word to their sender. The MTU starts at
+    /// 1500, and neither healing nor a new profile changes it.
+    pub fn set_mtu(&self, direction: Direction, mtu: u16) {
+        self.shared.model.lock().set_mtu(direction, mtu);
+    }
+
     /// What has gone one way since the link started or was last reset.
     pub fn traffic(&self, direction: Direction) -> Traffic {
         self.shared.model.lock().traffic(direction)

@@ -14,6 +14,7 @@ use postgres::{Client, NoTls};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
+use crate::namespace::{Forwarder, Host};
 use crate::port::Port;
 use crate::process::{Process, Usage, tethered, wait_until};
 
@@ -79,6 +80,7 @@ impl Fleet {
             listens: true,
             has_status_page: false,
             sync_host: Ipv4Addr::LOCALHOST.into(),
+            host: None,
             invite: None,
             peers: Vec::new(),
             arguments: Vec::new(),
@@ -98,6 +100,7 @@ pub struct NodeBuilder {
     listens: bool,
     has_status_page: bool,
     sync_host: IpAddr,
+    host: Option<Host>,
     invite: Option<String>,
     peers: Vec<SocketAddr>,
     arguments: Vec<OsString>,
@@ -134,6 +137,12 @@ impl NodeBuilder {
     /// Accepts peers at this address of the machine, rather than on loopback.
     pub fn reachable_at(mut self, address: IpAddr) -> Self {
         self.sync_host = address;
+        self
+    }
+
+    /// Runs in this network namespace. Its SQL port is forwarded, so clients reach it as usual.
+    pub fn on(mut self, host: &Host) -> Self {
+        self.host = Some(host.clone());
         self
     }
 
@@ -184,9 +193,15 @@ impl NodeBuilder {
     /// Gives the node its addresses, and leaves it to be started later.
     pub fn stopped(self) -> Result<Node> {
         let status_port = self.has_status_page.then(Port::claim).transpose()?;
+        let port = Port::claim()?;
+        let forwarder = match &self.host {
+            Some(host) => Some(host.forward(port.address())?),
+            None => None,
+        };
         Ok(Node {
             process: None,
-            port: Port::claim()?,
+            _forwarder: forwarder,
+            port,
             status_port,
             settings: self,
         })
@@ -197,6 +212,7 @@ impl NodeBuilder {
 pub struct Node {
     // First, so that the process ends before its folder is deleted.
     process: Option<Process>,
+    _forwarder: Option<Forwarder>,
     /// SQL over TCP and sync over UDP use the same number.
     port: Port,
     status_port: Option<Port>,
@@ -407,7 +423,10 @@ impl Node {
 
     fn command(&self) -> Command {
         let settings = &self.settings;
-        let mut command = tethered("KILL");
+        let mut command = match &settings.host {
+            Some(host) => host.command(),
+            None => tethered("KILL"),
+        };
         if let Some(cores) = &settings.cores {
             command.args([
                 "taskset",

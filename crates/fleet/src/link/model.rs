@@ -11,8 +11,10 @@ use rand::{Rng, SeedableRng};
 
 use super::Profile;
 
-/// The largest UDP payload of a 1500-byte Ethernet frame. Loopback would pass far larger ones.
-const LARGEST_PACKET: usize = 1472;
+/// Ethernet's. Loopback would pass far larger packets.
+const DEFAULT_MTU: u16 = 1500;
+/// What IPv4 and UDP add to a payload.
+const HEADER_BYTES: usize = 28;
 
 /// One of a link's two ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,12 +32,13 @@ pub struct Traffic {
     pub bytes: u64,
     /// The packets that those bytes were in.
     pub packets: u64,
-    /// Bytes that were refused by a full queue, a cut link or the limit on packet size.
+    /// Bytes that were refused by a full queue, a cut link or the MTU.
     pub refused_bytes: u64,
 }
 
 struct Lane {
     cut: bool,
+    mtu: u16,
     busy_until: Duration,
     losses: StdRng,
     traffic: Traffic,
@@ -54,6 +57,7 @@ impl Model {
         let mut seeds = StdRng::seed_from_u64(seed);
         let lanes = [(); 2].map(|()| Lane {
             cut: false,
+            mtu: DEFAULT_MTU,
             busy_until: Duration::ZERO,
             losses: StdRng::from_rng(&mut seeds),
             traffic: Traffic::default(),
@@ -71,6 +75,11 @@ impl Model {
     pub(super) fn set_profile(&mut self, now: Duration, profile: Profile) {
         self.profile = profile;
         self.plan_outage(now);
+    }
+
+    pub(super) fn set_mtu(&mut self, direction: Direction, mtu: u16) {
+        assert!(mtu <= DEFAULT_MTU, "the link has no jumbo frames");
+        self.lanes[direction as usize].mtu = mtu;
     }
 
     pub(super) fn cut(&mut self, direction: Direction) {
@@ -112,7 +121,7 @@ impl Model {
         let start = lane.busy_until.max(now);
         let queue_is_full =
             self.profile.bits_per_second.is_some() && start - now > self.profile.round_trip;
-        if !up || queue_is_full || size > LARGEST_PACKET {
+        if !up || queue_is_full || size + HEADER_BYTES > usize::from(lane.mtu) {
             lane.traffic.refused_bytes += size as u64;
             return None;
         }
@@ -155,6 +164,16 @@ mod tests {
         assert_eq!(delays.iter().min(), Some(&Duration::from_millis(102)));
         assert_eq!(delays.iter().max(), Some(&Duration::from_millis(302)));
         assert_eq!(model.traffic(Direction::Down), Traffic::default());
+    }
+
+    #[test]
+    fn the_mtu_counts_headers_and_applies_one_way() {
+        let mut model = Model::new(Profile::PERFECT, 1);
+        model.set_mtu(Direction::Up, 1280);
+        for (direction, largest) in [(Direction::Up, 1252), (Direction::Down, 1472)] {
+            assert!(model.send(Duration::ZERO, direction, largest).is_some());
+            assert!(model.send(Duration::ZERO, direction, largest + 1).is_none());
+        }
     }
 
     #[test]
