@@ -3,6 +3,10 @@
 //! A dialler does not back off. While its peer is away it starts a fresh handshake several times a second, each of them
 //! one packet, so it notices a working link as soon after a week as after a second. It dials beside a connection that has
 //! fallen silent, and keeps whichever answers: a short outage then costs no handshake, and a long one no time-out.
+//!
+//! Most of those attempts are dropped before QUIC would retransmit them, or each would cost several
+//! packets, and all would complete when the link came back. Now and then one is *patient*, and is
+//! seen through. That one connects where the round trip is longer than the others wait.
 
 use std::collections::VecDeque;
 use std::io;
@@ -26,17 +30,23 @@ use crate::greeting::{
     Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening,
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
-use crate::transport::{Dialler, FrameWriter, Line, Link, Listener};
+use crate::transport::{Dialler, FrameWriter, HANDSHAKE_LIMIT, Line, Link, Listener};
 use crate::{Result, local};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
+/// How long an attempt that is not patient is waited for.
+const BRIEF_ATTEMPT_LIMIT: Duration = Duration::from_millis(2500);
+/// With their retransmissions, patient attempts then send at least every 6 s.
+const PATIENT_ATTEMPT_INTERVAL: Duration = Duration::from_secs(15);
 /// After this many unanswered attempts the peer's name is looked up again, and the silence is reported.
 const ATTEMPTS_PER_LOOKUP: usize = 4;
 /// How long a silent connection that is not in sync has to come back, once a new handshake shows that the link has.
 const GRACE: Duration = Duration::from_millis(150);
 /// The pause after a refusal or an error, which the next call may well meet again.
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
+/// A greeting may take this long, and [`GREETING_ROUND_TRIPS`] besides.
 const GREETING_LIMIT: Duration = Duration::from_secs(15);
+const GREETING_ROUND_TRIPS: u32 = 6;
 /// How many callers may be between their handshake and their admission.
 const MOST_GREETINGS: usize = 512;
 /// What each of them may send meanwhile.
@@ -146,6 +156,7 @@ async fn dial(
 ) -> Option<Link> {
     let address = node.peers.lock().dials[index].address.clone();
     let mut attempts = JoinSet::new();
+    let mut next_patient_attempt = Instant::now();
     loop {
         let mut trouble = "the peer does not answer".to_owned();
         let found = tokio::net::lookup_host(&address).await;
@@ -153,15 +164,20 @@ async fn dial(
             found.inspect_err(|error| trouble = format!("could not look the address up: {error}"));
         let candidates = found.map(Vec::from_iter).unwrap_or_default();
         for _ in 0..ATTEMPTS_PER_LOOKUP {
+            let mut limit = BRIEF_ATTEMPT_LIMIT;
+            if Instant::now() >= next_patient_attempt && !candidates.is_empty() {
+                next_patient_attempt = Instant::now() + PATIENT_ATTEMPT_INTERVAL;
+                limit = HANDSHAKE_LIMIT;
+            }
             for peer in &candidates {
                 match diallers.for_peer(node, *peer) {
-                    Ok(dialler) => _ = attempts.spawn(dialler.dial(*peer)),
+                    Ok(dialler) => _ = attempts.spawn(timeout(limit, dialler.dial(*peer))),
                     Err(error) => trouble = format!("could not open a socket: {error}"),
                 }
             }
             let next_round = (Instant::now() + ATTEMPT_INTERVAL).into();
             while let Ok(Some(attempt)) = timeout_at(next_round, attempts.join_next()).await {
-                if let Ok(Ok(link)) = attempt {
+                if let Ok(Ok(Ok(link))) = attempt {
                     return Some(link);
                 }
             }
@@ -204,16 +220,17 @@ async fn within_limits<T>(
     line: &Line,
     greeting: impl Future<Output = Result<T, Trouble>>,
 ) -> Result<T, Trouble> {
+    let limit = GREETING_LIMIT + GREETING_ROUND_TRIPS * line.reading().round_trip;
     let outcome = tokio::select! {
         biased;
         outcome = greeting => outcome,
         silence = line.watch() => Err(silence.into()),
         // Nothing is lost by starting again, and the peer may have restarted.
-        () = line.missed_heartbeat(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        () = line.missed_retransmission(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
         () = line.received_more_than(MOST_GREETING_BYTES), if !line.dialled => {
             Err(Trouble::Link("the peer sent too much before it was admitted".to_owned()))
         }
-        () = sleep(GREETING_LIMIT) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
+        () = sleep(limit) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
     };
     if let Err(Trouble::Failed(_)) = outcome {
         node.note_failure(line);

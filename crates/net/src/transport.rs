@@ -4,9 +4,11 @@
 
 mod congestion;
 mod endpoint;
+mod handshake;
 mod link;
 mod meter;
 mod tls;
 
 pub use endpoint::{Dialler, Listener};
+pub use handshake::HANDSHAKE_LIMIT;
 pub use link::{FrameReader, FrameWriter, Lanes, Line, Link};

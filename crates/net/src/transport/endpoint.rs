@@ -1,32 +1,29 @@
 //! The UDP sockets: one that listens, and one for dialling.
+//!
+//! A connection starts with packets of 1,200 bytes, which fit every path that IPv6 allows. After the
+//! handshake each side probes for the largest that reaches the other, up to an MTU of 1500, and goes
+//! back to 1,200 if large packets stop arriving (RFC 8899). None of this relies on ICMP.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
 
 use s2n_quic::client::Connect;
-use s2n_quic::provider::endpoint_limits::{ConnectionAttempt, Limiter, Outcome};
+use s2n_quic::provider::connection_id::default::Format;
 use s2n_quic::provider::limits::Limits;
 use s2n_quic::provider::tls::rustls as quic_tls;
 use s2n_quic::{Client, Server};
 
 use super::congestion::Controllers;
+use super::handshake::{ASSUMED_ROUND_TRIP, Doorman, HANDSHAKE_LIMIT, Interest, Supervisor};
 use super::link::Link;
 use super::meter::Meters;
 use super::tls;
 
-/// A handshake is given up, rather than retransmitted with back-off: the dialler has long since started another.
-const HANDSHAKE_LIMIT: Duration = Duration::from_millis(2900);
-/// QUIC first retransmits after three times this, which is later than [`HANDSHAKE_LIMIT`] on purpose. Otherwise
-/// every attempt of an outage's last seconds would complete when the link came back.
-const ASSUMED_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// What a peer may send that we have not yet read, and what we keep for it until it is acknowledged. Enough for
 /// 200 Mbit/s at 20 ms, and for 5 Mbit/s at 200 ms while a packet is lost three times over.
 const STREAM_WINDOW: u32 = 2 << 20;
-/// Beyond this many handshakes at once, a caller must first prove that it receives at its address.
-const UNPROVEN_HANDSHAKES: usize = 256;
-const MOST_HANDSHAKES: usize = 1024;
-const MOST_CONNECTIONS: usize = 8192;
+/// Every packet carries one. They are random, and this is plenty to tell a node's connections apart.
+const CONNECTION_ID_BYTES: usize = 8;
 
 /// Takes calls from peers.
 pub struct Listener(Server);
@@ -41,7 +38,8 @@ impl Listener {
                 .with_limits(limits()?)?
                 .with_endpoint_limits(Doorman)?
                 .with_congestion_controller(Controllers)?
-                .with_event(Meters)?
+                .with_connection_id(connection_ids())?
+                .with_event((Meters, Supervisor))?
                 .start()?)
         };
         start().map(Listener).map_err(io::Error::other)
@@ -74,20 +72,22 @@ impl Dialler {
                 .with_io(io_for(socket, 256 << 10)?)?
                 .with_limits(limits()?)?
                 .with_congestion_controller(Controllers)?
-                .with_event(Meters)?
+                .with_connection_id(connection_ids())?
+                .with_event((Meters, Supervisor))?
                 .start()?)
         };
         start().map(Dialler).map_err(io::Error::other)
     }
 
-    /// Makes one attempt at a handshake, which sends one packet unless it is answered.
+    /// Makes one attempt at a handshake. Unanswered, it sends its one packet again after 3, 9 and
+    /// 21 s, and fails after 30. Dropping the future ends the attempt.
     pub async fn dial(self, peer: SocketAddr) -> io::Result<Link> {
-        Link::new(
-            self.0
-                .connect(Connect::new(peer).with_server_name("siding"))
-                .await?,
-            true,
-        )
+        let interest = Interest::default();
+        let mut attempt = self
+            .0
+            .connect(Connect::new(peer).with_server_name("siding"));
+        attempt.set_application_context(interest.context());
+        Link::new(attempt.await?, true)
     }
 }
 
@@ -98,8 +98,6 @@ fn io_for(socket: UdpSocket, queue_bytes: usize) -> io::Result<s2n_quic::provide
         .with_internal_recv_buffer_size(queue_bytes)?
         // With offload each slot of the queue takes 64 KB, which an idle tablet should not pay for.
         .with_gro(false)?
-        // Searching upwards for the packet size would cost more than all else in an idle reconnection.
-        .with_initial_mtu(1500)?
         .build()
 }
 
@@ -118,19 +116,8 @@ fn limits() -> Result<Limits, Box<dyn std::error::Error + Send + Sync>> {
         .with_packet_buffer_size(4096)?)
 }
 
-/// Keeps a flood of handshakes from exhausting the node.
-struct Doorman;
-
-impl Limiter for Doorman {
-    fn on_connection_attempt(&mut self, attempt: &ConnectionAttempt) -> Outcome {
-        if attempt.inflight_handshakes >= MOST_HANDSHAKES
-            || attempt.connection_count >= MOST_CONNECTIONS
-        {
-            Outcome::drop()
-        } else if attempt.inflight_handshakes >= UNPROVEN_HANDSHAKES {
-            Outcome::retry()
-        } else {
-            Outcome::allow()
-        }
-    }
+fn connection_ids() -> Format {
+    let builder = Format::builder().with_len(CONNECTION_ID_BYTES);
+    let Ok(format) = builder.expect("QUIC allows this length").build();
+    format
 }

@@ -137,6 +137,19 @@ impl Line {
         }
     }
 
+    /// Waits until [`Line::is_silent`], and a lost packet has had time to be sent again and answered.
+    pub async fn missed_retransmission(&self) {
+        loop {
+            self.missed_heartbeat().await;
+            let reading = self.reading();
+            let left = recovery_time(&reading).saturating_sub(reading.heard_at.elapsed());
+            if left.is_zero() {
+                return;
+            }
+            tokio::time::sleep(left).await;
+        }
+    }
+
     fn until_silent(&self) -> Duration {
         let reading = self.reading();
         (HEARTBEAT + reading.round_trip + 2 * PROBE_INTERVAL)
@@ -169,7 +182,8 @@ impl Line {
             let reading = self.reading();
             let quiet = reading.heard_at.elapsed();
             let doubted = self.doubted.load(Ordering::Relaxed);
-            if quiet > SILENCE_LIMIT + 2 * reading.round_trip || (doubted && self.is_silent()) {
+            let limit = (SILENCE_LIMIT + 2 * reading.round_trip).max(recovery_time(&reading));
+            if quiet > limit || (doubted && self.is_silent()) {
                 return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent");
             }
             let busy = reading
@@ -192,6 +206,12 @@ impl Line {
             tokio::time::sleep_until((Instant::now() + pause).into()).await;
         }
     }
+}
+
+/// How long one lost packet can keep a connection quiet. QUIC sends the last flight of a handshake
+/// again after three round trips, and the answer takes a fourth.
+fn recovery_time(reading: &Reading) -> Duration {
+    4 * reading.round_trip + 2 * PROBE_INTERVAL
 }
 
 /// The sending end of a lane.

@@ -1,6 +1,7 @@
 //! Whole nodes below SQL: real stores, real QUIC over loopback, and emulated links where a test cuts one.
 
 mod catching_up;
+mod handshakes;
 mod hostile;
 mod joining;
 mod node;

@@ -22,6 +22,7 @@ mod membership;
 mod merging;
 mod model;
 mod moving_rows;
+mod networks;
 mod operating;
 mod packaging;
 mod panics;

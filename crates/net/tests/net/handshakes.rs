@@ -1,0 +1,84 @@
+//! Single attempts at a handshake, with chosen packets lost.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use siding_fleet::Direction;
+use siding_net::transport::{Dialler, Listener};
+use siding_store::NodeKey;
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn key() -> Vec<u8> {
+    NodeKey::from_seed([1; 32]).unwrap().to_pkcs8().to_vec()
+}
+
+/// Relays packets to `listener` and back, but for the `lost`-th in one direction, counted from 1.
+async fn relay(socket: UdpSocket, listener: SocketAddr, lossy: Direction, lost: usize) {
+    let (mut packet, mut dialler, mut count) = ([0; 2048], None, 0);
+    while let Ok((length, from)) = socket.recv_from(&mut packet).await {
+        let (direction, to) = if from == listener {
+            (Direction::Down, dialler.unwrap())
+        } else {
+            dialler = Some(from);
+            (Direction::Up, listener)
+        };
+        if direction == lossy {
+            count += 1;
+            if count == lost {
+                continue;
+            }
+        }
+        socket.send_to(&packet[..length], to).await.unwrap();
+    }
+}
+
+async fn connect_despite(direction: Direction, lost: usize) {
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let front = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = front.local_addr().unwrap();
+    tokio::spawn(relay(front, socket.local_addr().unwrap(), direction, lost));
+    let mut listener = Listener::new(socket, &key()).unwrap();
+    let dialler = Dialler::new(address, &key()).unwrap();
+
+    let _link = dialler.dial(address).await.unwrap();
+    timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn each_flight_of_a_handshake_is_retransmitted() {
+    tokio::join!(
+        connect_despite(Direction::Up, 1),
+        connect_despite(Direction::Down, 1),
+        connect_despite(Direction::Up, 2),
+    );
+}
+
+/// The destination connection id of the next Initial packet, which tells attempts apart.
+async fn next_attempt(socket: &UdpSocket) -> Vec<u8> {
+    let mut packet = [0; 2048];
+    let length = timeout(PATIENCE, socket.recv(&mut packet)).await;
+    assert_eq!(length.unwrap().unwrap(), 1200, "every path must take it");
+    // A long header starts with a byte of flags, four of version, and the id's length.
+    packet[6..6 + usize::from(packet[5])].to_vec()
+}
+
+#[tokio::test]
+async fn an_attempt_that_was_dropped_sends_no_more() {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    let dialler = Dialler::new(address, &key()).unwrap();
+    let dropped = tokio::spawn(dialler.clone().dial(address));
+    next_attempt(&socket).await;
+    dropped.abort();
+
+    // Had the first attempt gone on, its retransmissions would come before those of the second.
+    tokio::spawn(dialler.dial(address));
+    let kept = next_attempt(&socket).await;
+    for _ in 0..2 {
+        assert_eq!(next_attempt(&socket).await, kept);
+    }
+}
