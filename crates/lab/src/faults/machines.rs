@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use siding_fleet::{Fleet, Link, Node, Profile};
+use siding_fleet::{Direction, Fleet, Link, Node, Profile};
 
 use super::hardware::{self, Hardware};
 use super::record::{Member, REGIONS};
@@ -129,6 +129,11 @@ impl Machines {
             for to in peers {
                 let address = all.machines[to].lock().node.sync_address();
                 let link = Link::start(address, Profile::PERFECT, seed ^ all.routes.len() as u64)?;
+                // So that even the shortest run joins and syncs over the narrowest path.
+                if all.routes.len() % 3 == 1 {
+                    link.set_mtu(Direction::Up, 1280);
+                    link.set_mtu(Direction::Down, 1280);
+                }
                 node = node.peer(link.address());
                 all.routes.push(Route {
                     from: index,

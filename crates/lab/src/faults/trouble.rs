@@ -47,6 +47,8 @@ pub enum Fault {
     OneWay,
     /// A node's links are slow and lossy, or flap.
     BadLinks,
+    /// Each direction of a node's links gets another MTU, from 1280 to 1500, and keeps it.
+    Mtu,
     /// The clock is out for a while, by seconds or by years.
     ClockStep,
     /// The folder is replaced with a copy from a few seconds before.
@@ -227,6 +229,7 @@ impl Victim<'_> {
             Fault::Restart => self.restart()?,
             Fault::Pause => self.pause().map(|()| true)?,
             Fault::Partition | Fault::OneWay | Fault::BadLinks => self.spoil_links(fault),
+            Fault::Mtu => self.change_mtus(),
             Fault::StrictAlone => self.cut_one_link(),
             Fault::ClockStep => self.step_clock().map(|()| true)?,
             Fault::OldFolder => self.put_back_old_folder()?,

@@ -12,6 +12,8 @@ use crate::parallel;
 
 /// Each is large enough to be offered and staged, and so to be relayed.
 const BACKLOG_ROWS: [u32; 3] = [3_000, 8_000, 20_000];
+/// IPv6's least, a mobile network's, WireGuard's, PPPoE's and Ethernet's.
+const MTUS: [u16; 5] = [1280, 1358, 1420, 1492, 1500];
 
 impl Victim<'_> {
     pub(super) fn spoil_links(&mut self, fault: Fault) -> bool {
@@ -38,6 +40,18 @@ impl Victim<'_> {
         for route in &routes {
             route.heal();
             route.link.set_profile(Profile::PERFECT);
+        }
+        !routes.is_empty()
+    }
+
+    /// Nothing undoes this at the end of the run, so the nodes must agree over what it leaves.
+    pub(super) fn change_mtus(&mut self) -> bool {
+        let routes = Vec::from_iter(self.fleet.routes_of(self.node));
+        for route in &routes {
+            for direction in [Direction::Up, Direction::Down] {
+                let mtu = MTUS[self.random.random_range(0..MTUS.len())];
+                route.link.set_mtu(direction, mtu);
+            }
         }
         !routes.is_empty()
     }
